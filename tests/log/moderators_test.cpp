@@ -183,6 +183,29 @@ TEST_F(StandIn, IsNoMoreThanThatToANewcomerWhoStartsFromASnapshot) {
   EXPECT_TRUE(newcomer.log().roster().find("m1")->stand_in);
 }
 
+TEST(Snapshot, KeepsACrownUntilItsRequestIsSettled) {
+  using control::TransferRecord;
+  Call call;
+  call.gather(2);
+  control::Ledger ledger(call[0].transport());
+  const auto crown_in_snapshot = [&](const Node& of) {
+    control::Ledger restored(call[0].transport());
+    EXPECT_TRUE(restored.restore(ledger.snapshot(1)));
+    return restored.crown_of(of.run().member);
+  };
+  ledger.apply({.seating = {.council = control::with({}, control::kKeepersSeat)}});
+  for (const auto& node : call.nodes())
+    ledger.apply({.kind = control::EntryKind::kJoin, .author = node->run(), .name = node->name()});
+  const control::TransferTicket ticket{call[0].run(), 2};
+
+  ledger.apply(TransferRecord::crowning(ticket, call[1].run().member));
+  ledger.apply(TransferRecord::calling_off({call[0].run(), 1}));
+  EXPECT_EQ(crown_in_snapshot(call[1]), ticket);
+  EXPECT_EQ(crown_in_snapshot(call[0]), std::nullopt);
+  ledger.apply(TransferRecord::calling_off(ticket));
+  EXPECT_EQ(crown_in_snapshot(call[1]), std::nullopt);
+}
+
 // Entries as release 0.2 wrote them.
 TEST(StoredOrders, KeepTheirVerdicts) {
   using control::EntryKind;

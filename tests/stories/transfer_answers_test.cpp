@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "support/story.h"
@@ -206,8 +204,9 @@ TEST(RestartedSuccessor, ThatBecomesTheRootWithoutItsCrownStillAnswersForIt) {
 }
 
 // Ada is crowned but cannot stand, and crashes once it has stored a snapshot from after the crown.
-bool is_refused_to_a_host_that_restarted_amid_chat(Duration down_for) {
-  Story call(seated_members({.video_kbps = 0}));
+// The answer must say whether it hosts.
+bool hosts_after_a_restart_amid_chat(CouncilPolicy council, Duration down_for) {
+  Story call({.video_kbps = 0, .council = council});
   const Names others{"bo", "cy", "di", "eli", "fay", "gus", "hal"};
   call.join("ada", {.link = kFibre});
   call.join_all(others, {.link = kFibre});
@@ -227,16 +226,21 @@ bool is_refused_to_a_host_that_restarted_amid_chat(Duration down_for) {
   call.heal();
   call.run_for(down_for);
   call.restart("ada");
-  return call.await(ticket, 40s) == Answer::kRefused &&
-         call.count("ada", TraceKind::kHostBegan) > 0;
+  const Answer answer = call.await(ticket, 40s);
+  const bool has_hosted = call.count("ada", TraceKind::kHostBegan) > 0;
+  EXPECT_EQ(answer, has_hosted ? Answer::kAcked : Answer::kRefused);
+  return has_hosted;
 }
 
-TEST(KnownIssue, ATransferIsNotRefusedIfItsSuccessorHostsFromALaterSnapshot) {
-  bool refused = false;
-  for (Duration down_for = 20ms; down_for <= 200ms && !refused; down_for += 20ms)
-    refused = is_refused_to_a_host_that_restarted_amid_chat(down_for);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refused), "refused");
+TEST(RestartedSuccessor, ATransferIsNotRefusedIfItsSuccessorHostsFromALaterSnapshot) {
+  int hosted = 0;
+  for (const CouncilPolicy council : {CouncilPolicy::kMembers, CouncilPolicy::kServers}) {
+    for (Duration down_for = 20ms; down_for <= 200ms; down_for += 20ms) {
+      SCOPED_TRACE(to_ms(down_for));
+      hosted += hosts_after_a_restart_amid_chat(council, down_for) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(hosted, 0);
 }
 
 enum class Mishap : uint8_t { kAsksToSleep, kLeaves, kStalls };

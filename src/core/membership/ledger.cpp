@@ -95,6 +95,11 @@ Position Ledger::last_mute(MemberId member) const {
   return found == last_mutes_.end() ? 0 : found->second;
 }
 
+std::optional<TransferTicket> Ledger::crown_of(MemberId member) const {
+  const auto found = crowns_.find(member);
+  return found == crowns_.end() ? std::nullopt : std::optional(found->second);
+}
+
 const Account* Ledger::target_of(const Entry& order) const {
   if (order.kind == EntryKind::kUnban) {
     const Account* meant = order.targets.empty() ? nullptr : account(order.targets[0]);
@@ -198,9 +203,9 @@ Outcome Ledger::apply(const Entry& entry) {
     invite_code_ = entry.secret;
     return {};
   }
-  if (entry.kind == EntryKind::kTransferred || entry.kind == EntryKind::kCrowned ||
-      entry.kind == EntryKind::kVouch)
-    return {};
+  if (entry.kind == EntryKind::kVouch) return {};
+  if (entry.kind == EntryKind::kCrowned) return apply_crown(entry);
+  if (entry.kind == EntryKind::kTransferred) return apply_transfer(entry);
   if (entry.kind == EntryKind::kJoin) return apply_join(entry);
   if (entry.kind == EntryKind::kSuccession) return apply_succession(entry);
   if (entry.kind == EntryKind::kStandIn) return apply_stand_in(entry);
@@ -279,6 +284,19 @@ void Ledger::begin_run(Account& account, BootId boot) {
   account.lines = 0;
 }
 
+Outcome Ledger::apply_crown(const Entry& crown) {
+  if (!crown.targets.empty() && account(crown.targets[0]))
+    crowns_[crown.targets[0]] = {crown.author, crown.number};
+  return {};
+}
+
+Outcome Ledger::apply_transfer(const Entry& record) {
+  const TransferTicket ticket{record.author, record.number};
+  std::erase_if(crowns_, [&](const auto& crown) { return crown.second == ticket; });
+  last_answer_ = applied_;
+  return {};
+}
+
 Outcome Ledger::apply_succession(const Entry& succession) {
   if (roster_.has_moderator() || !present(succession.author)) return {Verdict::kOutOfTurn};
   Account& successor = accounts_[succession.author.member];
@@ -331,6 +349,7 @@ Outcome Ledger::apply_refusal(const Entry& refusal) {
 Outcome Ledger::apply_request(const Entry& request) {
   Account& author = accounts_[request.author.member];
   author.last_request = request.number;
+  last_answer_ = applied_;
   Outcome outcome{judge(request)};
   if (outcome.verdict != Verdict::kAccepted) return outcome;
   if (request.kind == EntryKind::kReplaceInvite) {
@@ -425,6 +444,7 @@ void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
 }
 
 Applied Ledger::next_event(EventKind kind, const Account& from) {
+  last_answer_ = applied_;
   return {.index = ++last_index_, .kind = kind, .from = from.member.name};
 }
 
@@ -463,6 +483,7 @@ void Ledger::forget_longest_gone() {
   present_at_replacement_.erase(weakest->first);
   gone_since_replacement_.erase(weakest->first);
   last_mutes_.erase(weakest->first);
+  crowns_.erase(weakest->first);
   accounts_.erase(weakest);
 }
 
@@ -510,6 +531,9 @@ void Ledger::write_additions(Writer& out) const {
   write(bound_);
   Encoder{out}(meeting_began_, deleted_through_, last_blank_);
   for (const auto& [id, account] : accounts_) Encoder{out}(account.lines, account.reads_after);
+  if (crowns_.empty()) return;
+  out.varint(crowns_.size());
+  for (const auto& [member, ticket] : crowns_) Encoder{out}(member, ticket);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -545,6 +569,12 @@ void Ledger::read_additions(Reader& in) {
   if (in.remaining() == 0) return;
   Decoder{in}(meeting_began_, deleted_through_, last_blank_);
   for (auto& [id, account] : accounts_) Decoder{in}(account.lines, account.reads_after);
+  if (in.remaining() == 0) return;
+  for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left) {
+    const auto member = in.fixed<MemberId>();
+    if (!account(member)) return in.fail();
+    Decoder{in}(crowns_[member]);
+  }
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

@@ -114,6 +114,8 @@ class Ledger {
 
   Position applied() const { return applied_; }
   uint64_t last_index() const { return last_index_; }
+  // Where an event or the fate of a request was last applied. Not in snapshots.
+  Position last_answer() const { return last_answer_; }
   Position meeting_began() const { return meeting_began_; }
   Position deleted_through() const { return deleted_through_; }
   // No member sends that one an entry up to here. It may be chat that it must not read, or whose
@@ -142,6 +144,8 @@ class Ledger {
   // Where the member's latest run was last muted, or 0. Not in older snapshots, so no verdict rests
   // on it.
   Position last_mute(MemberId member) const;
+  // The request for which the member was last crowned, until it is carried out or called off.
+  std::optional<TransferTicket> crown_of(MemberId member) const;
   // On whom the order falls. Null if on nobody.
   const Account* target_of(const Entry& order) const;
   // Of those who have had a name that `matches`, the one who joined under it last.
@@ -191,6 +195,8 @@ class Ledger {
   }
   Verdict judge_join(const Entry& join) const;
   void apply_council(const Entry& entry);
+  Outcome apply_crown(const Entry& crown);
+  Outcome apply_transfer(const Entry& record);
   Outcome apply_join(const Entry& join);
   Outcome apply_succession(const Entry& succession);
   Outcome apply_stand_in(const Entry& entry);
@@ -220,6 +226,7 @@ class Ledger {
   std::set<MemberId> gone_since_replacement_;  // not in older snapshots, so no verdict rests on it
   std::set<MemberId> bound_;                   // by a mute that another must lift
   std::map<MemberId, Position> last_mutes_;
+  std::map<MemberId, TransferTicket> crowns_;
   Roster roster_;
   Summary summary_;  // but for its end
   std::optional<Secret> secret_;
@@ -227,6 +234,7 @@ class Ledger {
   std::optional<Secret> invite_code_;
   Position applied_ = 0;
   uint64_t last_index_ = 0;
+  Position last_answer_ = 0;
   Position meeting_began_ = 0;
   Position deleted_through_ = 0;
   Position last_blank_ = 0;  // differs between members, so no verdict rests on it
