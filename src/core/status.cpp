@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/membership/ledger.h"
+
 namespace lanternhall {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr Duration kFreshWithin = 1s;
 constexpr Duration kSteadyFor = 400ms;
 // Those who miss a host stand again sooner than this.
 constexpr Duration kMissedFor = 3500ms;
+// A host that lasts this long has served, though nothing was asked of it.
+constexpr Duration kTimeToServe = 1s;
 constexpr Duration kExplainEvery = 2s;
 
 }  // namespace
@@ -24,6 +28,7 @@ void Status::begin() {
 
 void Status::review() {
   note_arrivals();
+  note_host();
   announce(derive());
 }
 
@@ -44,10 +49,37 @@ void Status::note_arrivals() {
   }
 }
 
+void Status::note_host() {
+  const Time now = context_.now;
+  if (std::exchange(tenure_, call_.tenure) != call_.tenure) {
+    tenure_since_ = now;
+    ++hosts_since_served_;
+  }
+  // Word of a host may come only every 2 s. While it is the root, its packets show that it lasts.
+  const bool feeds = call_.host == context_.place.source && !upstream_.is_root();
+  host_seen_at_ = std::max({host_seen_at_, call_.hosted_at, feeds ? fresh_at_ : kLongAgo});
+  const control::Position answer = call_.ledger ? call_.ledger->last_answer() : 0;
+  const bool has_answered = std::exchange(last_answer_, answer) < answer;
+  if (has_answered || host_seen_at_ >= tenure_since_ + kTimeToServe) hosts_since_served_ = 0;
+  if (hosts_since_served_ == 0) served_at_ = std::max(served_at_, host_seen_at_);
+  // The application knows of this wait, so the next hosts get the whole time.
+  if (now - hosted_at_ >= kDisconnectedAfter) served_at_ = now;
+}
+
+// Each brings word of an able host, which would put off `disconnected` for as long as they come.
+// One is no sign of trouble, since the winner of an election may hand over to the root at once.
+bool Status::hosts_only_give_up() const {
+  const Time now = context_.now;
+  const bool newest_may_last = now - std::max(host_seen_at_, tenure_since_) < kRecoveringAfter;
+  return hosts_since_served_ > (newest_may_last ? 2U : 1U) &&
+         now - served_at_ >= kDisconnectedAfter;
+}
+
 PeerState Status::derive() const {
   const Time now = context_.now;
   // A host that commits something now and then may still never get to this peer's lines.
-  const bool hosted = now - std::min(hosted_at_, call_.chat_waits_since) < kDisconnectedAfter;
+  const bool hosted = now - std::min(hosted_at_, call_.chat_waits_since) < kDisconnectedAfter &&
+                      !hosts_only_give_up();
   // Until then it can name nobody, so the application has neither a root nor media.
   const bool caught_up = !call_.roster().members().empty();
   // A host that reaches only the servers takes the others for dead, unless it learns better.
@@ -72,6 +104,7 @@ std::string Status::why_disconnected() const {
   if (links_.budget().deaf) return "this peer's downlink loses most datagrams, or is a second late";
   if (now - call_.hosted_at >= kDisconnectedAfter) return trouble_.why_no_host();
   if (now - in_touch_at_ >= kDisconnectedAfter) return "this peer hears no other member";
+  if (hosts_only_give_up()) return "the call's last hosts each gave up within a second";
   if (now - call_.current_at >= kDisconnectedAfter) {
     if (std::string awaited = trouble_.awaited(); !awaited.empty()) return awaited;
     return "this peer is seconds behind on the call's events, and is catching up";

@@ -31,6 +31,8 @@ class Status {
 
  private:
   void note_arrivals();
+  void note_host();
+  bool hosts_only_give_up() const;
   PeerState derive() const;
   std::string why_disconnected() const;
   void announce(PeerState next);
@@ -47,6 +49,14 @@ class Status {
   Time fed_at_ = kLongAgo;       // the root sent the last packet of a steady flow
   Time hosted_at_ = kLongAgo;    // it was heard by a tree with an able host, and had its events
   Time in_touch_at_ = started_;  // it heard another member, or had none to hear
+
+  // A host has served once it has answered something, or has lasted.
+  control::Tenure tenure_;
+  Time tenure_since_ = kLongAgo;
+  Time host_seen_at_ = kLongAgo;
+  Time served_at_ = kLongAgo;
+  uint32_t hosts_since_served_ = 0;
+  control::Position last_answer_ = 0;
 
   bool begun_ = false;
   PeerState state_ = PeerState::kJoining;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/story.h"
 
 // A call loses its majority just after a host has served in some unusual way. Each member says so
@@ -39,28 +37,59 @@ TEST(LastHost, ThatReturnsAsItLeavesIsMissedInTime) {
   expect_disconnected_within(call, "di", 5200ms);
 }
 
-// Each host works for half a second, and is told to sleep. Then all but ada die.
-void hosts_hand_over_in_a_row() {
-  Story call(seated_members({.video_kbps = 0}));
-  const Names everyone{"ada", "bo", "cy", "di", "eli", "fay", "gus", "hal"};
-  call.join_all(everyone);
-  call.run_for(5s);
-  for (int turn = 0; turn < 4; ++turn) {
+class BriefHosts : public testing::TestWithParam<CouncilPolicy> {
+ protected:
+  BriefHosts() {
+    call.join_all(everyone);
+    call.run_for(5s);
+  }
+
+  // The host works for half a second, and is told to sleep.
+  bool hands_over_until(const Cue& next) {
     call.run_for(300ms);
     call.mark();
     call.tell(call.host(), [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
-    const Cue next = turn < 3 ? TraceKind::kHostBegan : TraceKind::kElected;
-    ASSERT_TRUE(call.run_until([&] { return call.count("", next) > 0; }));
+    return call.run_until([&] { return call.count("", next) > 0; });
   }
-  for (const std::string& name : everyone) {
-    if (name != "ada") call.kill(name);
+  void leave_only_ada() {
+    if (GetParam() == CouncilPolicy::kServers) call.set_rendezvous_up(false);
+    for (const std::string& name : everyone) {
+      if (name != "ada") call.kill(name);
+    }
   }
+  bool says_disconnected_within(Duration time) {
+    return call.run_until([&] { return call.state("ada") == PeerState::kDisconnected; }, time);
+  }
+
+  const Names everyone{"ada", "bo", "cy", "di", "eli", "fay", "gus", "hal"};
+  Story call{{.video_kbps = 0, .council = GetParam()}};
+};
+
+// The story's checker counts its 6 s from before the first of them.
+TEST_P(BriefHosts, AMemberWhoseHostsHandedOverInARowIsDisconnectedInTime) {
+  for (int turn = 0; turn < 3; ++turn) ASSERT_TRUE(hands_over_until(TraceKind::kHostBegan));
+  ASSERT_TRUE(hands_over_until(TraceKind::kElected));
+  leave_only_ada();
   expect_disconnected_within(call, "ada", 5200ms);
 }
 
-TEST(KnownIssue, AMemberWhoseHostsHandedOverInARowIsDisconnectedInTime) {
-  EXPECT_NONFATAL_FAILURE(hosts_hand_over_in_a_row(), "hosts that gave up at once");
+TEST_P(BriefHosts, AreForgottenOnceAHostLasts) {
+  for (int turn = 0; turn < 4; ++turn) ASSERT_TRUE(hands_over_until(TraceKind::kHostBegan));
+  EXPECT_FALSE(says_disconnected_within(10s));
 }
+
+TEST_P(BriefHosts, HaveServedIfEachAnsweredARequest) {
+  for (size_t turn = 0; turn < 20; ++turn) {
+    ASSERT_EQ(call.await(call.transfer_host("ada", everyone[1 + turn % 2])), Answer::kAcked);
+    ASSERT_FALSE(says_disconnected_within(300ms));
+  }
+  leave_only_ada();
+  EXPECT_FALSE(says_disconnected_within(3s));
+  EXPECT_TRUE(says_disconnected_within(2200ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherCouncil, BriefHosts,
+                         testing::Values(CouncilPolicy::kMembers, CouncilPolicy::kServers));
 
 // These show that the first two clocks above start when they should: until then, a host did
 // acknowledge.
