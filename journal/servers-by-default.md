@@ -65,4 +65,4 @@ Under `servers`, seed 12 failed 7 of 3,000 calls before the changes for split ca
 restarted member behind a symmetric NAT that took 20 s to get in, for no known reason. After all changes, the fresh seed 4101 failed 1 of 3,000. That was the checker's
 fault: it gave a member whose kick waited no paths, even once that member had been elected. None lost or misordered an event.
 
-Seed 5203, with both councils drawn, failed 1 of 2,500. In its call 114 the larger part of a split call had a host only after 6.4 s, so that margin is still thin.
+Seed 5203, with both councils drawn, failed 1 of 2,500. In its call 114 the larger part of a split call had a host only after 6.4 s, because [two waits ran in a row](bugs/split-just-after-a-server-restarts.md).

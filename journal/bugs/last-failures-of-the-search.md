@@ -11,7 +11,7 @@ In all four, the peer says `disconnected` 5 s after the last moment at which, by
 | --- | --- | --- | --- |
 | 107336/3447 | Of the two voters that the host needs, one is cut off, and the other dies 50 ms before that one is back. Each has answered for the time until that death, so an event of then could be committed. The checker wants both in reach at one moment | 0.1 s | `WhoseVotersAnsweredInTurnSaysDisconnectedInTime` |
 | 107337/5062 | The host is cut off with its majority, loses that, and returns while it is leaving. A member then learns that it was able 1.1 s after the cut. The checker allows for such word only from a peer that stays | 0.04 s | `ThatReturnsAsItLeavesIsMissedInTime` |
-| 107303/3623, 107309/9015 | Hosts commit, and hand over within a second, to follow the root or to sleep. Then the majority dies. The checker counts from before the first of them, since it excepts only transfers that were ordered | up to 1.1 s | Still open: `KnownIssue.AMemberWhoseHostsHandedOverInARowIsDisconnectedInTime` |
+| 107303/3623, 107309/9015 | Hosts commit, and hand over within a second, to follow the root or to sleep. Then the majority dies. The checker counts from before the first of them, since it excepts only transfers that were ordered | up to 1.1 s | [Since mended in the peer](brief-hosts-put-off-disconnected.md) |
 
 **In the first two the checker was wrong, and the peers are unchanged.** In the first two stories a line of chat is acknowledged over a second into the time that the checker counted as having no host (`LastHost.Acknowledges*`).
 In the third, each host commits. To pass, a peer would have had to say `disconnected` under 4 s after a host had served, where the manual says 5 s.

@@ -1,4 +1,4 @@
-# A restarted successor hosted, and the transfer was refused (open in part)
+# A restarted successor hosted, and the transfer was refused
 
 **Found by** independent testing of [the fix for a refused transfer](refused-transfer-whose-successor-hosts.md). It is older than that fix.
 
@@ -24,11 +24,14 @@ The successor stands only with the host's whole log, so it has the entry however
 
 A story sweep of 1,530 transfers (two to four members, either kind of asker, crashes 0 to 500 ms in, restarts after 20 ms to 3 s) had 109 wrong answers before, and none after.
 
-**What is left.** A snapshot does not keep the entry. So a run that starts from one which was taken between the crown and its record owes nothing. The stored snapshot trails by 128 kB,
+**What that left.** A snapshot did not keep the entry. So a run that started from one which was taken between the crown and its record owed nothing. The stored snapshot trails by 128 kB,
 so that much chat at least must be committed while the successor cannot stand. In a call of eight who all flood the chat, with the successor's log messages lost for 3 s and a restart within 0.3 s,
-13 of 24 stories had the wrong answer. With the storing of snapshots patched out, the same 13 were acknowledged. The snapshot would have to keep the crown, which changes its format, and that was not tried.
-The expected failure is `KnownIssue.ATransferIsNotRefusedIfItsSuccessorHostsFromALaterSnapshot`.
+13 of 24 stories had the wrong answer. With the storing of snapshots patched out, the same 13 were acknowledged.
 
-**Tests.** `RestartedSuccessor` in `tests/stories/transfer_answers_test.cpp`.
+**Third fix.** The ledger keeps each member's open crown, and a new host reads its debt there, so it does not matter where its snapshot came from. The list comes last in a snapshot, and only if
+it has a crown, so older snapshots open unchanged. Under `members`, 9 of 10 swept restarts had the wrong answer before, and none after. Under `servers` the restarted successor of that story
+never hosts, so its refusal was true already. Holding snapshots back while a record is owed was not tried: a request whose asker has gone is never called off, so memory would have no bound.
+
+**Tests.** `RestartedSuccessor` in `tests/stories/transfer_answers_test.cpp`, and `Snapshot.KeepsACrownUntilItsRequestIsSettled`.
 
 **Cost.** One more entry for each requested transfer, of a new kind. It travels beside the crown, so it adds no round trip, but the successor's vote may wait for its write.
