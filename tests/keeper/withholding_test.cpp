@@ -71,6 +71,22 @@ TEST_P(Withholding, AStrangerCannotReviveTheLastMeetingByHostingIt) {
   EXPECT_THAT(lines_for(1), ElementsAre(">secret"));
 }
 
+TEST_P(Withholding, NorDoesAHeartbeatThatWaitedForAFrozenServer) {
+  chat(ada, "secret");
+  Bytes heartbeat;
+  bed.tap = [&](const Address& from, const Address& to, Bytes& datagram) {
+    if (from == ada.address && to == Bed::address_of(0)) heartbeat = datagram;
+    return from != ada.address;
+  };
+  ASSERT_TRUE(bed.run_until([&] { return !heartbeat.empty(); }));
+  bed.run_for(1s);
+  bed.tap = nullptr;
+  ada.is_up = false;
+  bed.now += kMeetingEndsAfter;
+  bed.server().handle_datagram(bed.now, ada.address, heartbeat);
+  EXPECT_THAT(lines_for(2), ElementsAre(">"));
+}
+
 TEST_P(Withholding, OnlyAModeratorDeletesAndThatMakesRoomOnDisk) {
   while (!ada.client.view().full) chat(ada, std::string(500, '.'));
   const size_t written = texts_on_disks();

@@ -228,6 +228,8 @@ void ControlLog::run_roles() {
   if (role_.is_starting()) start();
   if (alarm_.due() < replica_.now() - kOverslept) joiner_.on_woken();
   alarm_.clear();
+  // Before any heartbeat, which would make the keeper take the last meeting to be going on.
+  if (solitude_.outlasts_meeting() && leader()) leader()->replication().begin_meeting(alarm_);
   poll_departure();
   Alarm unused;
   replica_.keeper.poll(unused);

@@ -193,7 +193,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::TransferRecord transfers_{replica_};
   control::Follower follower_;
   control::Election election_;
-  control::KeeperElection keeper_election_{replica_};
+  control::Solitude solitude_{replica_};
+  control::KeeperElection keeper_election_{replica_, solitude_};
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
   control::Joiner joiner_;

@@ -105,6 +105,7 @@ class Client::Parts {
   Office office = Office::kNone;
   Refusal refusal = Refusal::kNone;
   LogEnd base;
+  Duration vacancy{};
   bool stays_connected = false;
   bool wants_view = false;
 
@@ -170,7 +171,7 @@ class Client::Parts {
       for (const Connection* b : quorum.members()) {
         const Verdict* first = verdict_of(*a);
         const Verdict* second = verdict_of(*b);
-        if (!first || !first->vote || !second || !second->vote || !a->verdict ||
+        if (!first || !first->vote || !second || !second->vote || !a->verdict || !b->verdict ||
             first->vote->tip < second->vote->tip || !a->report()) {
           continue;
         }
@@ -181,6 +182,7 @@ class Client::Parts {
         if (!is_lone) won.votes.push_back(*second->vote);
         certificate = won;
         base = a->verdict->end;
+        vacancy = std::min(a->verdict->host_silence, b->verdict->host_silence);
         base_key_ = a->log_key();
         if (a->verdict->may_take_back && !base_key_) reader.reset();
         if (reader) reader->aim_at(first->vote->tip.link);
@@ -338,6 +340,8 @@ Office Client::office() const { return parts_->office; }
 Refusal Client::refusal() const { return parts_->refusal; }
 
 LogEnd Client::base() const { return parts_->base; }
+
+Duration Client::vacancy() const { return parts_->vacancy; }
 
 void Client::disown_base() { parts_->base = {}; }
 

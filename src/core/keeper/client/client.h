@@ -147,6 +147,8 @@ class Client {
   Refusal refusal() const;
   // From kElected on: the log that this reign must build on.
   LogEnd base() const;
+  // From kElected on: how long the servers that voted had heard no host. view() may be older.
+  Duration vacancy() const;
   // For a reopener that takes the record back: base() is then empty.
   void disown_base();
   // Takes office after kElect or kOverrule.

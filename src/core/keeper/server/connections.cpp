@@ -114,7 +114,9 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
 std::optional<Connections::Heard> Connections::on_request(const Address& from, const Header& header,
                                                           ByteView datagram) {
   const auto found = table_.find(header.connection);
-  if (found == table_.end() || found->second.visitor.address != from) {
+  // A server that was frozen reads its socket before poll() has dropped what is idle.
+  if (found == table_.end() || found->second.visitor.address != from ||
+      found->second.heard + kIdleLifetime <= context_.now) {
     context_.send(from, encode(Header{Type::kReset, header.connection}));
     return std::nullopt;
   }

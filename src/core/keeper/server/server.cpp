@@ -179,8 +179,11 @@ class Server::Parts {
     const bool is_banned = record->tip().reign == reign &&
                            record->access().role_of(visitor.holder.member) == Role::kBanned;
     if (is_banned || host.founding.era < context.era()) return {reign, kUnseated};
-    record->host_heard_at = context.now;
-    if (record->promises().promised > reign) return {reign, kOutbid};
+    const bool is_outbid = record->promises().promised > reign;
+    // A host that cannot mark a new meeting must not revive the last.
+    if (!is_outbid || context.now - record->host_heard_at < kMeetingEndsAfter)
+      record->host_heard_at = context.now;
+    if (is_outbid) return {reign, kOutbid};
 
     size_t bytes = 0;
     for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);

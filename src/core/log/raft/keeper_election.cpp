@@ -425,8 +425,12 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
   const Ledger& ledger = replica_.whole_ledger();
-  const bool begins_meeting = !ledger.accounts().empty() &&
-                              (silence >= kMeetingEndsAfter || ledger.roster().members().empty());
+  const bool has_ended =
+      replica_.attendance.has_joined()
+          ? solitude_.may_have_missed_the_end() && client.vacancy() >= kMeetingEndsAfter
+          : silence >= kMeetingEndsAfter;
+  const bool begins_meeting =
+      !ledger.accounts().empty() && (has_ended || ledger.roster().members().empty());
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
   const Mandate mandate{

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/log/raft/election.h"
+#include "core/log/raft/solitude.h"
 
 namespace lanternhall::control {
 
@@ -32,7 +33,8 @@ class KeeperElection {
   // With a verdict, this peer has no place in the call.
   using Outcome = std::variant<std::monostate, Mandate, KeepersVote, Verdict>;
 
-  explicit KeeperElection(Replica& replica) : replica_(replica) {}
+  KeeperElection(Replica& replica, const Solitude& solitude)
+      : replica_(replica), solitude_(solitude) {}
 
   // Another member misses the host.
   void on_suspicion(const Contact& from, const Suspicion& suspicion);
@@ -142,6 +144,7 @@ class KeeperElection {
   void wait(Obstacle obstacle, Duration before_next_try);
 
   Replica& replica_;
+  const Solitude& solitude_;
   std::variant<Waiting, Standing, Checking, Reading, Claiming> state_;
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;

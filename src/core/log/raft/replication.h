@@ -81,6 +81,8 @@ class Replication {
 
   void append(const Entry& entry) { append(encode(entry)); }
   void append(ByteView body);
+  // For a host that has been away. The keeper stores the mark only if nobody has hosted meanwhile.
+  void begin_meeting(Alarm& alarm);
   void on_reply(const Contact& from, const AppendReply& reply);
   // Counts stored copies.
   void advance_commit();

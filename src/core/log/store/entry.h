@@ -96,7 +96,7 @@ struct Entry {
   PublicKey key{};        // the newcomer's
   Secret secret{};
   Signature signature{};
-  // In a term's first entry: the call's last meeting had ended. Newcomers start from here.
+  // In a council entry: the call's last meeting had ended. Newcomers start from here.
   bool begins_meeting = false;
 
   // What follows was added later. It comes last, after a byte of flags, and only if there is any.

@@ -1,0 +1,113 @@
+#include <gtest/gtest-spi.h>
+
+#include "stories/kept_calls.h"
+
+// A meeting ends although its last member's program runs on, asleep or offline.
+namespace lanternhall::story {
+namespace {
+
+using testing::ElementsAre;
+
+enum class Away : uint8_t { kAsleep, kOffline };
+
+class MeetingEnds : public testing::TestWithParam<std::tuple<Away, uint32_t>> {
+ protected:
+  void meet(const Names& names) {
+    call.join_all(names);
+    say(call, "ada", "earlier");
+    call.run_for(1s);
+  }
+  void go_away(const std::string& name, Duration length) {
+    std::get<Away>(GetParam()) == Away::kAsleep ? call.pause(name, length)
+                                                : call.partition({name}, length);
+  }
+  Names shown_to_a_stranger_by(const std::string& name) {
+    say(call, name, "later", 20s);
+    call.join("stranger");
+    say(call, "stranger", "hello");
+    EXPECT_THAT(call.chats(name), testing::Contains("earlier"));
+    return call.chats("stranger");
+  }
+
+  Story call{{.council = CouncilPolicy::kServers, .servers = std::get<uint32_t>(GetParam())}};
+};
+
+TEST_P(MeetingEnds, WhileItsLoneHostIsAway) {
+  meet({"ada"});
+  go_away("ada", 35s);
+  call.run_for(35s);
+  EXPECT_THAT(shown_to_a_stranger_by("ada"), ElementsAre("later", "hello"));
+}
+
+TEST_P(MeetingEnds, WhileItsHostIsAwayAndTheOtherHasVanished) {
+  meet({"ada", "bo"});
+  go_away("ada", 35s);
+  call.kill("bo");
+  call.run_for(35s);
+  EXPECT_THAT(shown_to_a_stranger_by("ada"), ElementsAre("later", "hello"));
+}
+
+TEST_P(MeetingEnds, WhileTheNextHostIsAway) {
+  meet({"ada", "bo"});
+  go_away("bo", 70s);
+  call.run_for(1s);
+  call.kill("ada");
+  call.run_for(69s);
+  EXPECT_THAT(shown_to_a_stranger_by("bo"), ElementsAre("later", "hello"));
+}
+
+TEST_P(MeetingEnds, WhileTwoAreAwayWhoComeBackTogether) {
+  meet({"ada", "bo"});
+  for (const char* name : {"ada", "bo"}) go_away(name, 35s);
+  call.run_for(35s);
+  EXPECT_THAT(shown_to_a_stranger_by("bo"), ElementsAre("later", "hello"));
+}
+
+TEST_P(MeetingEnds, NotInAShortBreak) {
+  meet({"ada"});
+  go_away("ada", 20s);
+  call.run_for(20s);
+  EXPECT_THAT(shown_to_a_stranger_by("ada"), ElementsAre("earlier", "later", "hello"));
+}
+
+TEST_P(MeetingEnds, NotIfAnotherHostedMeanwhile) {
+  meet({"ada", "bo"});
+  go_away("ada", 45s);
+  call.run_for(40s);
+  call.kill("bo");
+  call.run_for(5s);
+  EXPECT_THAT(shown_to_a_stranger_by("ada"), ElementsAre("earlier", "later", "hello"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, MeetingEnds,
+                         testing::Combine(testing::Values(Away::kAsleep, Away::kOffline),
+                                          testing::Values(1U, 3U)));
+
+TEST(MeetingGoesOn, AmongMembersWhoseServersAreDown) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy"});
+  say(call, "ada", "earlier");
+  call.set_rendezvous_up(false);
+  call.run_for(35s);
+  call.kill("ada");
+  call.set_rendezvous_up(true);
+  say(call, "bo", "later", 20s);
+  call.join("di");
+  EXPECT_THAT(call.chats("di"), ElementsAre("earlier", "later"));
+}
+
+TEST(MeetingOfVoters, KnownIssueEndsWhileAllOfThemSleep) {
+  Story call(seated_members());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(5s);
+  say(call, "ada", "earlier");
+  for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 35s);
+  call.run_for(35s);
+  say(call, "ada", "later", 20s);
+  call.join("di");
+  say(call, "di", "hello");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(call.chats("di").at(0), "earlier"), "earlier");
+}
+
+}  // namespace
+}  // namespace lanternhall::story
