@@ -7,7 +7,7 @@ It cannot tell that from everyone else's death, so it rightly goes on hosting. T
 before `disconnected` were counted from there. `Status` now also counts them from when it last heard any member.
 
 That still failed one run in 16, when the election took 5.2 s at 20% loss. But the keeper's probes tell the host much sooner that
-others are alive and miss it, so it no longer waits to be replaced.
+others are alive and miss it, so it no longer waits to be replaced. None of 24 runs then failed.
 
 A host that keeps a smaller part of the call still hears members, so that part says it after about 8 s. To mend that, a replaced
 host would have to date its loss from when the others fell silent, and tell its part so. That is not built.
