@@ -68,7 +68,6 @@ bool is_on_a_full_disk(const fs::path& folder) {
          fs::is_directory(existing, error) && access(existing.c_str(), W_OK) == 0;
 }
 
-// A rendezvous that needed no disk before must still start without one.
 fs::path default_folder(const Address& bound, bool is_passing) {
   fs::path folder;
   try {
@@ -78,11 +77,8 @@ fs::path default_folder(const Address& bound, bool is_passing) {
     return folder;
   } catch (const std::runtime_error& error) {
     if (!folder.empty() && is_on_a_full_disk(folder)) return folder;
-    tell(
-        fmt::format("there is no state folder ({}), so this server keeps no logs, and only calls "
-                    "with --council members can use it. Give one with --state-dir",
-                    error.what()));
-    return {};
+    throw std::runtime_error(printable(fmt::format(
+        "there is no folder for calls' logs ({}). Give one with --state-dir", error.what())));
   }
 }
 
@@ -96,7 +92,7 @@ KeeperProgram::KeeperProgram(EventLoop& loop, const KeeperOptions& options, cons
       path_(options.state_dir.empty() ? default_folder(bound, is_passing)
                                       : fs::path(options.state_dir)),
       is_passing_(is_passing && options.state_dir.empty()) {
-  if (!path_.empty()) open();
+  open();
 }
 
 void KeeperProgram::open() {

@@ -29,7 +29,6 @@ class KeeperProgram {
   void handle_datagram(const Address& from, const Address& source, ByteView datagram) {
     if (service_) service_->handle_datagram(from, source, datagram);
   }
-  // Empty if it keeps no logs.
   std::string folder() const { return path_; }
   // Among --servers, from 0.
   size_t place() const { return options_.server; }

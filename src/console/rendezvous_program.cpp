@@ -51,7 +51,7 @@ std::string metrics_of(const web::ServerCounters& total) {
 web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound,
                           const KeeperProgram& keeper) {
   web::Greeting greeting{.udp_port = bound.port,
-                         .has_keeper = !keeper.folder().empty(),
+                         .has_keeper = true,
                          .urls = options.urls,
                          .place = keeper.place(),
                          .turn_urls = options.turn_urls};
@@ -116,7 +116,7 @@ class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output
       line["http"] = to_string(web_->address());
       words += fmt::format("\nthe page is at http://{}/", to_string(web_->address()));
     }
-    if (!keeper_.folder().empty()) line["state_dir"] = keeper_.folder();
+    line["state_dir"] = keeper_.folder();
     std::fputs((json ? line_of(line) : words + '\n').c_str(), stdout);
     std::fflush(stdout);
   }

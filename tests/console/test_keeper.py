@@ -204,12 +204,12 @@ def test_restoring_is_obeyed_once_and_allows_a_new_key(call: Call, server: Serve
 
 
 @pytest.mark.parametrize("home", ["", "/dev/null"])
-def test_with_no_home_it_still_introduces(call: Call, home: str) -> None:
+def test_with_no_home_it_asks_for_a_folder(call: Call, home: str) -> None:
     command = ["env", "-i", f"HOME={home}", PROGRAM, "rendezvous", "--json", "--listen=127.0.0.1:0"]
     process = call.network.spawn(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-    assert process.stdout and process.stderr
-    assert "state_dir" not in json.loads(process.stdout.readline())
-    assert b"keeps no logs" in process.stderr.readline()
+    output, log = process.communicate()
+    assert (process.returncode, output) == (1, b"")
+    assert b"Give one with --state-dir" in log
 
 
 def test_a_server_on_a_full_disk_starts_and_waits_for_room(call: Call) -> None:
