@@ -48,7 +48,7 @@ host, and one for the first write. Members need two, after a longer wait. The de
 30 to 80 ms plus the access link. A shorter probe is the obvious lever, but it would unseat more healthy hosts on lossy links, and has not been tried.
 The 0.28% has not been traced.
 
-## What the search and a tester found
+## What the search and other tests found
 
 `lanternhall search --council servers` lost or misordered no event in about 7,500 calls, in which any number of members' disks and one server's may go bad.
 

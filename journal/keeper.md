@@ -89,10 +89,10 @@ off another datagram, and the network's repeats made that grow without bound.
 The fuzzer found a second storm after some 70,000 runs. Two servers that disagreed about a run each answered a
 request with a greeting, and a greeting with a request. A greeting now sets nothing off.
 
-A tester who followed the manual grew a lone server to three, and every call stopped, since its invite named one
+When a lone server was grown to three by the manual, every call stopped, since its invite named one
 server. Our test of that had given the client all three addresses. A server's greeting to a client now lists them.
 
-The same tester found three more. A backup from before a new invite shut out even the moderator, whose secret it
+Following the manual found three more. A backup from before a new invite shut out even the moderator, whose secret it
 did not know, so a client now names its earlier secrets too. After three servers became one, clients still counted
 the dead two. And a server that has just started says that it has heard no host for a day, which can end a meeting.
 
