@@ -6,6 +6,42 @@ The simulator's checker and the process tests were written by the code's authors
 share its blind spots. `tests/outside` was written from the documents alone. Over 400 calls went
 through it, of up to 36 episodes each. [promises.md](../docs/promises.md) says how each promise is checked.
 
+## Before 0.5.0
+
+The servers had become the default council, and pages had sound and picture. A tester who wrote none of that recorded what real clients
+sent and got back. The scripts are not in the repository, but most finds became tests.
+
+**Method.** Four members chatted while a moderator muted, unmuted and deleted. Each episode killed, paused, cut off or ended any number of members and
+servers, and restarted them on intact, old or empty disks. A lone server kept its disk, and of three only one got a bad one, as did one member under `members`. About a third of the calls had
+10% loss. Under `servers`, every live member had to get a line acknowledged *during* the fault if a quorum of servers ran, and otherwise had to say `disconnected`. Under
+`members` a host was demanded only after the fault. The record was checked for one order, no gap, one answer for each request, each acknowledged line at its index, a fate for each unsaved
+line, and no `forgotten` event without a deletion. Five faults that were planted in a record were each reported.
+
+The mixed calls had two Chromium pages with cameras and two runs of the program, with no loss, cuts or mutes. Pages were closed and opened again, and after each episode had to hear and see each other.
+
+| clients | council | servers | calls | episodes | acknowledged requests | wait for a line during a fault, median / longest |
+| --- | --- | --- | --- | --- | --- | --- |
+| The program | `servers` | 1 | 15 | 190 | 23,652 | 0.06 / 4.0 s |
+| The program | `servers` | 3 | 15 | 216 | 26,513 | 0.06 / 4.6 s |
+| The program | `members` | 1 | 7 | 176 | 17,445 | |
+| The program | `members` | 3 | 7 | 185 | 17,257 | |
+| Mixed | both | 1 or 3 | 3 | 56 | 1,188 | |
+
+No check broke. All eight finds came from 56 plain stories, most of them written after reading the code behind a promise:
+
+| find | outcome |
+| --- | --- |
+| A meeting whose last member only shut her lid never ended, so next week's newcomer got its chat | Fixed under `servers` |
+| [A deletion spared lines that were waiting](bugs/deletion-spares-waiting-lines.md) | Fixed |
+| [A line that was called lost was saved](bugs/line-called-lost-is-saved.md) | Fixed for its author |
+| [An unmute that waits leaves a deputy unheard](bugs/waiting-unmute-leaves-a-deputy-unheard.md) | **Open** |
+| [A change of council froze a waiting kick, and with it the chat](bugs/change-of-council-freezes-a-waiting-kick.md) | Fixed |
+| [One refusal locked a moderator's link out of a browser](bugs/moderators-link-after-a-refusal.md), in two ways | Fixed |
+| [A page is a stranger at its server's partner](bugs/page-is-a-stranger-at-a-partner.md) | **Open** |
+
+A native listener got no packet from a muted page: not after a reload, a mute given while it was closed, or one that waited for the server. Chat expired at one server and at three,
+whose wall clocks were moved on by days. But a member that has expired lines may still hand them to another who missed them. Firefox, screens, NATs and calls of over five were not tried.
+
 ## Before 0.3.0
 
 The documents had gained promises that nothing outside checked: groups cut off one way, full and hung disks, the roll

@@ -6,7 +6,8 @@
 
 **Cause.** `UnsavedLines` gave up the lines of any author who was dropped. But a dropped run rejoins by itself, and its requests still stand.
 
-**Fix.** A member keeps its own lines when it is dropped. The others cannot know whether it will return, so for them `lost` means only
-that the author has gone, and the manual now says so.
+**Fix.** A member keeps its own lines when it is dropped.
+
+**Still open.** The others cannot know whether it will return. If they had seen the line, they are told that it is `lost`, and may then get it after all.
 
 **Test.** `Unsaved.AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost`.
