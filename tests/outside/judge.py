@@ -14,8 +14,8 @@ CHECKS = (
     # Promise 2
     events.acked_survives, events.one_order, events.no_gaps, events.at_most_once,
     events.one_answer, events.senders_order, tree.one_host, histories.one_history,
-    histories.history_has_cause, roots.minority_settles_nothing, alone.waits_for_second_disk,
-    alone.alone_by_right, alone.waits_for_hosts_disk, events.membership, events.leave_is_logged,
+    histories.history_has_cause, roots.minority_settles_nothing, alone.outlives_its_fellow,
+    alone.alone_by_right, alone.outlives_hosts_disk, events.membership, events.leave_is_logged,
     events.moderators_only, media.mute_holds, media.kick_holds, histories.kick_changes_invite,
     orders.kick_binds_who_knows, orders.mute_reaches_receivers, roots.outlives_a_disk,
     # Promise 3

@@ -110,7 +110,8 @@ def pair_record() -> list[Json]:
               entry("episode", 6, healed=END - 1, until=END, kind="faults", label="", loss=0),
               entry("fault", 12, until=14, kind="pause", names=["bo"]),
               event(25, 3, "state", state="disconnected"),
-              event(26, 4, "state", state="disconnected")]
+              event(27, 3, "host", name="bo", term=2),
+              *(event(27, run, "state", state="connected") for run in (3, 4))]
     for run, (seat, start, end, signal) in enumerate((
             (ADA, 0, 20, "KILL"), (BO, 0, 1, "TERM"), (BO, 5, 7, "KILL"),
             (BO, 10, END + 1, "KILL"))):

@@ -233,14 +233,14 @@ PLANTED: dict[str, dict[str, Plant]] = {
 }
 
 PLANTED_IN_A_PAIR: dict[str, dict[str, Plant]] = {
-    "waits_for_second_disk": {
-        "acked while the other is dead": retime(9, event="acked", index=2),
-        "acked while the other is frozen": retime(13.5, event="acked", index=3),
-        "applied": add(event(9, ADA, "applied", index=2, kind="chat", text="at 8")),
+    "outlives_its_fellow": {
+        "late while the other is dead": retime(14.1, event="acked", index=2),
+        "late while the other is frozen": retime(19.1, event="acked", index=3),
+        "never": drop(event="acked", index=2),
     },
-    "waits_for_hosts_disk": {
-        "resumed": add(event(26, 3, "host", name="bo", term=2)),
-        "silent": drop(state="disconnected", run=4),
+    "outlives_hosts_disk": {
+        "waits": drop(state="connected", run=4),
+        "gives up": add(event(27.5, 3, "state", state="disconnected")),
     },
     "alone_by_right": {
         "held until the other is back": retime(5.1, event="acked", index=1),

@@ -14,7 +14,6 @@ constexpr uint32_t kFailingAfterRequests = 3;
 constexpr size_t kMostMovesTold = 8;
 
 constexpr Duration kFirstRetry = 250ms;
-constexpr Duration kAnswerWithin = 500ms;
 constexpr Duration kSoonestRetry = 30ms;
 constexpr uint32_t kQuickRetries = 3;
 constexpr Duration kEagerSeekerRetry = 800ms;

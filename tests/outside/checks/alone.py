@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 from math import inf
 
-from tests.outside.checks.events import ORDERED
 from tests.outside.checks.media import RECOVERY_LIMIT_S
 from tests.outside.history import History, Run
+from tests.outside.silences import SILENCING
 from tests.outside.spans import Span, without
 from tests.outside.tally import Tally
 
@@ -37,29 +37,27 @@ def _without_second_disk(history: History) -> Iterator[tuple[Run, Span]]:
             yield from ((run, (fault["t"] + SIGNAL_S, end)) for run in pair)
 
 
-def waits_for_second_disk(history: History, tally: Tally) -> None:
-    """While its only fellow voter is dead, frozen or cut off, nothing new is applied or acked."""
+def outlives_its_fellow(history: History, tally: Tally) -> None:
+    """While its only fellow voter is dead, frozen or cut off, a member's chat is acked in 6 s."""
     for run, (start, end) in _without_second_disk(history):
-        applied = {event.get("text") for event in run.printed("applied", end)
-                   if event["kind"] == "chat"}
-        for request in run.asked(*ORDERED):
-            if start < request.sent[0] < end:
-                acked = request.fate == "acked" and request.answers[0]["t"] < end
-                tally.expect(not acked and request.line.get("text") not in applied, request.sent[0],
-                             f"{run} settled {request.line['request']} on its own disk alone")
+        troubles = history.faults(run.name, *SILENCING)
+        for request in run.asked("chat"):
+            sent = request.sent[0]
+            acked = request.answers[0]["t"] if request.fate == "acked" else history.end
+            if start < sent < end:
+                for wait in without((sent, min(acked, run.stop)), troubles):
+                    tally.expect_shorter(wait, RECOVERY_LIMIT_S,
+                                         f"{run} had {request.line['request']} waiting for")
 
 
-def waits_for_hosts_disk(history: History, tally: Tally) -> None:
-    """While the host of two runs on a bad folder, all say `disconnected` and nothing goes on."""
+def outlives_hosts_disk(history: History, tally: Tally) -> None:
+    """Though the host of two comes back with a bad folder, both are connected again."""
     for found in (run for run in history.runs if run.state == "found"):
         bad = [run for run in history.lives(found.name) if run.number < found.number][-1]
         end = bad.stop - SIGNAL_S
         for run in history.running(end):
-            news = [event for kind in ("host", "applied", "acked")
-                    for event in run.printed(kind, end) if event["t"] > bad.start + AT_ONCE_S]
-            tally.expect(not news, end, f"{run} went on without the folder of {bad}: {news[:1]}")
-            said = any(since < end < until for since, until in run.in_state("disconnected"))
-            tally.expect(said, end, f"{run} did not say that it was disconnected")
+            goes_on = any(since < end < until for since, until in run.in_state("connected"))
+            tally.expect(goes_on, end, f"{run} waited for the folder of {bad}")
 
 
 def alone_by_right(history: History, tally: Tally) -> None:
