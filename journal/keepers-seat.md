@@ -17,6 +17,21 @@ overwrite a follower's tail. Letting the servers rewind was rejected, since chan
 
 `models/seats.pml` has these rules, with three members and four elections, writes or faults. It leaves out reopening, snapshots and the importer.
 
+## A folder's run must precede the votes
+
+The election of a council of two was added to the model without another run of Spin, which then found this. A gets the votes of the keeper and the
+third member in term 2. B wins term 3 with the keeper, acknowledges an entry, restarts with an old folder, and votes for A in term 2. A has every vote, and lacks the entry.
+
+The new rule was the first suspect, but it only brought the trace within the scene's four steps. One more than a majority outweighs an old folder only if the
+other voters answer for the time at which that folder's run began. So a folder counts only if its run began before every vote.
+
+The model lacked that rule, and the code had half of it. A candidate counted only the folders that it had heard before it stood, which refuses Spin's own trace. But it stands
+after the keeper's vote arrives, and that may be seconds late. `AnOldFolderAndALateVoteOfTheKeeperElectNobody` delays it by 1.5 s, and an ordinary pair
+lost an acknowledged line and used its index again. A folder must now have been heard before the candidate sent the write that confirms the keeper's vote. One that comes later
+costs another term. Taking out the election of two would have left the pair's loss, and a shorter wait for the keeper would only have made it rarer.
+
+With the rule, the same scene holds in all of its 7.3 million states. It has one fault, so it cannot show the pair's trace, which needs two restarts at different times.
+
 ## What the random faults found
 
 A member that joined while the keeper was down began at a snapshot beyond the keeper's log. As the host of a pair it could never bring the keeper up to

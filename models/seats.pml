@@ -58,6 +58,11 @@
 #else
 #define ONE_MORE_FOLDER_THAN_A_MAJORITY 1
 #endif
+#ifdef WITHOUT_A_FOLDERS_RUN_PRECEDES_THE_VOTES
+#define A_FOLDERS_RUN_PRECEDES_THE_VOTES 0
+#else
+#define A_FOLDERS_RUN_PRECEDES_THE_VOTES 1
+#endif
 
 #define KEEPER 8
 #define JOINT 16 /* the keeper must agree, besides a majority of the seats */
@@ -83,6 +88,7 @@ byte made = 2;
 typedef Member {
   byte term, last, role, commit, base;
   byte tally;  /* who has voted for it, or has stored its last entry */
+  byte late;   /* who has restarted since its first vote, and so may have forgotten a later term */
   byte folders /* who has voted from a folder, in a later run */
 };
 Member member[3];
@@ -105,14 +111,15 @@ hidden byte i, set;
 
 inline step_down(p) {
   member[p].role = 0; member[p].commit = 0; member[p].base = 0;
-  member[p].tally = 0; member[p].folders = 0;
+  member[p].tally = 0; member[p].folders = 0; member[p].late = 0;
   if :: writer == p -> writer = 3 :: else fi
 }
 
 inline count(p, seat) {
   if
   :: (NOW(p).held | KEEPER) & (seat) -> member[p].tally = member[p].tally | (seat)
-  :: else -> member[p].folders = member[p].folders | (member[p].role == HOST -> 0 : seat)
+  :: else ->
+     member[p].folders = member[p].folders | (member[p].role == HOST -> 0 : (seat) & ~member[p].late)
   fi;
   if
   :: member[p].role == HOST && is_quorum(p, member[p].tally) ->
@@ -245,7 +252,12 @@ inline stand(p, step) {
 inline restart(who) {
   may_fail = 0; steps--;
   for (i : 1 .. made - 1) { entry[i].held = entry[i].held & ~(A_SEAT_BELONGS_TO_ONE_RUN -> who : 0) }
-  for (i : 0 .. 2) { if :: has(who, i) -> step_down(i) :: else fi }
+  for (i : 0 .. 2) {
+    if
+    :: has(who, i) -> step_down(i)
+    :: else -> member[i].late = (member[i].role == CANDIDATE && A_FOLDERS_RUN_PRECEDES_THE_VOTES -> who : 0)
+    fi
+  }
 }
 
 /* One member, or all three, restart. That one's folder is as it was at the beginning. */

@@ -34,16 +34,16 @@ void KeeperMachine::arm_timer() {
   });
 }
 
-void KeeperMachine::carry(const Node& member, std::function<void()> arrive) {
+void KeeperMachine::carry(const Node& member, Duration held, std::function<void()> arrive) {
   const Network& network = call_.network;
   if (!call_.reaches_keeper(member) || call_.random.chance(network.loss)) return;
-  call_.at(call_.now() + network.round_trip / 2 + call_.random.between({}, network.jitter),
+  call_.at(call_.now() + held + network.round_trip / 2 + call_.random.between({}, network.jitter),
            std::move(arrive));
 }
 
 void KeeperMachine::transmit(const Node& from, ByteView datagram) {
   const Address source = Address::v4(0x02000000 + (from.number() << 8), 1 + from.number());
-  carry(from, [this, source, bytes = Bytes(datagram.begin(), datagram.end())] {
+  carry(from, {}, [this, source, bytes = Bytes(datagram.begin(), datagram.end())] {
     server_.handle_datagram(now(), source, bytes);
     arm_timer();
   });
@@ -51,7 +51,8 @@ void KeeperMachine::transmit(const Node& from, ByteView datagram) {
 
 void KeeperMachine::send(const Address& to, ByteView datagram) {
   Node& member = call_[to.port - 1];
-  carry(member, [&member, bytes = Bytes(datagram.begin(), datagram.end())] {
+  const Duration held = hold ? hold(member) : Duration{};
+  carry(member, held, [&member, bytes = Bytes(datagram.begin(), datagram.end())] {
     member.input([bytes](ControlLog& log) { log.on_keeper_datagram(address(), bytes); });
   });
 }

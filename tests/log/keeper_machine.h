@@ -17,9 +17,12 @@ class KeeperMachine final : private keeper::Server::Output {
   void roll_back_to(Time time);
   void transmit(const Node& from, ByteView datagram);
 
+  // Extra delay for a datagram to that member.
+  std::function<Duration(const Node&)> hold;
+
  private:
   void send(const Address& to, ByteView datagram) override;
-  void carry(const Node& member, std::function<void()> arrive);
+  void carry(const Node& member, Duration held, std::function<void()> arrive);
   void arm_timer();
   Time now() const;
 

@@ -160,6 +160,40 @@ TEST(Seats, AnOldCopyOfALoneMembersFolderGoesOnWithEveryEvent) {
   EXPECT_THAT(call[0].chats(), ElementsAre("after the copy", "restored"));
 }
 
+// The path from the keeper to a restarted member stalls and then fails, at each datagram in turn.
+// One of them completes a vote that the other member has since outbid, and then forgotten.
+TEST(Seats, AnOldFolderAndALateVoteOfTheKeeperElectNobody) {
+  for (int late = 1;; ++late) {
+    ASSERT_LT(late, 300) << "the restarted member is never elected";
+    SCOPED_TRACE(late);
+    Call call;
+    call.gather(2);
+    const StoredState copy = call[1].disk;
+    int sent = 0;
+    call.keeper.hold = [&](const Node& to) {
+      return &to == &call[0] && ++sent >= late ? 1500ms : 0ms;
+    };
+    call[1].reaches_keeper = false;
+    call[0].start();
+    ASSERT_TRUE(call.run_until([&] { return sent >= late; }, 1min));
+    if (call[0].hosts()) break;
+
+    call.isolate(call[0]);
+    call[1].reaches_keeper = true;
+    ASSERT_TRUE(says(call, call[1], "acknowledged"));
+    call[1].restore_folder(copy);
+    for (const auto& node : call.nodes()) node->reaches_keeper = false;
+    call.heal();
+    call[1].start();
+    call[0].chat("later");
+    call.run_for(10s);
+    for (const auto& node : call.nodes()) node->reaches_keeper = true;
+
+    ASSERT_TRUE(call.converges(30s)) << call.describe();
+    ASSERT_THAT(call[0].chats(), ElementsAre("acknowledged", "later"));
+  }
+}
+
 TEST(Seats, AStrangerIsNotGivenTheChatOfAnEarlierMeeting) {
   for (const bool power_cut : {false, true}) {
     Call call;

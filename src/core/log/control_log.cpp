@@ -278,7 +278,8 @@ void ControlLog::poll_elections() {
   if (fetcher_.stuck() && replica_.attendance.has_joined())
     keeper_election_.catch_up(fetcher_.has_asked_everyone());
   const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);
-  if (const auto* vote = std::get_if<KeepersVote>(&outcome)) election_.on_keepers_vote(vote->term);
+  if (const auto* vote = std::get_if<KeepersVote>(&outcome))
+    election_.on_keepers_vote(vote->term, vote->as_of);
   if (const auto* mandate = std::get_if<Mandate>(&outcome)) lead(*mandate);
   if (const auto* verdict = std::get_if<Verdict>(&outcome))
     stop(*verdict == Verdict::kKicked ? Standing::kKicked : Standing::kRefused, explain(*verdict),

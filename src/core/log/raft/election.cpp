@@ -35,10 +35,13 @@ Suspicion Election::own_suspicion() const {
 void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   const LogStore& store = replica_.store;
   if (takes_part() && electors(store).contains(from.id)) {
+    const Seat run{from.id, from.boot};
+    const auto known = std::ranges::find(suspecters_, run, &Suspecter::run);
+    const Time first_heard = known == suspecters_.end() ? replica_.now() : known->first_heard;
     std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
     // One from an earlier term may have been answered by this one. Its sender is told the term.
     if (suspicion.term >= store.term()) {
-      suspecters_.push_back({{from.id, from.boot}, suspicion, replica_.now()});
+      suspecters_.push_back({run, suspicion, replica_.now(), first_heard});
     }
   } else if (suspecting() && !suspicion.is_reply) {
     // The sender's log gives this peer a seat, and may be the newer one.
@@ -127,7 +130,14 @@ Term Election::wants_keeper_for() const {
   return wants_keeper_ ? own_suspicion().term + 1 : 0;
 }
 
-void Election::on_keepers_vote(Term term) {
+// A folder stands in only if its run began before every vote. Otherwise the run before it may have
+// won a later term with those same voters, and an old folder would not show that.
+void Election::on_keepers_vote(Term term, Time as_of) {
+  const auto is_late = [&](const Suspecter& other) {
+    return other.first_heard > as_of && !replica_.store.council().contains(other.run);
+  };
+  std::erase_if(suspecters_, is_late);
+  if (candidacy_) std::erase_if(candidacy_->stand_ins, is_late);
   if (takes_part() && term > replica_.store.term() && electable(replica_.store.end())) stand(term);
   if (candidacy_ && candidacy_->term == term) candidacy_->has_keeper = true;
 }
@@ -202,7 +212,7 @@ bool Election::electable(const LogEnd& log, bool with_keeper) const {
   if (with_keeper) tally.add_keeper();
   if (store.end() <= log)
     tally.add(replica_.seat(), by_disks, has_forgotten(replica_.seat(), own_suspicion()));
-  for (const auto& [run, said, heard] : suspecters_) {
+  for (const auto& [run, said, heard, first_heard] : suspecters_) {
     if (said.log <= log) tally.add(run, by_disks, has_forgotten(run, said));
   }
   return tally.elects();

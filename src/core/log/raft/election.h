@@ -40,7 +40,8 @@ class Election {
   void stand(Term term);
   // The term in which this peer stands, or would stand now if it had the keeper's vote. Or 0.
   Term wants_keeper_for() const;
-  void on_keepers_vote(Term term);
+  // The keeper had voted in no later term at `as_of`.
+  void on_keepers_vote(Term term, Time as_of);
 
   // `may_resume`: the keeper knows of nothing newer than this log, so folders may vote.
   std::optional<Mandate> poll(Alarm& alarm, bool may_resume);
@@ -50,6 +51,7 @@ class Election {
     Seat run;
     Suspicion said;
     Time heard;
+    Time first_heard = kLongAgo;
   };
   struct Candidacy {
     Term term = 0;

@@ -417,7 +417,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
       wait(Obstacle::kNone, {});
     } else {
       client.claim();
-      state_ = Claiming{standing.reign.term, replica_.now() + kIdlePatience};
+      state_ = Claiming{standing.reign.term, replica_.now(), replica_.now() + kIdlePatience};
     }
     return {};
   }

@@ -22,6 +22,7 @@ inline constexpr std::string_view kKeeperReplaced =
 // For an election in which members vote too.
 struct KeepersVote {
   Term term = 0;
+  Time as_of;  // it had voted in no later term by then, however late its answer came
 };
 
 // Elections where the keeper is the council. Any member may stand, in turn: the root, then the
@@ -103,6 +104,7 @@ class KeeperElection {
   // It has the keeper's vote, which counts beside those of members once it has written there.
   struct Claiming {
     Term term;
+    Time began;
     Time ends;
     bool is_counted = false;
   };

@@ -119,8 +119,8 @@ KeeperElection::Outcome KeeperElection::step(const Claiming& claiming, Alarm& al
   }
   alarm.no_later_than(replica_.now());
   if (!std::holds_alternative<Claiming>(state_)) return {};
-  state_ = Claiming{claiming.term, replica_.now() + kIdlePatience, true};
-  return KeepersVote{claiming.term};
+  state_ = Claiming{claiming.term, claiming.began, replica_.now() + kIdlePatience, true};
+  return KeepersVote{claiming.term, claiming.began};
 }
 
 // Members may have acknowledged any event in a folder, and another history need not have it.
