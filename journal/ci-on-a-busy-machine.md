@@ -30,6 +30,10 @@ We first took all six for noise. None was only that.
 | `test_deaths`: no gap to judge | The victim had nobody below it by the time that it was killed | It judges every survivor |
 | The swarm's housemates | 168 sanitized peers take ten cores, and the test's weight was five. It could never have passed on two | `swarm --shard` now works with `--machines`, and the same calls are played in turns |
 
+A later run reported three lost entries in `test_three_servers_lose_nothing_as_each_loses_its_disk`, and under load that failed 17 times of 90.
+Nothing was lost. The test's newcomer read from one server, which could still be copying the last entries from the other. It now stands for
+election, as a real first arrival does, and so reads the newest log of a quorum. That failed 0 times of 90.
+
 ## Time
 
 The sanitized simulator is the largest cost. We guessed that the allocator was to blame, and it is not: one scenario took 170 CPU-seconds,

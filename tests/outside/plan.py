@@ -116,8 +116,8 @@ def tiny_plan(seed: int, size: int) -> Plan:
     """A call of two or three, through each loss that docs/control-log.md says it survives.
 
     So the host of two is never killed for good, one disk at most is bad at a time, and that disk
-    holds nothing that its owner acknowledged alone. A bad disk of the host of two must stop the
-    call, so it is only mislaid.
+    holds nothing that its owner acknowledged alone. The host of two gets its own folder back after
+    a bad one.
     """
     draw = random.Random(f"{seed}/{size}")
     restarts = ("restart_intact", "restart_old", "restart_empty")

@@ -72,7 +72,7 @@ class Steps:
             await self._call.start(member, step.action.removeprefix("restart_"))
 
     async def _mislay(self, member: Member, step: Step) -> None:
-        """It comes back with a bad folder. A `mislay` must stop the call, and a `risk` may."""
+        """It comes back with a bad folder. After a `mislay` it always finds its own again."""
         how, _, disk = step.action.partition("_")
         with self._fault(step.action, member):
             await member.process.end(SIGKILL)

@@ -4,8 +4,8 @@
 //
 // Once every call is open, it prints a JSON line each half second with the waits of the entries
 // that were stored in it, and the boot clock's time at which the newest was written. When stdin
-// ends it stops writing, lets a newcomer read each call, and prints how many stored entries were
-// lost. The servers must be on loopback.
+// ends it stops writing, has a newcomer elected in each call, and prints how many stored entries
+// those lack. The servers must be on loopback.
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -94,6 +94,7 @@ class Load {
   void attend(Call& call) {
     if (!call.client) return;
     Client& client = *call.client;
+    if (call.is_read && client.office() != Office::kStanding) return finish(call);
     if (client.office() == Office::kRefused)
       throw std::runtime_error(std::string(explain(client.refusal())));
     if (client.office() == Office::kElected) {
@@ -102,7 +103,7 @@ class Load {
     }
     client.poll(loop_.now());
     call.timer.set(client.deadline());
-    if (call.is_read && !client.is_reading()) return finish(call);
+    if (call.is_read && client.office() != Office::kStanding) return finish(call);
     if (call.stored == 0 && client.stored() > 0) {
       call.stored = 1;
       if (++open_ == wanted_) ticker_.set(next_write_ = next_report_ = loop_.now());
@@ -159,7 +160,8 @@ class Load {
     Call& call = calls_[reading_++];
     call.connect();
     call.is_read = true;
-    if (call.client) call.client->read(0);
+    // A plain read asks one server, which may lag. A winner reads the newest log of a quorum.
+    if (call.client) call.client->stand({Purpose::kElect, {0, 2}});
     call.timer.set(loop_.now());
   }
 
