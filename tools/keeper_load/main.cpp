@@ -94,16 +94,22 @@ class Load {
   void attend(Call& call) {
     if (!call.client) return;
     Client& client = *call.client;
-    if (call.is_read && client.office() != Office::kStanding) return finish(call);
+    // A keeper that has forgotten elects nobody, but shows what it still holds.
+    if (call.is_read && client.office() == Office::kRefused &&
+        client.refusal() == Refusal::kMustReopen) {
+      client.resign();
+      client.read(0);
+    }
     if (client.office() == Office::kRefused)
       throw std::runtime_error(std::string(explain(client.refusal())));
-    if (client.office() == Office::kElected) {
+    if (!call.is_read && client.office() == Office::kElected) {
       client.open(
           {.access = {Change::link(real_suite(), call.secret)}, .entries = {{1, body_at(1)}}});
     }
     client.poll(loop_.now());
     call.timer.set(client.deadline());
-    if (call.is_read && client.office() != Office::kStanding) return finish(call);
+    if (call.is_read && client.office() != Office::kStanding && !client.is_reading())
+      return finish(call);
     if (call.stored == 0 && client.stored() > 0) {
       call.stored = 1;
       if (++open_ == wanted_) ticker_.set(next_write_ = next_report_ = loop_.now());
