@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/membership/ledger.h"
-
 namespace lanternhall {
 namespace {
 
@@ -58,7 +56,7 @@ void Status::note_host() {
   // Word of a host may come only every 2 s. While it is the root, its packets show that it lasts.
   const bool feeds = call_.host == context_.place.source && !upstream_.is_root();
   host_seen_at_ = std::max({host_seen_at_, call_.hosted_at, feeds ? fresh_at_ : kLongAgo});
-  const control::Position answer = call_.ledger ? call_.ledger->last_answer() : 0;
+  const control::Position answer = call_.last_answer();
   const bool has_answered = std::exchange(last_answer_, answer) < answer;
   if (has_answered || host_seen_at_ >= tenure_since_ + kTimeToServe) hosts_since_served_ = 0;
   if (hosts_since_served_ == 0) served_at_ = std::max(served_at_, host_seen_at_);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/keeper/wire/encoding.h"
+
 namespace lanternhall::fuzzing {
 namespace {
 
@@ -27,6 +29,7 @@ void Room::Seat::tick(Time now) {
 }
 
 Room::Room() {
+  keeper_.start(now_ - 1min);  // One that has just started holds elections back.
   for (size_t seat = 0; seat < kPeers; ++seat) {
     seats_[seat].room = this;
     seats_[seat].number = seat;
@@ -65,7 +68,13 @@ void Room::arrive(Datagram& datagram) {
   if (meddle) meddle(datagram);
   // An exact fit, so that the sanitizer sees any read past the end.
   datagram.bytes.shrink_to_fit();
-  if (datagram.to == address(kPeers)) server_.handle_datagram(now_, datagram.from, datagram.bytes);
+  if (datagram.to == address(kPeers)) {
+    if (keeper::is_keeper_datagram(datagram.bytes)) {
+      keeper_.handle_datagram(now_, datagram.from, datagram.bytes);
+    } else {
+      server_.handle_datagram(now_, datagram.from, datagram.bytes);
+    }
+  }
   for (Seat& seat : seats_) {
     if (seat.peer && datagram.to == address(seat.number)) {
       seat.peer->handle_datagram(now_, datagram.from, datagram.bytes);
@@ -88,6 +97,7 @@ void Room::run(int ticks) {
   for (; ticks > 0; --ticks, ++ticks_) {
     now_ += kTick;
     for (Datagram& datagram : std::exchange(in_flight_, {})) arrive(datagram);
+    if (keeper_.deadline() <= now_) keeper_.handle_timer(now_);
     for (Seat& seat : seats_) {
       if (seat.peer) seat.tick(now_);
     }

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/keeper/model/model_server.h"
 #include "core/peer.h"
 #include "core/rendezvous/server.h"
 
@@ -9,7 +10,7 @@ namespace lanternhall::fuzzing {
 
 // A call of whole peers and a rendezvous, in ticks of 10 ms. The last two peers have no direct
 // path.
-class Room final : private RendezvousServer::Output {
+class Room final : private RendezvousServer::Output, private keeper::Server::Output {
  public:
   static constexpr size_t kPeers = 4;
 
@@ -62,6 +63,7 @@ class Room final : private RendezvousServer::Output {
   uint8_t runs_ = 0;
   uint64_t ticks_ = 0;
   RendezvousServer server_{cheap_suite(), {}, *this};
+  keeper::ModelServer keeper_{{.suite = &cheap_suite(), .secret = {2}, .entropy = {3}}, *this};
   std::array<Seat, kPeers> seats_;
   std::vector<Datagram> in_flight_;
 };

@@ -11,6 +11,8 @@ const Roster& CallView::roster() const {
   return shows_roster ? ledger->roster() : kNobodyYet;
 }
 
+control::Position CallView::last_answer() const { return ledger ? ledger->last_answer() : 0; }
+
 bool CallView::joined_before(const control::Seat& run, MemberId member) const {
   const control::Account* first = ledger->present(run);
   const control::Account* second = ledger->account(member);

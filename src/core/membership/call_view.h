@@ -62,6 +62,7 @@ struct CallView {
   Intent intent(Time now) const { return now < dismissed_until ? Intent::kGoing : own_intent; }
   // Empty while it is not shown.
   const Roster& roster() const;
+  control::Position last_answer() const;
   // The names of those who are kicked.
   std::vector<std::string> banned() const;
   // That run is on the roster, by a join that is older than the member's latest.
