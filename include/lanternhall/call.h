@@ -101,6 +101,20 @@ struct StoppedTrack {
   std::string of;    // whose link it is, or above whom
 };
 
+// The path to another member that has been heard in the last few seconds.
+struct CallPath {
+  struct Way {
+    uint32_t arrived = 0;  // datagrams so far. Both counts begin again with a new link
+    int64_t lost = 0;      // before any repair. It falls again when a straggler comes
+    uint32_t queue_ms = 0;
+  };
+  std::string name;
+  bool direct = false;  // and not through a third member
+  uint32_t round_trip_ms = 0;
+  Way in;  // from that member
+  Way out;
+};
+
 struct CallStats {
   CallState state = CallState::kJoining;
   std::string host;
@@ -110,6 +124,7 @@ struct CallStats {
   std::map<std::string, double, std::less<>> figures;  // under W3C's WebRTC names where they exist
   std::vector<StoppedTrack> stopped_video;
   std::vector<std::string> banned;  // those who were kicked, and have not been unbanned
+  std::vector<CallPath> paths;
 };
 
 struct CallMember {
@@ -137,6 +152,8 @@ struct WatchOptions {
   uint32_t tiles = 9;             // cameras, up to 49. 0 is no video at all
   std::vector<std::string> pins;  // members' names
   uint32_t max_kbps = 0;          // a cap on the video. 0 is none
+  // If any are named, only they and the pins are shown, as on one page of a gallery.
+  std::vector<std::string> page;
 };
 
 struct ShownTrack {

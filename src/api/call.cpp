@@ -243,17 +243,7 @@ std::string Call::moderator_link() const {
 }
 
 CallStats Call::stats() const {
-  const auto [state, inner, figures] = engine_->ask([&session = engine_->session()] {
-    return std::tuple(session.peer().state(), session.peer().stats(), session.figures());
-  });
-  CallStats stats{.state = static_cast<CallState>(state),
-                  .host = inner.host.value_or(""),
-                  .parent = inner.parent.value_or(""),
-                  .children = inner.children,
-                  .stopped_video = translated(inner.stopped_video),
-                  .banned = inner.banned};
-  for (const MemberSummary& member : inner.members) stats.members.push_back(member.name);
-  for (const Figure& figure : figures) stats.figures.emplace(figure.name, figure.value);
+  CallStats stats = engine_->ask([&session = engine_->session()] { return stats_of(session); });
   stats.figures.emplace("unreadDropped", engine_->events().packets_dropped());
   return stats;
 }
@@ -350,8 +340,8 @@ void Call::replay_screen(std::string_view speaker) {
 
 void Call::watch(const WatchOptions& options) {
   engine_->tell([&session = engine_->session(),
-                 watching = or_throw<std::invalid_argument>(
-                     checked_watching({options.tiles, options.pins, options.max_kbps}))] {
+                 watching = or_throw<std::invalid_argument>(checked_watching(
+                     {options.tiles, options.pins, options.max_kbps, options.page}))] {
     std::ignore = session.watch(boot_time(), watching);
   });
 }

@@ -359,6 +359,25 @@ void Peer::outline(Footprint& footprint) const {
   parts_->tree.outline(footprint);
 }
 
+std::vector<PathSummary> Peer::paths() const {
+  constexpr Duration kHeardWithin = 3s;
+  std::vector<PathSummary> paths;
+  for (const Contact& contact : parts_->links.contacts()) {
+    if (contact.last_heard < parts_->context.now - kHeardWithin) continue;
+    const Member* member = parts_->log.roster().find(contact.id);
+    const link::Link* link = parts_->links.directory().current(contact.id);
+    if (member == nullptr || link == nullptr) continue;
+    const flow::DatagramTotals in = link->inflow.totals();
+    const flow::DatagramTotals out = link->outflow.totals();
+    paths.push_back({.name = member->name,
+                     .direct = contact.path == Path::kDirect,
+                     .round_trip = contact.round_trip,
+                     .in = {in.arrived, in.lost, contact.queue},
+                     .out = {out.arrived, out.lost, link->outflow.queue().value_or(Duration{})}});
+  }
+  return paths;
+}
+
 PeerStats Peer::stats() const {
   const ControlLog& log = parts_->log;
   PeerStats stats{.term = log.term(),

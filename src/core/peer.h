@@ -79,6 +79,8 @@ class Peer {
   // kNobody if no member has that name.
   MemberId id_of(std::string_view name) const;
   PeerStats stats() const;
+  // To each member that has been heard in the last few seconds.
+  std::vector<PathSummary> paths() const;
   // What the next media packet will touch, for a driver that runs more peers than its cache holds.
   void outline(Footprint& footprint) const;
 

@@ -16,7 +16,8 @@ bool ends_session(const Event& event) {
 }  // namespace
 
 Result<Watching> checked_watching(Watching watching) {
-  if (watching.tiles > kMaxTiles || watching.pins.size() > kMaxTiles) {
+  if (watching.tiles > kMaxTiles ||
+      std::max(watching.pins.size(), watching.page.size()) > kMaxTiles) {
     return Failure{fmt::format("at most {} tiles can be watched or pinned", kMaxTiles)};
   }
   for (std::string& name : watching.pins) {

@@ -124,6 +124,26 @@ std::vector<ShownTrack> translated(const Showing& showing) {
   return outer;
 }
 
+CallStats stats_of(const CallSession& session) {
+  const PeerStats inner = session.peer().stats();
+  CallStats stats{.state = static_cast<CallState>(session.peer().state()),
+                  .host = inner.host.value_or(""),
+                  .parent = inner.parent.value_or(""),
+                  .children = inner.children,
+                  .stopped_video = translated(inner.stopped_video),
+                  .banned = inner.banned};
+  for (const MemberSummary& member : inner.members) stats.members.push_back(member.name);
+  for (const Figure& figure : session.figures()) stats.figures.emplace(figure.name, figure.value);
+  const auto way = [](const PathSummary::Way& one) {
+    return CallPath::Way{one.arrived, one.lost, static_cast<uint32_t>(one.queue / 1ms)};
+  };
+  for (const PathSummary& path : session.peer().paths()) {
+    stats.paths.push_back({path.name, path.direct, static_cast<uint32_t>(path.round_trip / 1ms),
+                           way(path.in), way(path.out)});
+  }
+  return stats;
+}
+
 bool may_change_members(const CallEvent& event) {
   return event.type == Type::kMembers || event.type < Type::kChat || event.type == Type::kState;
 }

@@ -10,6 +10,7 @@ CallEvent translated(const Event& event, CallSession& session);
 std::vector<CallMember> translated(const std::vector<MemberSummary>& members);
 std::vector<ShownTrack> translated(const Showing& showing);
 std::vector<StoppedTrack> translated(const std::vector<StoppedVideo>& stopped);
+CallStats stats_of(const CallSession& session);
 
 // Whether the list of members may differ after it.
 bool may_change_members(const CallEvent& event);

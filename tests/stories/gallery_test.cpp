@@ -97,6 +97,16 @@ TEST_F(Gallery, OneTileFollowsTheTalkerAndAPinOutranksIt) {
   EXPECT_THAT(showing("fay"), ElementsAre(Pair("bo", 2)));
 }
 
+TEST_F(Gallery, APageShowsThoseWhomItNamesAtTheirSmallest) {
+  gather();
+  watch("fay", {.tiles = 2, .page = {"di", "eve"}});
+  call.run_for(2s);
+  EXPECT_EQ(showing("fay"), (Sizes{{"di", 0}, {"eve", 0}}));
+  watch("fay", {.pins = {"cy"}, .page = {"ada", "bo"}});
+  call.run_for(2s);
+  EXPECT_EQ(showing("fay"), (Sizes{{"ada", 2}, {"bo", 0}, {"cy", 2}}));
+}
+
 TEST_F(Gallery, ALeaverGivesUpItsTileWithItsLeave) {
   gather();
   watch("fay", {.tiles = 2});

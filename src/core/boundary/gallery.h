@@ -16,6 +16,7 @@ struct Watching {
   uint32_t tiles = 9;             // cameras, talkers and pins included; 0 is no video at all
   std::vector<std::string> pins;  // members' names, which need not be in the call yet
   uint32_t max_kbps = 0;          // on the media that it receives, headers included; 0 is no cap
+  std::vector<std::string> page;  // if any are named, only they and the pins are shown
 };
 
 // Another member has stopped or restarted one of them. All start with all on.

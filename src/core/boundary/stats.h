@@ -65,6 +65,20 @@ struct StoppedVideo {
   bool own_link = false;
 };
 
+// The path to one other member. `in` is the way from it.
+struct PathSummary {
+  struct Way {
+    uint32_t arrived = 0;  // datagrams, since the link was made
+    int64_t lost = 0;
+    Duration queue{};
+  };
+  std::string name;
+  bool direct = false;
+  Duration round_trip{};
+  Way in;
+  Way out;
+};
+
 struct PeerStats {
   std::vector<MemberSummary> members;
   std::optional<std::string> host;

@@ -37,7 +37,7 @@ Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlin
   size_t lost = 0;
   if (arrival.gaps_are_loss && now - last_arrival_ < kOutage) {
     lost = std::max<uint64_t>(arrival.advance, 1) - 1;
-    lost_ += static_cast<uint16_t>(arrival.advance - 1);
+    lost_ += static_cast<int16_t>(arrival.advance - 1);
     loss_.on_arrival(arrival.advance);
     downlink.loss.on_arrival(arrival.advance);
   }
@@ -104,8 +104,8 @@ Receipt Inflow::write_receipt(Time now, const Downlink& downlink) {
       downlink.gauge.statement(std::max(downlink.beside_feed.kbps() - beside_feed_.kbps(), 0.));
   told_to_yield_ = statement.yielding() && (told_to_yield_ || streams);
   Receipt receipt{.echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
-                  .arrived = arrived_,
-                  .lost = lost_,
+                  .arrived = static_cast<uint16_t>(arrived_),
+                  .lost = lost(),
                   .bytes = static_cast<uint16_t>(bytes_ / Receipt::kBytesUnit),
                   .queue = standing ? Receipt::units(*standing) : Receipt::kUnknown,
                   .downlink = Receipt::units(downlink.queue),

@@ -41,7 +41,8 @@ class Inflow {
   void on_round_trip(Duration round_trip);
 
   float loss(const Downlink& downlink) const { return loss_.share(downlink.loss.share(0)); }
-  uint16_t lost() const { return lost_; }
+  uint16_t lost() const { return static_cast<uint16_t>(lost_); }
+  DatagramTotals totals() const { return {arrived_, lost_}; }
   // Datagrams went missing just before the newest, even if that took a long silence.
   bool after_gap() const { return after_gap_; }
   // The same for the last few datagrams, as a share.
@@ -67,8 +68,8 @@ class Inflow {
   Time last_receipt_ = kLongAgo;
   Time size_period_ends_ = kLongAgo;
   Stamp last_sent_ = 0;
-  uint16_t arrived_ = 0;
-  uint16_t lost_ = 0;
+  uint32_t arrived_ = 0;
+  int64_t lost_ = 0;
   uint16_t largest_ = 0;
   uint16_t earlier_largest_ = 0;
   float gap_share_ = 0;

@@ -28,6 +28,8 @@ Duration Outflow::on_receipt(Time now, const Receipt& receipt, Stamp written) {
     const size_t bytes = static_cast<uint16_t>(mark.bytes - older_.bytes) * Receipt::kBytesUnit;
     delivered_kbps_ = static_cast<float>(kbps_of(bytes, window));
   }
+  totals_.arrived += static_cast<uint16_t>(receipt.arrived - newest_.arrived);
+  totals_.lost += static_cast<int16_t>(receipt.lost - newest_.lost);
   newest_ = receipt;
   last_receipt_ = now;
   return stamp_difference(stamp_of(now), receipt.echo);

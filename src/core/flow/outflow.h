@@ -35,6 +35,7 @@ class Outflow {
   bool crowded() const { return newest_.crowded != 0; }
   // Over the last quarter of a second or so.
   double delivered_kbps() const { return delivered_kbps_; }
+  DatagramTotals totals() const { return totals_; }
   Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
 
  private:
@@ -48,6 +49,7 @@ class Outflow {
   Mark newer_;
   float delivered_kbps_ = 0;
   Outcomes outcomes_;
+  DatagramTotals totals_;
   Time last_receipt_ = kLongAgo;
 };
 

@@ -9,6 +9,12 @@
 
 namespace lanternhall::flow {
 
+// Of one way, since its link was made.
+struct DatagramTotals {
+  uint32_t arrived = 0;
+  int64_t lost = 0;
+};
+
 // A receiver's account of all that a contact has sent it. Counts are totals that wrap, so a lost
 // receipt costs only time.
 struct Receipt {

@@ -38,14 +38,23 @@ void Viewer::find_pinned(const Roster& roster) {
   const auto is_same = [](const auto& known, const Member& member) {
     return known.first == member.id && known.second == member.name;
   };
-  if (watching_.pins.empty() || std::ranges::equal(pinned_among_, roster.members(), is_same))
-    return;
+  if (watching_.pins.empty() && watching_.page.empty()) return;
+  if (std::ranges::equal(pinned_among_, roster.members(), is_same)) return;
   pinned_among_.clear();
   for (const Member& member : roster.members()) pinned_among_.emplace_back(member.id, member.name);
   pinned_.clear();
   for (const std::string& name : watching_.pins) {
     if (const Member* member = roster.find_by_sight(name)) pinned_.push_back(member->id);
   }
+  on_page_ = pinned_;
+  for (const std::string& name : watching_.page) {
+    if (const Member* member = roster.find_by_sight(name)) on_page_.push_back(member->id);
+  }
+}
+
+bool Viewer::is_off_page(const SourceId& source) const {
+  return source.track == VideoTrack::kCamera && !watching_.page.empty() &&
+         std::ranges::count(on_page_, source.member) == 0;
 }
 
 void Viewer::pick(MemberId self, const Roster& roster, std::span<const Source> sources) {
@@ -73,7 +82,8 @@ void Viewer::pick(MemberId self, const Roster& roster, std::span<const Source> s
     for (size_t index = 0; index < sources.size(); ++index) {
       const Source& source = sources[index];
       Want& want = claim_.shares[index].want;
-      const bool can_be_had = source.offered != 0 && source.id.member != self;
+      const bool can_be_had =
+          source.offered != 0 && source.id.member != self && !is_off_page(source.id);
       if (want.lanes != 0 || !can_be_had || !chosen(source, want)) continue;
       if (!source.is_screen() && left == 0) continue;
       left -= source.is_screen() ? 0 : 1;
@@ -180,6 +190,7 @@ void Viewer::ask_keyframe(const Source& source) {
 
 bool Viewer::has_room_for(const SourceId& stranger) const {
   if (stranger.track == VideoTrack::kScreen) return watching_.tiles > 0;
+  if (is_off_page(stranger)) return false;
   return std::ranges::count_if(tiles_, [this](const Tile& other) {
            return other.wanted > 0 && other.id.track == VideoTrack::kCamera &&
                   context_.now - other.shown < kShownFor;

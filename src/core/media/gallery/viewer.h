@@ -55,6 +55,7 @@ class Viewer {
   };
 
   void find_pinned(const Roster& roster);
+  bool is_off_page(const SourceId& source) const;
   void pick(MemberId self, const Roster& roster, std::span<const Source> sources);
   Tile& tile(const SourceId& source);
   bool has_room_for(const SourceId& stranger) const;
@@ -71,6 +72,7 @@ class Viewer {
   FrameLine::Play play_;
   Watching watching_;
   std::vector<MemberId> pinned_;
+  std::vector<MemberId> on_page_;
   std::vector<std::pair<MemberId, std::string>> pinned_among_;  // the members when they were found
   Claim claim_;
   std::vector<Tile> tiles_;
