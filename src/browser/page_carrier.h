@@ -21,6 +21,9 @@ class PageCarrier final : public link::Carrier {
   void on_ticket(link::Link& link, ByteView ticket) override;
   bool send(const Address& to, ByteView datagram, Cargo cargo, uint8_t hops) override;
   size_t largest_packet(const Address& to) const override;
+  bool takes(const Address& to, Priority priority) const override {
+    return connections_.takes(to, priority);
+  }
   bool takes_padding(const Address& to, size_t datagrams) override {
     return connections_.takes_padding(parts_.context.now, to, datagrams);
   }

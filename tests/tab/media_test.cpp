@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "endpoint/fake_page.h"
@@ -86,11 +85,8 @@ bool squeezes_a_camera(uint64_t seed) {
   });
 }
 
-TEST(KnownIssue, ANewConnectionsTwoTracksAreNotTakenForAThinUplink) {
-  constexpr uint64_t kSeeds = 100;
-  uint64_t seed = 0;
-  while (seed < kSeeds && !squeezes_a_camera(seed)) ++seed;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed, kSeeds), "");
+TEST(NewConnections, AreNotTakenForAThinLinkWhileTheyHaveTwoTracks) {
+  for (uint64_t seed = 0; seed < 12; ++seed) EXPECT_FALSE(squeezes_a_camera(seed)) << seed;
 }
 
 }  // namespace

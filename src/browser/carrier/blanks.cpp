@@ -21,6 +21,8 @@ void Blanks::use_tracks(size_t count) {
   rest_above(kMostOfATrack);
 }
 
+size_t Blanks::stock() const { return std::reduce(held_.begin(), held_.end()); }
+
 void Blanks::on_blank(size_t track) {
   if (track >= held_.size() || held_[track] == kMostOfATrack) return web_rtc_.discard(id_, track);
   ++held_[track];
@@ -31,6 +33,11 @@ void Blanks::on_blank(size_t track) {
     waiting_.pop_front();
   }
   if (!resting_) rest_above(kMostOfATrack);
+}
+
+bool Blanks::takes(Priority priority) const {
+  if (priority > Priority::kAudio) return stock() > 0;
+  return waiting_.size() < (priority == Priority::kRoutine ? kMostWaiting / 2 : kMostWaiting);
 }
 
 bool Blanks::send(ByteView datagram) {
@@ -48,15 +55,16 @@ bool Blanks::send(ByteView datagram) {
 }
 
 bool Blanks::spare(size_t datagrams) {
-  const bool has_them = std::reduce(held_.begin(), held_.end()) >= datagrams + kReserve;
+  const bool has_them = stock() >= datagrams + kReserve;
   if (has_them) padding_ = datagrams;
   rest_above(kMostOfATrack);
   return has_them;
 }
 
+// Video waits with its sender while there is no stock, and so shows only by taking all that comes.
 bool Blanks::are_too_few() const {
   return supplied_ > kTrialOfATrack * held_.size() &&
-         (shortfall_ > kMostShortfall || waiting_.size() >= kMostWaiting / 2);
+         (shortfall_ > kMostShortfall || stock() <= held_.size());
 }
 
 void Blanks::spend(size_t track, ByteView datagram) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "browser/carrier/web_rtc.h"
+#include "core/flow/pacer.h"
 
 namespace lanternhall::browser {
 
@@ -11,8 +12,9 @@ namespace lanternhall::browser {
 class Blanks {
  public:
   static constexpr size_t kMostOfATrack = 200;
-  // Datagrams that wait while the stock is empty, as in a router's queue.
-  static constexpr size_t kMostWaiting = 32;
+  // Datagrams that wait while the stock is empty. More would wait long enough to be taken for the
+  // queue of a thin link.
+  static constexpr size_t kMostWaiting = 6;
   // What padding must leave of the stock: a key frame's worth.
   static constexpr size_t kReserve = 128;
 
@@ -22,6 +24,8 @@ class Blanks {
   void use_tracks(size_t count);
   size_t tracks() const { return held_.size(); }
   void on_blank(size_t track);
+  // Only control and audio may wait here. The rest waits with its sender.
+  bool takes(Priority priority) const;
   // False if it is dropped.
   bool send(ByteView datagram);
   // Whether so much padding may follow at once. If not, the stock is filled for the next time.
@@ -30,6 +34,7 @@ class Blanks {
   bool are_too_few() const;
 
  private:
+  size_t stock() const;
   void spend(size_t track, ByteView datagram);
   void rest_above(size_t level);
 

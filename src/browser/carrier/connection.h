@@ -31,6 +31,7 @@ class Connection final : public gateway::End {
   // Adds tracks if those in use are too few. Another page adds as many when it gets the ticket.
   void on_blank(size_t track);
   Blanks& blanks() { return blanks_; }
+  const Blanks& blanks() const { return blanks_; }
 
   // Whether the browser sends through its own TURN allocation.
   void set_relayed(bool relayed) { is_relayed_ = relayed; }

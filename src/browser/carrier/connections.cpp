@@ -89,6 +89,12 @@ bool Connections::send(Time now, const Address& to, ByteView datagram) {
   return live->blanks().send(datagram);
 }
 
+bool Connections::takes(const Address& to, Priority priority) const {
+  const auto other = others().find(to);
+  if (other == others().end() || !other->second.live) return true;
+  return static_cast<const Connection&>(*other->second.live).blanks().takes(priority);
+}
+
 bool Connections::takes_padding(Time now, const Address& to, size_t datagrams) {
   auto* live = static_cast<Connection*>(use(now, to));
   return live != nullptr && live->blanks().spare(datagrams);

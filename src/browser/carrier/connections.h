@@ -23,6 +23,7 @@ class Connections final : public gateway::Dialler {
 
   // False if it is dropped.
   bool send(Time now, const Address& to, ByteView datagram);
+  bool takes(const Address& to, Priority priority) const;
   bool takes_padding(Time now, const Address& to, size_t datagrams);
 
   // From the browser, which may still speak of connections that have been closed.

@@ -72,6 +72,9 @@ class Carrier {
   virtual bool receive(const Address& /*from*/, ByteView /*datagram*/) { return false; }
   // As an IP packet. No larger size is probed for, and flow::kLeastMtu is always assumed.
   virtual size_t largest_packet(const Address& /*to*/) const { return kMaxDatagramBytes; }
+  // False while such a datagram would be dropped in the carrier, or wait there for long. Both ends
+  // would take either for the work of a thin link, so it is not sealed.
+  virtual bool takes(const Address& /*to*/, Priority /*priority*/) const { return true; }
   // Whether it can spare that many datagrams now for a train, which then follows at once.
   virtual bool takes_padding(const Address& /*to*/, size_t /*datagrams*/) { return true; }
 

@@ -21,6 +21,8 @@ constexpr uint32_t kAmpleUplinkKbps = 20'000;
 // Others' control and audio may join a queue this much shorter than this peer's own control may.
 constexpr Duration kOwnFirst = 280ms;
 
+constexpr Duration kAskCarrierAgain = 10ms;
+
 constexpr Duration kBanNoticeCost = 50ms;
 constexpr Duration kBanNoticeBurst = 200ms;
 
@@ -57,7 +59,9 @@ Time Sender::clear_at(const Link* link, Priority priority) const {
     return to != nullptr && to->bottleneck ? to->bottleneck->clear_at(now, priority) : kLongAgo;
   };
   const Link* relay = link->route.direct() ? nullptr : direct_link(link->route.relay);
-  return std::max({uplink, path(link), path(relay)});
+  const Address& next = (relay != nullptr ? relay : link)->route.address;
+  const bool waits = !carrier_.takes(next, priority);
+  return std::max({uplink, path(link), path(relay), waits ? now + kAskCarrierAgain : kLongAgo});
 }
 
 Link* Sender::direct_link(MemberId member) const {

@@ -28,8 +28,11 @@ Link* TicketPost::link_at(const Address& address) const {
 void TicketPost::send_ticket(const Address& to, ByteView ticket) {
   Link* link = link_at(to);
   if (link == nullptr) return;
+  // A ticket that asks for more tracks must not depend on the connection that lacks them.
+  const bool is_full = link->route.direct() &&
+                       parts_.sender.clear_at(link, Priority::kForwarded) > parts_.context.now;
   const bool went = parts_.sender.send_ticket(*link, ticket);
-  if (went && parts_.directory.in_touch(*link) && link->unanswered <= 1) return;
+  if (went && !is_full && parts_.directory.in_touch(*link) && link->unanswered <= 1) return;
 
   std::array<uint8_t, gateway::kMaxSignalBytes> storage;
   Writer sealed(storage);
