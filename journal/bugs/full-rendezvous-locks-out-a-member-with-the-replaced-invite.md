@@ -12,9 +12,10 @@
 **Fix.** A member that moves already names its next room. The server now remembers which id a call moved to, and an id counts as held while one of its next 16 is. The bound on all rooms is unchanged.
 
 **What is left.** A server that has restarted since the move, or has seen 16,384 moves, has forgotten it. If it is full too, the member needs the new invite.
-It does too if every spare room is taken, as by one waiting stranger at `--max-calls 1`. A server cannot tell the two apart, and must bound its rooms. The expected failure is
-`KnownIssue.AFullRendezvousLetsInAMemberThoughAStrangerHoldsItsSpareRoom`.
+
+**A second fix.** One waiting stranger could hold the last spare room for good. A server cannot tell a stranger from a member, and must bound its rooms, so those who wait at a held call's door now
+take turns: a new room displaces the oldest that never had an anchor. The test is `MissedInvite.AFullRendezvousLetsInAMemberThoughAStrangerHoldsItsSpareRoom`.
 
 **Tests.** `MissedInvite.AFullRendezvousLetsInAMemberThatMissedANewInvite`, which was an expected failure, and two more of `FullRendezvous.*`.
 
-**Cost.** Up to 1.3 MB at the server, by its size. A stranger with a replaced invite can hold one of a full server's spare rooms.
+**Cost.** Up to 1.3 MB at the server, by its size.

@@ -69,7 +69,8 @@ struct Room {
   CallId call{};
   RoomKey key;
   bool is_visitors = false;
-  std::list<Room*>::iterator place;  // among its call's
+  std::list<Room*>::iterator place;                // among its call's
+  std::optional<std::list<Room*>::iterator> turn;  // among those that never had an anchor
   Time stored_at;
   std::optional<std::pair<Address, uint64_t>> kept_for;  // and its token, until anyone is stored
   RateLimit introductions;
@@ -257,11 +258,15 @@ class RendezvousServer::Desk {
     if (call != calls_.end())
       list_other_rooms(call->second, now, request, calls && reply.proven, reply);
     // An empty list shows a visitor nothing while the call itself would be refused.
-    reply.full = (room == nullptr || is_visit(request)) && is_full_for(request);
+    const bool lacks_room = (room == nullptr || is_visit(request)) && is_full_for(request);
+    reply.full = lacks_room && !may_take_turn(request);
     send(from, reply, reply.proven ? kMaxBytes : std::min(request_bytes, kMaxBytes));
     if (!reply.proven || !wants_place(request)) return;
     if (reply.full) return note_refusal(request);
+    if (lacks_room) close_room(index_.at({waiting_.front()->call, waiting_.front()->key}));
     const auto place = room != nullptr ? found->second : open_room(request);
+    if (room == nullptr && !is_visit(request))
+      place->turn = waiting_.insert(waiting_.end(), &*place);
     Slot& slot = own != nullptr ? *own : slot_for(*place, now, from, request);
     store(place, slot, now, from, request);
     if (own != nullptr) return;
@@ -295,6 +300,12 @@ class RendezvousServer::Desk {
         visitors_rooms_ >= kVisitorsForEachCall * max_calls_ + kRoomsForVisitors;
     return calls_have_no_room || (is_visit(request) && visitors_have_no_room) ||
            (calls_held_ >= max_calls_ && !is_held(request.call));
+  }
+
+  // A server cannot tell a member that has missed an invite from a stranger, so on a full server
+  // those who wait at a call's door take turns in the rooms that no anchor needs.
+  bool may_take_turn(const Request& request) const {
+    return !is_visit(request) && !waiting_.empty() && is_held(request.call);
   }
 
   Standing judge(Room* room, const Slot* own, Time now, const Address& from,
@@ -432,7 +443,12 @@ class RendezvousServer::Desk {
     return room;
   }
 
+  void end_turn(Room& room) {
+    if (const auto turn = std::exchange(room.turn, {})) waiting_.erase(*turn);
+  }
+
   void close_room(Rooms::iterator room) {
+    end_turn(*room);
     Call& call = calls_[room->call];
     call.rooms.erase(room->place);
     if (room->is_visitors) {
@@ -450,6 +466,7 @@ class RendezvousServer::Desk {
     rooms_.splice(rooms_.end(), rooms_, room);
     room->stored_at = now;
     room->kept_for.reset();
+    if (request.anchor) end_turn(*room);
     slot.expires = now + (request.anchor ? kAnchorLifetime : kSeekerLifetime);
     slot.token = request.token;
     slot.address = from;
@@ -524,7 +541,8 @@ class RendezvousServer::Desk {
   RateLimit checks_;
   Output& output_;
   size_t max_calls_;
-  Rooms rooms_;  // least recently stored first
+  Rooms rooms_;               // least recently stored first
+  std::list<Room*> waiting_;  // those that never had an anchor, oldest first
   // Trees, because strangers choose the keys and could make those of a hash table collide.
   std::map<std::pair<CallId, RoomKey>, Rooms::iterator> index_;
   std::map<CallId, Call> calls_;
