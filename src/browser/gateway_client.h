@@ -25,6 +25,8 @@ class GatewayClient {
       : socket_(socket), server_(server), url_(url), token_(token), random_(seed) {}
 
   bool is_up() const { return state_ == State::kUp; }
+  // For later connections.
+  void set_url(std::string_view url) { url_ = url; }
   void send(Time now, const gateway::Datagram& datagram);
   void send(const gateway::Signal& signal);
   // The page's address may have changed, which a TCP connection would not survive.

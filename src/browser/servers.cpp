@@ -62,13 +62,14 @@ Time Servers::deadline() const {
 }
 
 void Servers::meet_others(Time now, const gateway::Welcome& welcome) {
-  has_keeper_ = welcome.has_keeper;
   if (welcome.servers.empty())
     listed_.push_back({host_name_ + ':' + std::to_string(welcome.udp_port)});
   for (const gateway::Server& server : welcome.servers) {
     const size_t number = listed_.size() == welcome.place ? 0 : clients_.size();
     listed_.push_back({std::string(server.address), number});
     if (number > 0) clients_.emplace_back(socket_, number, server.url, token_, seed_ + number);
+    // The page's name may lead to another of them next time.
+    if (number == 0) clients_[0].set_url(server.url);
   }
   on_timer(now);
 }

@@ -6,7 +6,8 @@
 
 namespace lanternhall::browser {
 
-// The rendezvous servers that a page talks to. Server 0 served the page, and names the others.
+// The rendezvous servers that a page talks to. Server 0 is whichever first answers under the
+// page's own name, and it names the others.
 class Servers {
  public:
   Servers(WebSocket& socket, std::string host_name, const Secret& token, uint64_t seed);
@@ -19,7 +20,6 @@ class Servers {
   }
 
   // These hold once server 0 has welcomed the page.
-  bool has_keeper() const { return has_keeper_; }
   const IceServers& ice_servers() const { return ice_servers_; }
   // As `start --rendezvous` takes them.
   std::string names() const;
@@ -55,7 +55,6 @@ class Servers {
   uint64_t seed_;
   std::vector<GatewayClient> clients_;
   std::vector<Listed> listed_;  // in the operator's order
-  bool has_keeper_ = false;
   IceServers ice_servers_;
 };
 

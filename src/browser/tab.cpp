@@ -121,9 +121,8 @@ void Tab::start(Time now, KeptMember kept) {
   if (!membership) return fail(membership.why());
   membership->config.rendezvous = servers_.addresses_for(invite_);
   membership->config.is_tab = true;
-  // Tabs vanish, and so does their storage. So they hold seats only where no keeper can.
-  membership->config.council =
-      servers_.has_keeper() ? CouncilPolicy::kServers : CouncilPolicy::kMembers;
+  // Tabs vanish, and so does their storage, so they hold no seats.
+  membership->config.council = CouncilPolicy::kServers;
   store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
                  KeptMember{kept.identity, membership->profile, membership->stored});
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,

@@ -51,8 +51,12 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
 
 void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option* http) {
   command
-      .add_option("--urls", options.urls,
-                  "Where browsers find this server's page, or that of each of --servers")
+      .add_option("--page-url", options.page_url,
+                  "The page's one address, for links. Its name leads to all of --servers")
+      ->type_name("URL")
+      ->needs(http);
+  command
+      .add_option("--urls", options.urls, "Where browsers find this server, or each of --servers")
       ->type_name("URL[,...]")
       ->delimiter(',')
       ->needs(http);

@@ -48,12 +48,20 @@ std::string metrics_of(const web::ServerCounters& total) {
   return exposition("lanternhall_rendezvous_", figures);
 }
 
+// As a browser writes it.
+std::string as_origin(std::string url) {
+  for (char& letter : url) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+  if (url.ends_with('/')) url.pop_back();
+  if (url.ends_with(url.starts_with("https") ? ":443" : ":80")) url.resize(url.rfind(':'));
+  return url;
+}
+
 web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound,
                           const KeeperProgram& keeper) {
   web::Greeting greeting{.udp_port = bound.port,
-                         .has_keeper = true,
                          .urls = options.urls,
                          .place = keeper.place(),
+                         .page_url = as_origin(options.page_url),
                          .turn_urls = options.turn_urls};
   if (!options.keeper.servers.empty()) {
     for (const HostPort& server : parse_host_ports(options.keeper.servers)) {
@@ -61,12 +69,8 @@ web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound
         greeting.servers.push_back(to_string(server));
     }
   }
-  // As a browser writes an origin.
-  for (std::string& url : greeting.urls) {
-    for (char& letter : url) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
-    if (url.ends_with('/')) url.pop_back();
-    if (url.ends_with(url.starts_with("https") ? ":443" : ":80")) url.resize(url.rfind(':'));
-  }
+  for (std::string& url : greeting.urls) url = as_origin(url);
+  if (greeting.page_url.empty() && greeting.urls.size() == 1) greeting.page_url = greeting.urls[0];
   std::string& secret = greeting.turn_secret;
   if (!options.turn_secret_file.empty())
     std::getline(std::ifstream(options.turn_secret_file), secret);
@@ -95,7 +99,7 @@ class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output
                    std::bind_front(&RendezvousProgram::send, this));
       // Without HTTPS, a browser runs the page only from its own machine.
       if (is_loopback(web_->address())) url_ = "http://" + to_string(web_->address());
-      if (!greeting.urls.empty()) url_ = greeting.urls[greeting.place];
+      if (!greeting.url_for_links().empty()) url_ = greeting.url_for_links();
     }
     if (options.metrics.empty()) return;
     metrics_.emplace(loop_, parse_address(options.metrics), [this] {

@@ -12,6 +12,7 @@ struct RendezvousOptions {
   std::string metrics;
   std::string http;
   std::string page_dir;
+  std::string page_url;
   std::vector<std::string> urls;
   std::vector<std::string> turn_urls;
   std::string turn_secret_file;

@@ -25,22 +25,42 @@ bool is_turn_url(const std::string& url) {
   return url.size() <= gateway::kMaxUrlBytes && std::regex_match(url, form);
 }
 
+bool is_https(std::string_view url) { return url.starts_with("https"); }
+
 }  // namespace
+
+std::string Greeting::url_for_links() const {
+  if (urls.empty()) return page_url;
+  const std::string_view own = gateway::host_in(urls[place]).value_or("");
+  return gateway::may_serve_page_of(gateway::host_in(page_url).value_or(""), own) ? page_url
+                                                                                  : urls[place];
+}
 
 void Greeting::check() const {
   if (!servers.empty() && (urls.size() != servers.size() || urls.size() > gateway::kMostServers)) {
     throw std::runtime_error(
-        "with --servers, --http needs --urls: the addresses of all three servers' pages, in the "
-        "same order");
+        "with --servers, --http needs --urls: where browsers find each of the three, in the same "
+        "order");
+  }
+  if (!servers.empty() && page_url.empty()) {
+    throw std::runtime_error(
+        "with --servers, --http needs --page-url: one address whose name leads to all three, since "
+        "a browser keeps a member's identity for one name only");
   }
   if (servers.empty() && urls.size() > 1) {
     throw std::runtime_error("without --servers, --urls takes only this server's own address");
   }
   for (const std::string& url : urls) {
-    if (!gateway::host_in(url) || url.starts_with("https") != urls[0].starts_with("https")) {
+    if (!gateway::host_in(url) || is_https(url) != is_https(urls[0])) {
       throw std::runtime_error(
           "--urls takes addresses such as https://a.example, with one scheme and no path");
     }
+  }
+  if (!page_url.empty() &&
+      (!gateway::host_in(page_url) || (!urls.empty() && is_https(page_url) != is_https(urls[0])))) {
+    throw std::runtime_error(
+        "--page-url takes an address such as https://meet.example, with the scheme of --urls and "
+        "no path");
   }
   if (turn_urls.size() > gateway::kMostTurnUrls || !std::ranges::all_of(turn_urls, is_turn_url)) {
     throw std::runtime_error(
@@ -53,8 +73,7 @@ void Greeting::check() const {
 }
 
 Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
-  gateway::Welcome welcome{
-      .udp_port = udp_port, .has_keeper = has_keeper, .place = static_cast<uint8_t>(place)};
+  gateway::Welcome welcome{.udp_port = udp_port, .place = static_cast<uint8_t>(place)};
   for (size_t server = 0; server < servers.size(); ++server) {
     welcome.servers.push_back({servers[server], urls[server]});
   }

@@ -13,15 +13,17 @@ struct Greeting {
   static constexpr Duration kRepeatEvery = 20min;
 
   uint16_t udp_port = 0;
-  bool has_keeper = false;
   std::vector<std::string> servers;  // the keeper's three, or none
-  std::vector<std::string> urls;     // of those servers' pages, or of a lone server's if known
+  std::vector<std::string> urls;     // where browsers find each, or a lone server if known
   size_t place = 0;                  // its own, in both
+  std::string page_url;              // the one origin of the page, which any of them may serve
   std::vector<std::string> turn_urls;
   std::string turn_secret;
 
   // Throws std::runtime_error, naming the option that is wrong.
   void check() const;
+  // What `start` is told. Where it would not trust the page's address, this server's leads there.
+  std::string url_for_links() const;
   // An encoded gateway::Welcome.
   Bytes welcome(const Address& page, Duration unix_time) const;
 };

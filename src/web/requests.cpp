@@ -67,7 +67,27 @@ Response response_to_get(const Request& request, const Site& site) {
   return plain_response(status::not_found, "There is no such page here.\n");
 }
 
+// The scheme is not compared, since a proxy ends TLS.
+bool is_addressed_to(const Request& request, std::string_view origin) {
+  const size_t scheme = origin.find("://");
+  return scheme != std::string_view::npos &&
+         boost::beast::iequals(origin.substr(scheme + 3), request[field::host]);
+}
+
 }  // namespace
+
+std::optional<Response> redirect_to(std::string_view page_url, const Request& request,
+                                    const std::vector<std::string>& urls) {
+  const std::string_view path = request.target().substr(0, request.target().find('?'));
+  const auto is_asked = [&](std::string_view url) { return is_addressed_to(request, url); };
+  const bool is_page = path.starts_with('/') && (path.ends_with('/') || path.ends_with(".html"));
+  if (page_url.empty() || !is_page || is_asked(page_url) || std::ranges::none_of(urls, is_asked))
+    return std::nullopt;
+  // The browser carries the link's fragment along.
+  Response response = plain_response(status::temporary_redirect, "");
+  response.set(field::location, std::string(page_url).append(path));
+  return response;
+}
 
 Response plain_response(status code, std::string_view text) {
   return response_of(code, "text/plain; charset=utf-8", text);
@@ -94,14 +114,11 @@ Response respond(const Request& request, const Site& site, std::string_view poli
   return response;
 }
 
-bool is_own_origin(const Request& request, const std::vector<std::string>& urls) {
+bool is_own_origin(const Request& request, std::string_view page_url) {
   if (request.count(field::origin) == 0) return true;
   const std::string_view origin = request[field::origin];
-  if (std::ranges::count(urls, origin) > 0) return true;
-  // The scheme is not compared, since a proxy ends TLS.
-  const size_t scheme = origin.find("://");
-  return scheme != std::string_view::npos &&
-         boost::beast::iequals(origin.substr(scheme + 3), request[field::host]);
+  if (!page_url.empty() && origin == page_url) return true;
+  return is_addressed_to(request, origin);
 }
 
 std::optional<Address> forwarded_for(const Request& request) {

@@ -20,10 +20,14 @@ using Response = http::response<http::span_body<const char>>;
 std::string security_policy(const std::vector<std::string>& urls);
 // For anything but a WebSocket.
 Response respond(const Request& request, const Site& site, std::string_view policy);
+// A browser keeps storage for each origin, and would be a stranger to its meetings under a second
+// one. So whoever asks for a page under one of the servers' own `urls` is sent to `page_url`.
+std::optional<Response> redirect_to(std::string_view page_url, const Request& request,
+                                    const std::vector<std::string>& urls);
 Response plain_response(http::status status, std::string_view text);
 
 // False if a page of another site makes the request. Only browsers say where they come from.
-bool is_own_origin(const Request& request, const std::vector<std::string>& urls);
+bool is_own_origin(const Request& request, std::string_view page_url);
 // The client behind a reverse proxy, if the request names one.
 std::optional<Address> forwarded_for(const Request& request);
 

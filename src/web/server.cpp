@@ -59,6 +59,7 @@ struct Shared {
   Quota quota;
   Pages pages;
   std::vector<std::string> urls;
+  std::string page_url;
   std::string policy = security_policy(urls);
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused_full = 0;
@@ -96,14 +97,16 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void answer(const Request& request) {
     ++shared_.requests;
+    const bool keeps_alive = request.keep_alive() && request.version() >= 11;
+    if (auto redirect = redirect_to(shared_.page_url, request, shared_.urls))
+      return write(std::move(*redirect), keeps_alive);
     if (request.target() != "/ws" || !beast::websocket::is_upgrade(request))
-      return write(respond(request, shared_.site, shared_.policy),
-                   request.keep_alive() && request.version() >= 11);
-    if (!is_own_origin(request, shared_.urls)) {
+      return write(respond(request, shared_.site, shared_.policy), keeps_alive);
+    if (!is_own_origin(request, shared_.page_url)) {
       ++shared_.refused_origin;
       return write(
           plain_response(http::status::forbidden,
-                         "The Origin header matches neither the Host header nor --urls.\n"),
+                         "The Origin header matches neither the Host header nor --page-url.\n"),
           false);
     }
     const auto client = is_loopback(peer_) ? forwarded_for(request) : std::nullopt;
@@ -161,7 +164,7 @@ class Server::Listener {
                 Quota(std::min(options.max_connections, room_for_connections()), kMostFromOneHome),
                 Pages(options.greeting, counters_, std::bind_front(&Listener::pass_on, this),
                       std::bind_front(&Listener::pass_to_native, this)),
-                options.greeting.urls} {
+                options.greeting.urls, options.greeting.page_url} {
     listen(options.address);
     accept();
     thread_ = std::jthread([this] { io_.run(); });

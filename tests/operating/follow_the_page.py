@@ -12,7 +12,7 @@ from harness.tabs import TabCall
 from tests.operating.machines import DOMAIN, Machine, Site
 
 STEPS = {
-    section.partition("\n")[0]: "".join(commands).replace("example.org", DOMAIN)
+    section.partition("\n")[0]: "".join(commands).replace("meet.example.org", DOMAIN)
     for section in re.split(r"^##+ ", (ROOT / "docs/operating.md").read_text(), flags=re.M)
     if (commands := re.findall(r"```sh\n(.*?)```", section, re.S))}
 SERVICE = "lanternhall-rendezvous"
@@ -39,7 +39,7 @@ def assert_serves_the_page(site: Site, machine: Machine) -> None:
     authority.write_text(
         machine.run("cat /var/lib/caddy/.local/share/caddy/pki/authorities/local/root.crt"))
     page = site.run("curl", "--fail", "--noproxy", "*", "--cacert", authority,
-                    f"https://{machine.host_name}/")
+                    f"https://{DOMAIN}/")
     assert b"Start a meeting" in page.stdout, page.stderr
 
 
@@ -73,7 +73,7 @@ def test_from_an_empty_machine_to_three_servers(tmp_path: Path) -> None:
         assert a.run("systemctl is-active coturn") == "active\n"
         assert_serves_the_page(site, a)
         call.add_native("organiser", servers=f"{a.host_name}:7100")
-        assert call.invite.startswith(f"https://{a.host_name}/#")
+        assert call.invite.startswith(f"https://{DOMAIN}/#")
         call.meet("chromium")
         assert_goes_on(call)
         assert_confined(a)

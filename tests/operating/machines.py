@@ -11,7 +11,8 @@ IMAGE = ROOT / "build-machine"
 DOMAIN = "meet.local"
 ADDRESSES = {"a": "192.0.2.201", "b": "192.0.2.202", "c": "192.0.2.203"}
 HOSTS = "127.0.0.1 localhost\n" + "".join(
-    f"{address} {name}.{DOMAIN} {name}\n" for name, address in ADDRESSES.items())
+    f"{address} {name}.{DOMAIN} {name}\n" for name, address in ADDRESSES.items()) + "".join(
+    f"{address} {DOMAIN}\n" for address in ADDRESSES.values())
 SLOW_S = 600
 _SET_UP = """
 PATH=$PATH:/usr/sbin:/sbin

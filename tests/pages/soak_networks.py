@@ -156,7 +156,10 @@ def test_pages_outlive_the_server_that_served_them(internet: Internet, tmp_path:
     with meeting(internet, tmp_path, "--key-file", tmp_path / "keeper.key") as call:
         first = call.server
         first.kill()
+        first.page_name = "meet.example"
+        internet.name(first.page_name, *hosts)
         first.options = (*first.options[2:], "--servers", ",".join(f"{ip}:7100" for ip in hosts),
+                         "--page-url", first.url,
                          "--urls", ",".join(f"http://{ip}:8080" for ip in hosts))
         others = [Server(first.machine, machine, first.program, tmp_path / f"{ip}.log", None,
                          first.options, "0.0.0.0", ip) for ip, machine in zip(hosts[1:], machines)]
@@ -165,11 +168,11 @@ def test_pages_outlive_the_server_that_served_them(internet: Internet, tmp_path:
         ada, bo = (call.enter(call.open_browser(kind, home(internet)))
                    for kind in ("chromium", "firefox"))
         first.kill()
+        for tab in ada, bo:
+            call.enter(tab)
         ada.kill()
         everyone_chats([bo])
 
-        call.server = others[0]
-        call.invite = call.invite.replace(first.url, call.server.url)
         late = call.enter(call.open_browser("chromium", home(internet)))
         everyone_chats([bo, late, call.add_native("nat", home(internet))])
 

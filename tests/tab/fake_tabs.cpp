@@ -62,11 +62,13 @@ void FakeTab::ask(const nlohmann::json& request) {
 
 void FakeTab::open(size_t server, std::string_view url) {
   Socket& socket = sockets_.at(server);
-  if (socket.number == 0) {
-    socket.place = url.empty()
-                       ? site_.serves_page
-                       : std::ranges::find(site_.servers_, url, &FakeSite::Server::url)->place;
-  }
+  socket.greeted_as = {};
+  socket.place = url.empty()
+                     ? site_.serves_page
+                     : std::ranges::find(site_.servers_, url, &FakeSite::Server::url)->place;
+  // The page's own name has every server's address, and a browser tries the next.
+  if (url.empty() && !site_.servers_[socket.place].rendezvous)
+    socket.place = (socket.place + 1) % site_.servers_.size();
   later(2 * kToServer, [this, server, &socket, number = ++socket.number](Tab& tab, Time now) {
     if (number != socket.number) return;
     site_.servers_[socket.place].rendezvous ? tab.on_socket_open(server)
@@ -121,29 +123,29 @@ void FakeTab::report(std::string_view line) {
       "{:.3f} {} {}", to_seconds(site_.internet.time.now().time_since_epoch()), key_, line);
 }
 
-FakeSite::Server::Server(FakeSite& its_site, size_t its_place)
+FakeSite::Server::Server(FakeSite& its_site, const keeper::ServerConfig& config)
     : site(its_site),
-      place(its_place),
+      place(config.server),
       name(fmt::format("s{}.example.org:7100", place)),
-      url(fmt::format("https://s{}.example.org", place)) {}
+      url(fmt::format("https://s{}.example.org", place)),
+      keeper(config, *this) {}
 
 void FakeSite::Server::send(const Address& to, ByteView datagram) {
   if (gateway::is_page(to)) return site.pass(place, to, gateway::Datagram{datagram});
   site.internet.time.after(1ms, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
     Server& partner = site.servers_.at(to.ip.back());
-    if (partner.rendezvous && partner.keeper)
-      partner.keeper->handle_datagram(site.internet.time.now(), udp_address(place), bytes);
+    if (partner.rendezvous)
+      partner.keeper.handle_datagram(site.internet.time.now(), udp_address(place), bytes);
   });
 }
 
-FakeSite::FakeSite(bool has_keeper, size_t servers) {
+FakeSite::FakeSite(size_t servers) {
   keeper::ServerConfig config{.suite = &real_suite(), .secret = {2}, .entropy = {3}};
   for (size_t place = 0; servers > 1 && place < servers; ++place)
     config.servers.push_back(udp_address(place));
   for (size_t place = 0; place < servers; ++place) {
-    Server& server = servers_.emplace_back(*this, place);
     config.server = config.entropy[1] = place;
-    if (has_keeper) server.keeper.emplace(config, static_cast<keeper::Server::Output&>(server));
+    servers_.emplace_back(*this, config);
   }
   tick();
   for (size_t place = 0; place < servers; ++place) set_up(true, place);
@@ -153,14 +155,14 @@ FakeSite::FakeSite(bool has_keeper, size_t servers) {
 void FakeSite::tick() {
   const Time now = internet.time.now();
   for (Server& server : servers_) {
-    if (server.keeper && server.keeper->deadline() <= now) server.keeper->handle_timer(now);
+    if (server.keeper.deadline() <= now) server.keeper.handle_timer(now);
   }
   internet.time.after(5ms, [this] { tick(); });
 }
 
 void FakeSite::set_up(bool up, size_t place) {
   Server& server = servers_.at(place);
-  if (server.keeper) up ? server.keeper->start(internet.time.now()) : server.keeper->stop();
+  up ? server.keeper.start(internet.time.now()) : server.keeper.stop();
   server.rendezvous.reset();
   if (up)
     server.rendezvous.emplace(real_suite(), Secret{1},
@@ -178,9 +180,7 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
   if (!server.rendezvous || !message) return;
   if (const auto* hello = std::get_if<gateway::Hello>(&*message)) {
     from.greeted_as = gateway::address_of_page(real_suite(), hello->token);
-    gateway::Welcome welcome{.udp_port = 7100,
-                             .has_keeper = server.keeper.has_value(),
-                             .place = static_cast<uint8_t>(from.place)};
+    gateway::Welcome welcome{.udp_port = 7100, .place = static_cast<uint8_t>(from.place)};
     for (const Server& one : servers_) {
       if (servers_.size() > 1) welcome.servers.push_back({one.name, one.url});
     }
@@ -191,8 +191,8 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
   if (const auto* datagram = std::get_if<gateway::Datagram>(&*message)) {
     if (!keeper::is_keeper_datagram(datagram->bytes)) {
       server.rendezvous->handle_datagram(internet.time.now(), from.greeted_as, datagram->bytes);
-    } else if (server.keeper) {
-      server.keeper->handle_datagram(internet.time.now(), from.greeted_as, datagram->bytes);
+    } else {
+      server.keeper.handle_datagram(internet.time.now(), from.greeted_as, datagram->bytes);
     }
   } else if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
     pass(from.place, signal->other, gateway::Signal{from.greeted_as, signal->bytes});

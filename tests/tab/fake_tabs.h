@@ -78,18 +78,16 @@ class FakeTab final : private WebSocket, private Database, private Page {
 // Real rendezvous servers behind stand-ins for their WebSocket gateways, and the tabs that visit.
 class FakeSite {
  public:
-  explicit FakeSite(bool has_keeper, size_t servers = 1);
+  explicit FakeSite(size_t servers = 1);
 
   FakeTab& open(FakeProfile& profile, const std::string& name, const std::string& link) {
     return tabs_.emplace_back(*this, profile, name, link);
   }
   // A server that is down answers nothing, and keeps only its keeper's disk.
   void set_up(bool up, size_t place = 0);
-  void empty_disk() {
-    if (auto& keeper = servers_[0].keeper) keeper->roll_back_to(kLongAgo);
-  }
+  void empty_disk() { servers_[0].keeper.roll_back_to(kLongAgo); }
 
-  size_t serves_page = 0;
+  size_t serves_page = 0;  // where the page's name leads first
   bool has_turn = false;
   FakeInternet internet;
   std::string transcript;  // every tab's events
@@ -98,7 +96,7 @@ class FakeSite {
   friend class FakeTab;
 
   struct Server final : RendezvousServer::Output, keeper::Server::Output {
-    Server(FakeSite& its_site, size_t its_place);
+    Server(FakeSite& its_site, const keeper::ServerConfig& config);
     void send(const Address& to, ByteView datagram) override;
 
     FakeSite& site;
@@ -106,7 +104,7 @@ class FakeSite {
     std::string name;
     std::string url;
     std::optional<RendezvousServer> rendezvous;
-    std::optional<keeper::ModelServer> keeper;
+    keeper::ModelServer keeper;
   };
 
   void on_message(FakeTab::Socket& from, ByteView bytes);

@@ -31,7 +31,7 @@ struct Gathering {
     return *people.back();
   }
 
-  FakeSite site{true};
+  FakeSite site;
   Timeline& time = site.internet.time;
   std::map<std::string, FakeProfile> profiles;
   std::vector<std::unique_ptr<Person>> people;

@@ -10,10 +10,9 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using Tabs = std::vector<FakeTab*>;
 
-// With a keeper at its server, or with seats for the tabs.
-class Meeting : public testing::TestWithParam<bool> {
+class Meeting : public testing::Test {
  protected:
-  explicit Meeting(size_t servers = 1) : site(GetParam(), servers) {}
+  explicit Meeting(size_t servers = 1) : site(servers) {}
 
   void TearDown() override {
     if (HasFailure()) std::cout << site.transcript;
@@ -65,7 +64,7 @@ class Meeting : public testing::TestWithParam<bool> {
   int lines = 0;
 };
 
-TEST_P(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
+TEST_F(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
   Tabs tabs = gather(16);
   const auto has_many = [](const FakeTab* tab) { return tab->web_rtc.open_now() > 12; };
   EXPECT_EQ(std::ranges::count_if(tabs, has_many), 3);
@@ -73,7 +72,7 @@ TEST_P(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
   EXPECT_TRUE(all_chat(tabs, 5s));
 }
 
-TEST_P(Meeting, LosesAHostThatStaysHiddenButNotOneThatLooksAway) {
+TEST_F(Meeting, LosesAHostThatStaysHiddenButNotOneThatLooksAway) {
   Tabs tabs = gather(3);
   FakeTab& host = *take_host(tabs);
   host.set_hidden(true);
@@ -87,7 +86,7 @@ TEST_P(Meeting, LosesAHostThatStaysHiddenButNotOneThatLooksAway) {
   EXPECT_TRUE(all_chat(tabs, 1s));
 }
 
-TEST_P(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
+TEST_F(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
   const Tabs tabs = gather(4);
   const Time began = time.now();
   FakeTab& last = join("last");
@@ -97,7 +96,7 @@ TEST_P(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
   EXPECT_TRUE(all_chat(tabs, 500ms));
 }
 
-TEST_P(Meeting, OutlivesItsHostAtAFifthLost) {
+TEST_F(Meeting, OutlivesItsHostAtAFifthLost) {
   site.internet.loss = 0.2;
   Tabs tabs = gather(6);
   ASSERT_TRUE(all_chat(tabs, 3s));
@@ -105,7 +104,7 @@ TEST_P(Meeting, OutlivesItsHostAtAFifthLost) {
   EXPECT_TRUE(all_chat(tabs, 6s));
 }
 
-TEST_P(Meeting, DropsAHostThatHasGoneAndClosesItsConnections) {
+TEST_F(Meeting, DropsAHostThatHasGoneAndClosesItsConnections) {
   Tabs tabs = gather(4);
   take_host(tabs)->crash();
   EXPECT_TRUE(time.run_until([&] { return tabs[0]->view["members"].size() == 3; }, 45s));
@@ -113,14 +112,14 @@ TEST_P(Meeting, DropsAHostThatHasGoneAndClosesItsConnections) {
   for (const FakeTab* tab : tabs) EXPECT_EQ(tab->web_rtc.open_now(), 2);
 }
 
-TEST_P(Meeting, ThatNothingDisturbsKeepsItsHost) {
+TEST_F(Meeting, ThatNothingDisturbsKeepsItsHost) {
   const Tabs tabs = gather(6);
   time.run_for(2min);
   EXPECT_EQ(tabs[5]->view["host"], "guest0");
   EXPECT_THAT(site.transcript, testing::Not(HasSubstr("recovering")));
 }
 
-TEST_P(Meeting, IsHandedOverByAHostThatLeaves) {
+TEST_F(Meeting, IsHandedOverByAHostThatLeaves) {
   Tabs tabs = gather(3);
   FakeTab* host = take_host(tabs);
   host->ask({{"do", "leave"}});
@@ -129,7 +128,7 @@ TEST_P(Meeting, IsHandedOverByAHostThatLeaves) {
   EXPECT_TRUE(all_chat(tabs, 500ms));
 }
 
-TEST_P(Meeting, KnowsAReloadedTabAsTheSameModerator) {
+TEST_F(Meeting, KnowsAReloadedTabAsTheSameModerator) {
   Tabs tabs = gather(3);
   ASSERT_TRUE(all_chat(tabs, 1s));
   const std::vector<std::string> before = tabs[0]->chat_lines;
@@ -141,14 +140,14 @@ TEST_P(Meeting, KnowsAReloadedTabAsTheSameModerator) {
   EXPECT_EQ(tabs[1]->view["members"].size(), 2);
 }
 
-TEST_P(Meeting, OfOneSurvivesAReload) {
+TEST_F(Meeting, OfOneSurvivesAReload) {
   FakeTab& first = join("ada");
   ASSERT_TRUE(all_chat({&first}, 1s));
   first.crash();
   EXPECT_THAT(join("ada").chat_lines, ElementsAre("1"));
 }
 
-TEST_P(Meeting, ConnectsThroughAMemberWhileItsServerIsDown) {
+TEST_F(Meeting, ConnectsThroughAMemberWhileItsServerIsDown) {
   Tabs tabs = {&join("ada"), &join("bo")};
   FakeTab& cy = open("cy");
   site.internet.blocked.emplace(&cy.web_rtc, &tabs[1]->web_rtc);
@@ -162,13 +161,13 @@ TEST_P(Meeting, ConnectsThroughAMemberWhileItsServerIsDown) {
   EXPECT_TRUE(time.run_until([&] { return cy.web_rtc.reaches(tabs[1]->web_rtc); }, 1min));
 }
 
-TEST_P(Meeting, TakesBackATabWhoseAddressChanged) {
+TEST_F(Meeting, TakesBackATabWhoseAddressChanged) {
   const Tabs tabs = gather(4);
   tabs[2]->web_rtc.sever();
   EXPECT_TRUE(all_chat(tabs, 6s));
 }
 
-TEST_P(Meeting, IsFoundAgainAfterItsServerRestarts) {
+TEST_F(Meeting, IsFoundAgainAfterItsServerRestarts) {
   Tabs tabs = gather(2);
   site.set_up(false);
   time.run_for(30s);
@@ -177,7 +176,7 @@ TEST_P(Meeting, IsFoundAgainAfterItsServerRestarts) {
   EXPECT_TRUE(all_chat(tabs, 2s));
 }
 
-TEST_P(Meeting, TellsATabThatCanReachNobodyWhy) {
+TEST_F(Meeting, TellsATabThatCanReachNobodyWhy) {
   FakeTab& ada = join("ada");
   FakeTab& bo = open("bo");
   site.internet.blocked.emplace(&ada.web_rtc, &bo.web_rtc);
@@ -188,7 +187,7 @@ TEST_P(Meeting, TellsATabThatCanReachNobodyWhy) {
   }
 }
 
-TEST_P(Meeting, TakesASecondTabOfOneBrowserOnlyUnderAnotherName) {
+TEST_F(Meeting, TakesASecondTabOfOneBrowserOnlyUnderAnotherName) {
   FakeTab& ada = join("ada");
   EXPECT_EQ(failure_of(open("ada")), "This meeting is open under that name in another tab.");
   FakeTab& other = site.open(profiles["ada"], "bo", link);
@@ -197,7 +196,7 @@ TEST_P(Meeting, TakesASecondTabOfOneBrowserOnlyUnderAnotherName) {
 }
 
 // Both need ICU's tables, of which a page has only a few.
-TEST_P(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
+TEST_F(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
   join("copy");
   link.replace(link.find("#l"), 2, "#\uff4c");
   join("Zo\u00eb");
@@ -206,13 +205,13 @@ TEST_P(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
   EXPECT_THAT(impostor.view.value("why", ""), HasSubstr("name"));
 }
 
-TEST_P(Meeting, WarnsATabThatCannotStore) {
+TEST_F(Meeting, WarnsATabThatCannotStore) {
   join("ada");
   profiles["bo"].has_storage = false;
   EXPECT_THAT(join("bo").warnings, Contains(HasSubstr("a reload makes you a new member")));
 }
 
-TEST_P(Meeting, SaysInOneSentenceWhyATabCannotStart) {
+TEST_F(Meeting, SaysInOneSentenceWhyATabCannotStart) {
   join("ada").crash();
   profiles["ada"].entries.begin()->second[0].resize(50);
   EXPECT_THAT(failure_of(open("ada")), HasSubstr("damaged, so join under another name."));
@@ -223,7 +222,7 @@ TEST_P(Meeting, SaysInOneSentenceWhyATabCannotStart) {
   EXPECT_THAT(failure_of(open("bo")), HasSubstr("cut short"));
 }
 
-TEST_P(Meeting, OfTwoOutlivesItsHost) {
+TEST_F(Meeting, OfTwoOutlivesItsHost) {
   Tabs tabs = gather(2);
   take_host(tabs)->crash();
   EXPECT_TRUE(all_chat(tabs, 6s));
@@ -231,7 +230,7 @@ TEST_P(Meeting, OfTwoOutlivesItsHost) {
 
 using KeptMeeting = Meeting;
 
-TEST_P(KeptMeeting, TakesItsModeratorBackByHerLinkInABrowserThatHasForgottenHer) {
+TEST_F(KeptMeeting, TakesItsModeratorBackByHerLinkInABrowserThatHasForgottenHer) {
   FakeTab& ada = join("ada");
   FakeTab& bo = join("bo");
   EXPECT_EQ(bo.view["moderator_link"], "");
@@ -245,7 +244,7 @@ TEST_P(KeptMeeting, TakesItsModeratorBackByHerLinkInABrowserThatHasForgottenHer)
   EXPECT_TRUE(time.run_until([&] { return bo.view["muted"] == true; }, 5s));
 }
 
-TEST_P(KeptMeeting, TakesAModeratorsLinkWhereSheWasRefusedButNotWhereAGuestWasLetIn) {
+TEST_F(KeptMeeting, TakesAModeratorsLinkWhereSheWasRefusedButNotWhereAGuestWasLetIn) {
   FakeTab& ada = join("ada");
   FakeTab& bo = join("bo");
   const std::string own = "https://example.org/#" + ada.view.value("moderator_link", "");
@@ -261,7 +260,7 @@ TEST_P(KeptMeeting, TakesAModeratorsLinkWhereSheWasRefusedButNotWhereAGuestWasLe
   EXPECT_THAT(failure_of(open("bo")), HasSubstr("was a guest"));
 }
 
-TEST_P(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
+TEST_F(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
   const Tabs tabs = gather(3);
   site.set_up(false);
   tabs[2]->crash();
@@ -275,9 +274,7 @@ TEST_P(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
   EXPECT_TRUE(tabs[0]->view["unsaved"].empty());
 }
 
-INSTANTIATE_TEST_SUITE_P(, KeptMeeting, testing::Values(true));
-
-TEST_P(Meeting, TakesATabWithoutUdpByTurnAndOffersThatToNobodyElse) {
+TEST_F(Meeting, TakesATabWithoutUdpByTurnAndOffersThatToNobodyElse) {
   site.has_turn = true;
   Tabs tabs = gather(3);
   FakeTab& walled = open("walled");
@@ -290,7 +287,7 @@ TEST_P(Meeting, TakesATabWithoutUdpByTurnAndOffersThatToNobodyElse) {
   EXPECT_TRUE(all_chat(tabs, 3s));
 }
 
-TEST_P(Meeting, TellsATabWithoutUdpThatThereIsNoTurn) {
+TEST_F(Meeting, TellsATabWithoutUdpThatThereIsNoTurn) {
   join("ada");
   FakeTab& walled = open("walled");
   walled.web_rtc.has_udp = false;
@@ -304,7 +301,7 @@ class MeetingAtThreeServers : public Meeting {
   MeetingAtThreeServers() : Meeting(3) {}
 };
 
-TEST_P(MeetingAtThreeServers, GoesOnAndTakesNewcomersWithoutAnyOneOfThem) {
+TEST_F(MeetingAtThreeServers, GoesOnAndTakesNewcomersWithoutAnyOneOfThem) {
   Tabs tabs = gather(4);
   for (size_t lost = 0; lost < 3; ++lost) {
     SCOPED_TRACE(lost);
@@ -319,8 +316,15 @@ TEST_P(MeetingAtThreeServers, GoesOnAndTakesNewcomersWithoutAnyOneOfThem) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, MeetingAtThreeServers, testing::Values(true));
-INSTANTIATE_TEST_SUITE_P(, Meeting, testing::Values(true));
+TEST_F(MeetingAtThreeServers, FindsItsFirstServerAgainThoughThePagesNameLedElsewhereMeanwhile) {
+  const Tabs tabs = gather(2);
+  site.set_up(false, 0);
+  time.run_for(1min);
+  site.set_up(true, 0);
+  time.run_for(1min);
+  site.set_up(false, 2);
+  EXPECT_TRUE(all_chat(tabs, 4s));
+}
 
 }  // namespace
 }  // namespace lanternhall::browser

@@ -84,7 +84,7 @@ async def page(server: Server, token: bytes, **options: Any) -> WebSocketClientP
     connection = await connect(f"ws://{server['http']}/ws", **options)
     await connection.send(HELLO + b"\1" + token * 32)
     udp_port = int(server["address"].rpartition(":")[2])
-    welcome = WELCOME + b"\1" + udp_port.to_bytes(2, "little") + b"\1\0\0\0"
+    welcome = WELCOME + b"\1" + udp_port.to_bytes(2, "little") + b"\0\0\0"
     assert await connection.recv() == welcome
     return connection
 
@@ -101,6 +101,15 @@ def test_the_page_comes_with_a_strict_policy(server: Server) -> None:
 def test_a_link_whose_hash_was_escaped_leads_to_the_meeting(server: Server) -> None:
     response = fetch(server, "/%23lh2babc")
     assert (response.status, response.headers["Location"]) == (303, "/#lh2babc")
+
+
+def test_the_page_has_one_origin_whichever_name_is_asked(folder: Path) -> None:
+    names = ("--page-url", "https://Meet.example/", "--urls", "https://a.meet.example")
+    with serving(folder, *names) as server:
+        response = fetch(server, "/?utm_source=mail", Host="a.meet.example")
+        assert (response.status, response.headers["Location"]) == (307, "https://meet.example/")
+        assert fetch(server, "/", Host="meet.example").status == 200
+        assert fetch(server, "/healthz", Host="a.meet.example").status == 200
 
 
 def test_a_file_is_packed_if_wanted_and_sent_once(server: Server) -> None:
@@ -293,6 +302,7 @@ def test_a_page_signals_over_udp_only_to_a_member_that_it_has_been_shown(server:
     ("--urls a.example", "--urls takes addresses"),
     ("--urls https://a.example/meet", "--urls takes addresses"),
     ("--urls https://a.example,https://b.example", "without --servers"),
+    ("--page-url meet.example", "--page-url takes an address"),
     ("--turn a.example:3478 --turn-secret-file /dev/null", "--turn takes"),
     ("--turn turn:a.example --turn-secret-file /dev/null", "--turn-secret-file"),
 ])

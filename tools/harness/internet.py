@@ -81,6 +81,10 @@ class Internet(Machine):
         self._make_switch(self, f"{PUBLIC_V4}.1")
         self.run(f"ip address add {PUBLIC_V6}:1/64 dev switch nodad")
 
+    def name(self, name: str, *ips: str) -> None:
+        with self._hosts_file.open("a") as hosts:
+            hosts.writelines(f"{ip} {name}\n" for ip in ips)
+
     def public_machine(self, ipv4: bool = True, ipv6: bool = False) -> Machine:
         machine = self._machine()
         number = self._plug(machine, self)

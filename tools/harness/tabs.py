@@ -82,10 +82,11 @@ class Server(Rendezvous):
 
     listen: str = "127.0.0.1"
     host_name: str = "127.0.0.1"
+    page_name: str = ""  # if it shares one with other servers
 
     @property
     def url(self) -> str:
-        return f"http://{self.host_name}:8080/"
+        return f"http://{self.page_name or self.host_name}:8080/"
 
     def launch(self) -> None:
         assert PAGE.exists(), "`make page` builds the page"
@@ -126,6 +127,8 @@ class Tab(Peer, Viewer):
             flag = f"unsafely-treat-insecure-origin-as-secure={self._origin}"
             self.browser = Browser(self._network, self.state_dir, flag,
                                    "ignore-certificate-errors",  # of the tests' own TURN server
+                                   # Its own resolver takes one address a name from /etc/hosts.
+                                   "disable-features=AsyncDns",
                                    self._camera or "deny-permission-prompts",
                                    permits=bool(self._camera))
 

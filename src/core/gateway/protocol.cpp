@@ -1,5 +1,7 @@
 #include "core/gateway/protocol.h"
 
+#include <cctype>
+
 namespace lanternhall::gateway {
 namespace {
 
@@ -39,6 +41,20 @@ std::optional<std::string_view> host_in(std::string_view url) {
   if (!host.starts_with('[') || !host.ends_with(']')) return std::nullopt;
   host = host.substr(1, host.size() - 2);
   return has_only(host, "abcdef0123456789:.") ? std::optional(host) : std::nullopt;
+}
+
+bool may_serve_page_of(std::string_view page_host, std::string_view server_host) {
+  const auto is_here = [](std::string_view host) {
+    return host == "localhost" || host == "127.0.0.1" || host == "::1";
+  };
+  if (is_here(page_host) && is_here(server_host)) return true;
+  if (page_host.empty() || page_host.size() > server_host.size()) return false;
+  const size_t start = server_host.size() - page_host.size();
+  // A browser would read the tail of an IPv4 address as another address.
+  const bool is_name = page_host.find_first_not_of("0123456789.") != std::string_view::npos;
+  const auto lower = [](char letter) { return std::tolower(static_cast<uint8_t>(letter)); };
+  return (start == 0 || (is_name && server_host[start - 1] == '.')) &&
+         std::ranges::equal(server_host.substr(start), page_host, {}, lower, lower);
 }
 
 Bytes encode(const Message& message) {

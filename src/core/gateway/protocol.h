@@ -25,6 +25,9 @@ Address made_up_address(const Secret& hash);
 bool is_page(const Address& address);
 // Nothing unless it is http://HOST or https://HOST, with at most a port after that.
 std::optional<std::string_view> host_in(std::string_view url);
+// Whoever serves a link's page learns its secret, and a server's word comes by plain UDP. So the
+// page must be under that server's own host name, or under a domain that this is in.
+bool may_serve_page_of(std::string_view page_host, std::string_view server_host);
 
 // The page's first message. A second connection with the same token replaces the first.
 struct Hello {
@@ -37,7 +40,7 @@ struct Hello {
 // One of a keeper's three servers.
 struct Server {
   std::string_view address;  // HOST:PORT, as an invite has it
-  std::string_view url;      // of its page, with no path
+  std::string_view url;      // of this server alone, with no path
 
   static void fields(auto& self, auto& codec) { codec(self.address, self.url); }
 };
@@ -55,8 +58,7 @@ struct Turn {
 // with each new password for TURN.
 struct Welcome {
   uint8_t version = kVersion;
-  uint16_t udp_port = 0;  // of the rendezvous, which also answers STUN there
-  bool has_keeper = false;
+  uint16_t udp_port = 0;                    // of the rendezvous, which also answers STUN there
   ShortList<Server, kMostServers> servers;  // empty if it is alone
   uint8_t place = 0;                        // its own, among those
   std::optional<Turn> turn;
@@ -65,7 +67,7 @@ struct Welcome {
     codec.fixed(self.version);
     if (self.version != kVersion) return;
     codec.fixed(self.udp_port);
-    codec(self.has_keeper, self.servers, self.place, self.turn);
+    codec(self.servers, self.place, self.turn);
     codec.require(self.servers.empty() || self.place < self.servers.size());
   }
 };

@@ -1,7 +1,5 @@
 #include "runtime/session/page_finder.h"
 
-#include <strings.h>
-
 #include "core/gateway/protocol.h"
 #include "runtime/os/entropy.h"
 
@@ -12,13 +10,6 @@ constexpr Duration kFirstRepeat = 250ms;
 constexpr int kMostDoublings = 8;
 // After so many, the word of one server that it has no page is taken for all.
 constexpr int kFewestAsks = 4;
-
-bool is_same_host(const std::string& a, const std::string& b) {
-  const auto is_here = [](std::string_view host) {
-    return host == "localhost" || host == "127.0.0.1" || host == "::1";
-  };
-  return strcasecmp(a.c_str(), b.c_str()) == 0 || (is_here(a) && is_here(b));
-}
 
 }  // namespace
 
@@ -38,7 +29,7 @@ bool PageFinder::on_datagram(ByteView datagram, const Invite& invite) {
   const std::string host(gateway::host_in(answer->url).value_or(""));
   const bool is_found =
       url_.empty() && std::ranges::any_of(invite.rendezvous, [&](const HostPort& server) {
-        return is_same_host(server.host, host);
+        return gateway::may_serve_page_of(host, server.host);
       });
   if (is_found || invite.rendezvous.size() == 1 || asked_ >= kFewestAsks) timer_.set(kNever);
   if (is_found) url_ = answer->url;
