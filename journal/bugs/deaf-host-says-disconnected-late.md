@@ -9,5 +9,10 @@ before `disconnected` were counted from there. `Status` now also counts them fro
 That still failed one run in 16, when the election took 5.2 s at 20% loss. But the keeper's probes tell the host much sooner that
 others are alive and miss it, so it no longer waits to be replaced. None of 24 runs then failed.
 
-A host that keeps a smaller part of the call still hears members, so that part says it after about 8 s. To mend that, a replaced
-host would have to date its loss from when the others fell silent, and tell its part so. That is not built.
+A host that keeps a smaller part of the call still hears members, so that part said it only after about 8 s. Both cases now have one
+rule. When a probe names more supporters than the host has followers, the host dates the split from the last word of those who are
+silent, and passes that age on in its heartbeats. It takes it back as soon as enough of them answer again, so a split that heals
+before the election raises no alarm.
+
+We first thought of letting each member conclude it from the keeper's refusal of its own ballot, which needs no new field. But a member
+that is no deputy stands only after 4 s of silence from its host, and that host is not silent until it has been replaced.

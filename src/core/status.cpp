@@ -12,8 +12,6 @@ constexpr Duration kDisconnectedAfter = 5s;
 constexpr Duration kFreshWithin = 1s;
 // One syllable between two silences is no recovery.
 constexpr Duration kSteadyFor = 400ms;
-// Those who miss a host stand again sooner than this.
-constexpr Duration kMissedFor = 3500ms;
 // A host that lasts this long has served, though nothing was asked of it.
 constexpr Duration kTimeToServe = 1s;
 constexpr Duration kExplainEvery = 2s;
@@ -73,6 +71,10 @@ bool Status::hosts_only_give_up() const {
          now - served_at_ >= kDisconnectedAfter;
 }
 
+bool Status::is_in_minority() const {
+  return call_.minority_since <= context_.now - kDisconnectedAfter;
+}
+
 PeerState Status::derive() const {
   const Time now = context_.now;
   // A host that commits something now and then may still never get to this peer's lines.
@@ -80,13 +82,11 @@ PeerState Status::derive() const {
                       !hosts_only_give_up();
   // Until then it can name nobody, so the application has neither a root nor media.
   const bool caught_up = !call_.roster().members().empty();
-  // A host that reaches only the servers takes the others for dead, unless it learns better.
-  const bool out_of_touch = now - in_touch_at_ >= kDisconnectedAfter;
-  if (out_of_touch && now - call_.missed_at < kMissedFor) return PeerState::kDisconnected;
+  if (is_in_minority()) return PeerState::kDisconnected;
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
   // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
-  if (out_of_touch) return PeerState::kDisconnected;
+  if (now - in_touch_at_ >= kDisconnectedAfter) return PeerState::kDisconnected;
   if (now - started_ >= kDisconnectedAfter && (!hosted || now - fed_at_ >= kDisconnectedAfter)) {
     return PeerState::kDisconnected;
   }
@@ -102,6 +102,7 @@ std::string Status::why_disconnected() const {
   if (links_.budget().deaf) return "this peer's downlink loses most datagrams, or is a second late";
   if (now - call_.hosted_at >= kDisconnectedAfter) return trouble_.why_no_host();
   if (now - in_touch_at_ >= kDisconnectedAfter) return "this peer hears no other member";
+  if (is_in_minority()) return "the call is split, and this peer is in the smaller part";
   if (hosts_only_give_up()) return "the call's last hosts each gave up within a second";
   if (now - call_.current_at >= kDisconnectedAfter) {
     if (std::string awaited = trouble_.awaited(); !awaited.empty()) return awaited;

@@ -33,6 +33,7 @@ class Status {
   void note_arrivals();
   void note_host();
   bool hosts_only_give_up() const;
+  bool is_in_minority() const;
   PeerState derive() const;
   std::string why_disconnected() const;
   void announce(PeerState next);

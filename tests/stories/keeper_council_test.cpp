@@ -181,16 +181,36 @@ TEST(KeeperCouncil, AHostThatReachesOnlyTheServersSaysInTimeThatItIsDisconnected
   EXPECT_EQ(call.state(host), PeerState::kDisconnected);
 }
 
-TEST(KnownIssue, AHostThatKeepsASmallerPartSaysInTimeThatItIsDisconnected) {
-  Story call(kept_by_servers());
-  call.join_all(kSeven);
-  call.run_for(3s);
-  const std::string host = call.host();
-  call.partition({host, kSeven[host == kSeven[6] ? 5 : 6]}, kForever, false, true);
-  call.run_for(6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.state(host), PeerState::kDisconnected), "");
-  call.run_for(3s);
-  EXPECT_EQ(call.state(host), PeerState::kDisconnected);
+TEST(KeeperCouncil, AllOfTheHostsSmallerPartSayInTimeThatTheyAreDisconnected) {
+  for (uint64_t seed = 1; seed <= 7; ++seed) {
+    Story call(kept_by_servers(seed));
+    call.join_all(kSeven);
+    call.run_for(3s);
+    const std::string host = call.host();
+    const std::string fellow = kSeven[host == kSeven[seed % 7] ? (seed + 1) % 7 : seed % 7];
+    call.partition({host, fellow}, 8s, false, true);
+    call.run_for(6s);
+    EXPECT_EQ(call.state(host), PeerState::kDisconnected) << seed;
+    EXPECT_EQ(call.state(fellow), PeerState::kDisconnected) << seed;
+    call.run_for(2s);
+    EXPECT_TRUE(call.settle(10s)) << seed;
+  }
+}
+
+TEST(KeeperCouncil, ButNotIfTheSplitHealsBeforeTheHostIsReplaced) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Story call(kept_by_servers(seed));
+    call.join_all(kSeven);
+    call.run_for(3s);
+    const std::string host = call.host();
+    const std::string fellow = kSeven[host == kSeven[6] ? 5 : 6];
+    call.partition({host, fellow}, 2500ms, false, true);
+    for (int step = 0; step < 80; ++step) {
+      call.run_for(100ms);
+      ASSERT_NE(call.state(host), PeerState::kDisconnected) << seed;
+      ASSERT_NE(call.state(fellow), PeerState::kDisconnected) << seed;
+    }
+  }
 }
 
 TEST(KeeperCouncil, NorDoesItWaitUntilMembersWhoAreNoDeputiesHaveLostPatience) {

@@ -43,6 +43,8 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   if (advanced || replica_.commit() >= append.commit) {
     replica_.host.on_able(replica_.now() - append.majority_age, append.host_root, append.commit);
   }
+  replica_.host.set_minority_since(
+      append.minority_for > Duration{} ? replica_.now() - append.minority_for : kNever);
   if (asked_to_vote_) replica_.store.hurry();
 
   AppendReply reply = progress();

@@ -15,6 +15,8 @@ constexpr Duration kFollowRootAfter = 2s;
 constexpr Duration kHandOverUnaskedAfter = 1s;
 constexpr Duration kOutnumberedFor = 1500ms;
 constexpr Duration kCandidateGoneAfter = 2s;
+// Those who miss a host stand again sooner than this.
+constexpr Duration kMissedFor = 3500ms;
 
 }  // namespace
 
@@ -92,7 +94,6 @@ Time Leader::last_in_touch() {
 
 bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
   const bool is_successor = handing_over() && candidate.member == successor_;
-  if (supporters > 0) replica_.host.on_missed();
   // The count of those who follow must be as fresh as that of the candidate's support.
   for (Progress& member : replication_.members()) {
     if (!is_successor && !member.close)
@@ -110,18 +111,48 @@ bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
     return account && account->member.appointed();
   };
   if (moderates(candidate.member) && !moderates(replica_.id())) ++supporters;
-  const auto answers = [this](const Progress& member) {
-    return member.has_answered() && voter_changes_.answering(member);
-  };
   if (!replica_.host.is_self()) return true;
-  const auto followers = std::ranges::count_if(replication_.members(), answers);
+  const size_t followers = this->followers();
   // No link joins two runs of one member, so with nobody to pass its knock on, it comes this way.
   if (candidate.member == replica_.id() && followers == 0 && !replica_.ledger().replaced(candidate))
     return false;
-  if (std::cmp_less_equal(supporters, followers)) return true;
+  if (supporters <= followers) return true;
+  rivals_support_ = supporters;
+  if (replica_.host.minority_since() == kNever) enter_minority();
   const Time now = replica_.now();
   if (now - std::exchange(outnumbered_at_, now) > kCandidateGoneAfter) outnumbered_since_ = now;
   return now - outnumbered_since_ < kOutnumberedFor;
+}
+
+bool Leader::follows(const Progress& member) const {
+  return member.has_answered() && voter_changes_.answering(member);
+}
+
+size_t Leader::followers() const {
+  return std::ranges::count_if(replication_.members(),
+                               [this](const Progress& member) { return follows(member); });
+}
+
+// The split dates from the last word of those who are silent. Until now they might have been dead.
+void Leader::enter_minority() {
+  Time since = replica_.now() - kIdlePatience;
+  for (const Progress& member : replication_.members()) {
+    if (!follows(member)) since = std::max(since, member.last_heard);
+  }
+  announce_minority(since);
+}
+
+void Leader::review_minority() {
+  if (replica_.host.minority_since() == kNever) return;
+  if (followers() >= rivals_support_ || replica_.now() - outnumbered_at_ > kMissedFor)
+    announce_minority(kNever);
+}
+
+void Leader::announce_minority(Time since) {
+  replica_.host.set_minority_since(since);
+  for (Progress& member : replication_.members()) {
+    if (follows(member)) replication_.prod(member);
+  }
 }
 
 bool Leader::is_confirmed_by_council() {
@@ -144,6 +175,7 @@ bool Leader::is_confirmed_by_all() {
 bool Leader::poll(Alarm& alarm) {
   const Time now = replica_.now();
   forgive_own_absence();
+  review_minority();
   if (!replica_.host.is_self() && replica_.ledger().present(replica_.seat()) &&
       replication_.established() && replica_.ledger().applied() >= recorded_through_) {
     replica_.host.begin_hosting(replica_.seat(), replica_.store.term());

@@ -43,6 +43,11 @@ class Leader {
 
  private:
   bool outranks(const Seat& candidate, uint32_t supporters);
+  bool follows(const Progress& member) const;
+  size_t followers() const;
+  void enter_minority();
+  void review_minority();
+  void announce_minority(Time since);
   void forgive_own_absence();
   Time last_in_touch();
   MemberId due_successor(Alarm& alarm);
@@ -64,6 +69,7 @@ class Leader {
   Time hand_over_at_ = kNever;
   Time outnumbered_since_ = kNever;
   Time outnumbered_at_ = kLongAgo;
+  uint32_t rivals_support_ = 0;  // at that time
   Time confirming_since_ = kNever;
   Time doubted_since_ = kNever;
 };

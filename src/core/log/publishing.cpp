@@ -22,7 +22,7 @@ void ControlLog::write_view(CallView& view) const {
   view.hosted_at = host.able_at();
   view.host_root = host.root();
   view.current_at = host.current_at();
-  view.missed_at = host.missed_at();
+  view.minority_since = host.minority_since();
   view.complete_at = guests_.complete_at();
 
   view.last_position = replica_.store.last();

@@ -44,8 +44,8 @@ struct CallView {
   MemberId host_root = kNobody;  // that fed it then
   // The same time, but only as far as this peer has applied that host's events.
   Time current_at = kLongAgo;
-  // When this peer, as the host, last learned that several members are alive and miss it.
-  Time missed_at = kLongAgo;
+  // Since when that host has been cut off from a larger part of the call, or kNever.
+  Time minority_since = kNever;
   // This peer has applied all that was committed by then, by the word of the host itself.
   Time complete_at = kLongAgo;
 

@@ -12,6 +12,7 @@ void KnownHost::on_begun(MemberId member, uint32_t run, Term term) {
   id_ = member;
   run_ = run;
   term_ = term;
+  minority_since_ = kNever;
   revision_.raise();
 }
 

@@ -30,15 +30,16 @@ class KnownHost {
   // The latest such time as of which this peer has applied all that was committed.
   Time current_at() const;
   const MemberList& succession() const { return succession_; }
-  // When the keeper last told this host of several members who miss it.
-  Time missed_at() const { return missed_at_; }
+  // Since when it has been cut off from a larger part of the call, which the keeper knows to be
+  // alive. Otherwise kNever. Such a host still acknowledges, until that part has replaced it.
+  Time minority_since() const { return minority_since_; }
 
   void on_begun(MemberId member, uint32_t run, Term term);
   void on_begun(const Seat& host, Term term) {
     on_begun(host.member, static_cast<uint32_t>(host.boot), term);
   }
   void on_able(Time at, MemberId its_root, Position commit);
-  void on_missed() { missed_at_ = context_.now; }
+  void set_minority_since(Time since) { minority_since_ = since; }
   void on_succession(const MemberList& voters);
   void begin_hosting(const Seat& self, Term term);
   void end_hosting();
@@ -62,7 +63,7 @@ class KnownHost {
   bool is_self_ = false;
   Time able_at_ = kLongAgo;
   Time current_at_ = kLongAgo;
-  Time missed_at_ = kLongAgo;
+  Time minority_since_ = kNever;
   std::vector<Word> ahead_;  // of what was applied when they came, the oldest first
   MemberId root_ = kNobody;
   MemberList succession_;

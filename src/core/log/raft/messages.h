@@ -63,12 +63,14 @@ struct Append {
   ByteView entries;  // a term and a blob for each
   Regard regard = Regard::kNone;
   std::optional<Absences> absences;  // for whoever may host next, where there is room
-  uint64_t released = 0;  // the receiver's rest, in which the council no longer counts on it
+  uint64_t released = 0;    // the receiver's rest, in which the council no longer counts on it
+  Duration minority_for{};  // see KnownHost::minority_since(); 0 if the leader is in none
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.close, self.majority_age, self.host_root, self.begun,
           self.take_over, self.commit, self.incarnation, self.notice, self.succession,
-          self.previous, self.entries, self.regard, self.absences, self.released);
+          self.previous, self.entries, self.regard, self.absences, self.released,
+          self.minority_for);
   }
 };
 
