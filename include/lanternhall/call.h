@@ -15,7 +15,18 @@
 
 namespace lanternhall {
 
-enum class CallState { kJoining, kConnected, kRecovering, kDisconnected, kLeft, kKicked };
+enum class CallState {
+  kJoining,
+  kConnected,
+  kRecovering,
+  kDisconnected,
+  kLeft,
+  kKicked,
+  kWaiting,  // in the lobby, for a moderator to admit this member
+};
+
+// What a stranger with the invite meets. Whoever has been a member comes straight in.
+enum class Door { kOpen, kLobby, kLocked };
 
 enum class Track { kAudio, kVideo /* the camera */, kScreen };
 
@@ -34,6 +45,21 @@ enum class Action {
   kUnban,       // a moderator's order. The argument is the name of someone who was kicked
   kDeleteChat,  // a moderator's order, for all chat so far. No argument
   kSetCouncil,  // a moderator's order. The argument is "members" or "servers"
+
+  // Any member's requests.
+  kPost,       // the argument is an application's own event, of up to 900 bytes of any kind
+  kRecording,  // says whether this member records. The argument is "on" or "off"
+  kRaiseHand,  // no argument
+  kLowerHand,  // the argument is empty, or for a moderator another member's name
+  // A moderator's orders.
+  kMuteMicrophone,  // switches off the microphone of the named member, who may switch it on again
+  kMuteAll,         // the same for all but the moderators. No argument
+  kWhoMayChat,      // the argument is "everyone" or "moderators"
+  kWhoMayShare,     // the same, for screens
+  kEnd,             // has everyone leave. No argument
+  kDoor,            // the argument is "open", "lobby" or "locked"
+  kAdmit,           // the argument is the name of someone who waits
+  kTurnAway,        // the same
 };
 
 // Each type lists the fields that it sets.
@@ -77,7 +103,29 @@ struct CallEvent {
     kForgotten,    // index: the log goes on after this one, without the events so far. text: the
                    // first
     kChatDeleted,  // name: the moderator; index: the last that it covers
+
+    // More of the call's log. Each has an index, and its author's name.
+    kPost,            // text: the body
+    kRecording,       // text: "on" or "off"
+    kHandRaised,      // nothing more
+    kHandLowered,     // target: whose
+    kMuteMicrophone,  // target
+    kMuteAll,         // nothing more
+    kWhoMayChat,      // text: "everyone" or "moderators"
+    kWhoMayShare,     // the same
+    kEnd,             // nothing more. If this member was in the call by then, it now leaves
+    kDoor,            // text: "open", "lobby" or "locked"
+    kAdmit,           // target
+    kTurnAway,        // target
+
+    kMeeting,        // meeting() has changed
+    kMicrophoneOff,  // name: the moderator, whose order has switched this member's microphone off
   };
+
+  // It is one of the call's log.
+  bool is_logged() const {
+    return type <= Type::kChat || (type >= Type::kPost && type <= Type::kTurnAway);
+  }
 
   Type type = Type::kState;
   std::string name;
@@ -91,6 +139,9 @@ struct CallEvent {
   bool since_switched_on = false;
   std::vector<std::string> names;
   std::vector<uint8_t> packet;
+  // These two are for events of the log.
+  uint64_t time_ms = 0;         // Unix time by the host's clock, or 0 if that was before 0.5.0
+  bool begins_meeting = false;  // it is its meeting's first
 };
 
 // A talker's picture, a screen or this member's own camera, which has stopped for want of room.
@@ -146,6 +197,16 @@ struct CallMember {
   }
 };
 
+// How the meeting is being run. It is the same at every member.
+struct CallMeeting {
+  Door door = Door::kOpen;
+  std::vector<CallMember> waiting;     // in the order of their coming, with only a name and an id
+  std::vector<std::string> hands;      // in the order of their raising
+  std::vector<std::string> recording;  // the members who say that they record
+  bool only_moderators_chat = false;
+  bool only_moderators_share = false;
+};
+
 // Those who talk and those who are pinned come at their best, and the other tiles, latest to talk
 // first, at their smallest. A screen takes no tile.
 struct WatchOptions {
@@ -186,6 +247,7 @@ class Call {
   std::string moderator_link() const;
   CallStats stats() const;
   std::vector<CallMember> members() const;
+  CallMeeting meeting() const;
   // The pictures that are arriving.
   std::vector<ShownTrack> showing() const;
   // The most that each size of this member's camera or screen should take. A size at 0 is not
@@ -199,8 +261,8 @@ class Call {
 
   // Returns the id that one kAcked or kRefused will carry.
   uint64_t request(Action action, std::string_view argument = {});
-  // A mute, unmute, kick or promotion of the very member that members() once listed. It is refused
-  // if someone else has taken the name since.
+  // An order for the very person that members() or meeting() once listed. It is refused if someone
+  // else has taken the name since.
   uint64_t order(Action action, const CallMember& target);
 
   // The others get these bytes, but for the exceptions in docs/cli.md, "Media ports".

@@ -37,8 +37,11 @@ typedef enum {
   LH_RECOVERING,
   LH_DISCONNECTED,
   LH_LEFT,
-  LH_KICKED
+  LH_KICKED,
+  LH_WAITING
 } lh_state;
+
+typedef enum { LH_DOOR_OPEN, LH_DOOR_LOBBY, LH_DOOR_LOCKED } lh_door;
 
 typedef enum { LH_AUDIO, LH_VIDEO, LH_SCREEN } lh_track;
 
@@ -54,7 +57,19 @@ typedef enum {
   LH_REOPEN,
   LH_UNBAN,
   LH_DELETE_CHAT,
-  LH_SET_COUNCIL
+  LH_SET_COUNCIL,
+  LH_POST,
+  LH_RECORDING,
+  LH_RAISE_HAND,
+  LH_LOWER_HAND,
+  LH_MUTE_MICROPHONE,
+  LH_MUTE_ALL,
+  LH_WHO_MAY_CHAT,
+  LH_WHO_MAY_SHARE,
+  LH_END,
+  LH_DOOR,
+  LH_ADMIT,
+  LH_TURN_AWAY
 } lh_action;
 
 typedef enum {
@@ -88,7 +103,21 @@ typedef enum {
   LH_EVENT_SAVED,
   LH_EVENT_NEVER_SAVED,
   LH_EVENT_FORGOTTEN,
-  LH_EVENT_CHAT_DELETED
+  LH_EVENT_CHAT_DELETED,
+  LH_EVENT_POST,
+  LH_EVENT_RECORDING,
+  LH_EVENT_HAND_RAISED,
+  LH_EVENT_HAND_LOWERED,
+  LH_EVENT_MUTE_MICROPHONE,
+  LH_EVENT_MUTE_ALL,
+  LH_EVENT_WHO_MAY_CHAT,
+  LH_EVENT_WHO_MAY_SHARE,
+  LH_EVENT_END,
+  LH_EVENT_DOOR,
+  LH_EVENT_ADMIT,
+  LH_EVENT_TURN_AWAY,
+  LH_EVENT_MEETING,
+  LH_EVENT_MICROPHONE_OFF
 } lh_event_type;
 
 /* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call.
@@ -120,6 +149,16 @@ typedef struct {
   int silent;
   int stand_in;
 } lh_member;
+
+typedef struct {
+  lh_door door;
+  int only_moderators_chat;
+  int only_moderators_share;
+} lh_meeting_rules;
+
+typedef struct {
+  char name[LH_NAME_SIZE];
+} lh_person;
 
 typedef struct {
   char name[LH_NAME_SIZE];
@@ -158,17 +197,26 @@ int lh_link(const lh_call* call, char* buffer, size_t size);
 int lh_moderator_link(const lh_call* call, char* buffer, size_t size); /* likewise */
 /* One of the figures in stats, such as "packetsLost" or "currentRoundTripTime". */
 int lh_stat(const lh_call* call, const char* name, double* value);
-/* These three write as many as fit in `count`, and return how many there are. */
+int lh_meeting(const lh_call* call, lh_meeting_rules* rules);
+/* These write as many as fit in `count`, and return how many there are. */
+int lh_waiting(const lh_call* call, lh_person* people, size_t count);
+int lh_hands(const lh_call* call, lh_person* people, size_t count);
+int lh_recording(const lh_call* call, lh_person* people, size_t count);
 int lh_members(const lh_call* call, lh_member* members, size_t count);
 int lh_showing(const lh_call* call, lh_shown_track* tracks, size_t count);
 int lh_layers_kbps(const lh_call* call, lh_track track, uint32_t* kbps, size_t count);
 
 /* 1 with an event, or 0 without. A negative timeout has no end. One thread at a time. */
 int lh_next_event(lh_call* call, lh_event* event, int timeout_ms);
+/* More of the event that lh_next_event() gave last, for the same thread. */
+int64_t lh_event_time_ms(const lh_call* call);
+int lh_event_begins_meeting(const lh_call* call);
 int lh_event_fd(const lh_call* call);
 
 /* Returns the request's id. */
 int64_t lh_request(lh_call* call, lh_action action, const char* argument);
+/* The same as LH_POST, for a body that may hold NUL bytes. */
+int64_t lh_post(lh_call* call, const void* body, size_t size);
 
 int lh_send_rtp(lh_call* call, lh_track track, const uint8_t* packet, size_t size);
 int lh_set_camera_layers(lh_call* call, uint32_t count);

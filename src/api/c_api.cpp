@@ -10,11 +10,12 @@
 
 using lanternhall::mirrors;
 
-static_assert(mirrors(LH_KICKED, lanternhall::CallState::kKicked));
+static_assert(mirrors(LH_WAITING, lanternhall::CallState::kWaiting));
+static_assert(mirrors(LH_DOOR_LOCKED, lanternhall::Door::kLocked));
 static_assert(mirrors(LH_SCREEN, lanternhall::Track::kScreen));
-static_assert(mirrors(LH_SET_COUNCIL, lanternhall::Action::kSetCouncil));
+static_assert(mirrors(LH_TURN_AWAY, lanternhall::Action::kTurnAway));
 static_assert(mirrors(LH_COUNCIL_SERVERS, lanternhall::Council::kServers));
-static_assert(mirrors(LH_EVENT_CHAT_DELETED, lanternhall::CallEvent::Type::kChatDeleted));
+static_assert(mirrors(LH_EVENT_MICROPHONE_OFF, lanternhall::CallEvent::Type::kMicrophoneOff));
 static_assert(LH_NAME_SIZE == lanternhall::kMaxNameBytes + 1);
 
 struct lh_call {  // NOLINT(readability-identifier-naming)
@@ -97,6 +98,8 @@ Outer named(const std::string& name, Outer outer) {
   name.copy(outer.name, LH_NAME_SIZE - 1);
   return outer;
 }
+
+lh_person person(const std::string& name) { return named(name, lh_person{}); }
 
 lanternhall::HeaderExtensions by_id(const lh_extension* extensions, size_t count) {
   lanternhall::HeaderExtensions uris;
@@ -193,6 +196,31 @@ int lh_members(const lh_call* call, lh_member* members, size_t count) {
   });
 }
 
+int lh_meeting(const lh_call* call, lh_meeting_rules* rules) {
+  return guarded([&] {
+    const lanternhall::CallMeeting meeting = required(call).call.meeting();
+    required(rules) = {static_cast<lh_door>(meeting.door), meeting.only_moderators_chat,
+                       meeting.only_moderators_share};
+  });
+}
+
+int lh_waiting(const lh_call* call, lh_person* people, size_t count) {
+  return guarded([&] {
+    return copy_out(required(call).call.meeting().waiting, people, count,
+                    [](const auto& one) { return person(one.name); });
+  });
+}
+
+int lh_hands(const lh_call* call, lh_person* people, size_t count) {
+  return guarded(
+      [&] { return copy_out(required(call).call.meeting().hands, people, count, person); });
+}
+
+int lh_recording(const lh_call* call, lh_person* people, size_t count) {
+  return guarded(
+      [&] { return copy_out(required(call).call.meeting().recording, people, count, person); });
+}
+
 int lh_showing(const lh_call* call, lh_shown_track* tracks, size_t count) {
   return guarded([&] {
     return copy_out(required(call).call.showing(), tracks, count, [](const auto& one) {
@@ -219,14 +247,29 @@ int lh_next_event(lh_call* call, lh_event* event, int timeout_ms) {
   });
 }
 
+int64_t lh_event_time_ms(const lh_call* call) {
+  return guarded([&] { return required(call).event.time_ms; });
+}
+
+int lh_event_begins_meeting(const lh_call* call) {
+  return guarded([&] { return required(call).event.begins_meeting; });
+}
+
 int lh_event_fd(const lh_call* call) {
   return guarded([&] { return required(call).call.event_fd(); });
 }
 
 int64_t lh_request(lh_call* call, lh_action action, const char* argument) {
   return guarded([&] {
-    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_SET_COUNCIL),
+    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_TURN_AWAY),
                                        text(argument));
+  });
+}
+
+int64_t lh_post(lh_call* call, const void* body, size_t size) {
+  return guarded([&] {
+    const char* bytes = size == 0 ? "" : &required(static_cast<const char*>(body));
+    return required(call).call.request(lanternhall::Action::kPost, {bytes, size});
   });
 }
 

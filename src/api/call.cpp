@@ -99,7 +99,7 @@ class Call::Engine final : CallSession::Listener {
   }
   std::optional<CallEvent> next_event(std::chrono::milliseconds timeout) {
     std::optional<CallEvent> event = events_.pop(timeout);
-    if (!event || event->type > Type::kChat || !is_past_own_mute(event->index)) return event;
+    if (!event || !event->is_logged() || !is_past_own_mute(event->index)) return event;
     tell([this, index = event->index, read_at = boot_time()] {
       if (!is_past_own_mute(index)) return;
       own_mute_ = 0;
@@ -252,6 +252,10 @@ std::vector<CallMember> Call::members() const {
   return engine_->ask([this] { return translated(engine_->session().peer().stats().members); });
 }
 
+CallMeeting Call::meeting() const {
+  return engine_->ask([this] { return translated(engine_->session().peer().meeting()); });
+}
+
 std::vector<ShownTrack> Call::showing() const {
   return engine_->ask([this] { return engine_->showing(); });
 }
@@ -272,7 +276,10 @@ uint64_t Call::request(Action action, std::string_view argument) {
 }
 
 uint64_t Call::order(Action action, const CallMember& target) {
-  if (action < Action::kMute || action > Action::kPromote)
+  using enum Action;
+  constexpr std::array kAimed{kMute,      kUnmute,         kKick,  kPromote,
+                              kLowerHand, kMuteMicrophone, kAdmit, kTurnAway};
+  if (std::ranges::count(kAimed, action) == 0)
     throw std::invalid_argument("that action is no order for a member");
   return engine_->ask([&] { return engine_->submit(request_for(action, target)); });
 }

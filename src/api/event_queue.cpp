@@ -38,7 +38,7 @@ std::optional<CallEvent> EventQueue::pop(std::chrono::milliseconds timeout) {
   CallEvent event = std::move(source.front().event);
   source.pop_front();
   inherited_ = std::min(inherited_, others_.size());
-  if (event.type <= CallEvent::Type::kChat) taken_through_ = event.index;
+  if (event.is_logged()) taken_through_ = event.index;
   if (eventfd_t count = 0; empty()) eventfd_read(fd(), &count);
   return event;
 }

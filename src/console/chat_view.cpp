@@ -15,6 +15,14 @@ constexpr std::array kHelp{
     "/who                    who is here, and who feeds whom",
     "/invite                 what others need to join",
     "/moderator_link         a secret with which you can come back from anywhere (moderators)",
+    "/hand, /lower_hand      ask to speak, or no longer. Moderators may add a NAME to lower",
+    "/recording on|off       tell everyone whether you are recording",
+    "/door open|lobby|locked let strangers in, have them wait, or refuse them (moderators)",
+    "/admit, /turn_away NAME answer someone who waits (moderators)",
+    "/mute_microphone NAME   switch off a microphone, which its owner may undo (moderators)",
+    "/mute_all               the same for all guests (moderators)",
+    "/who_may_chat WHO       everyone or moderators, and likewise /who_may_share (moderators)",
+    "/end                    end the meeting for everyone (moderators)",
     "/mute, /unmute NAME     stop or allow someone's media (moderators)",
     "/kick NAME              remove and ban someone (moderators)",
     "/unban NAME             let someone who was kicked come back (moderators)",
@@ -50,6 +58,22 @@ std::string label_of(const MemberSummary& member, const PeerStats& stats, std::s
   if (!member.devices.microphone) notes.emplace_back("microphone off");
   if (!member.devices.camera) notes.emplace_back("camera off");
   return notes.empty() ? member.name : fmt::format("{} ({})", member.name, fmt::join(notes, ", "));
+}
+
+std::vector<std::string> lines_of(const MeetingState& meeting) {
+  const auto list = [](const std::vector<std::string>& names) {
+    return names.empty() ? "nobody" : fmt::to_string(fmt::join(names, ", "));
+  };
+  const auto who = [](bool limited) { return limited ? "only moderators" : "everyone"; };
+  std::vector<std::string> waiting;
+  waiting.reserve(meeting.waiting.size());
+  for (const MeetingState::Visitor& visitor : meeting.waiting) waiting.push_back(visitor.name);
+  return {fmt::format("door: {}", word_for(meeting.door)),
+          "waiting in the lobby: " + list(waiting),
+          "raised hands: " + list(meeting.hands),
+          "recording: " + list(meeting.recording),
+          fmt::format("{} may chat", who(meeting.only_moderators_chat)),
+          fmt::format("{} may share a screen", who(meeting.only_moderators_share))};
 }
 
 }  // namespace
@@ -121,7 +145,8 @@ void ChatView::change_watching(std::string_view name, std::string_view argument)
 
 void ChatView::submit(const Verb& verb, std::string_view argument) {
   if (argument.empty() && !verb.argument.empty() && !verb.argument_optional) {
-    return notice(fmt::format("/{} needs a {}; try /help", verb.name, verb.argument));
+    return notice(fmt::format("/{} needs a {}; try /help", verb.name,
+                              verb.argument == "to" ? "setting" : verb.argument));
   }
   open_requests_[++last_request_] = &verb;
   session_.submit(boot_time(), request_for(verb, last_request_, argument));
@@ -202,7 +227,30 @@ void ChatView::show(const Applied& event) {
       return notice(event.from + " unmuted " + event.target);
     case EventKind::kKick:
       return notice(event.from + " kicked " + event.target);
+    case EventKind::kMuteMicrophone:
+      return notice(fmt::format("{} switched off {}'s microphone", event.from, event.target));
+    case EventKind::kMuteAll:
+      return notice(event.from + " switched off all guests' microphones");
+    case EventKind::kEnd:
+      return notice(event.from + " ended the meeting");
+    case EventKind::kAdmit:
+      return notice(event.from + " admitted " + event.target);
+    case EventKind::kTurnAway:
+      return notice(event.from + " turned away " + event.target);
+    default:  // it is for applications, or shows in the meeting's state
+      return;
   }
+}
+
+void ChatView::show(const MeetingState& event) {
+  const std::vector<std::string> before = lines_of(std::exchange(meeting_, event));
+  for (const std::string& line : lines_of(event)) {
+    if (std::ranges::count(before, line) == 0) notice(line);
+  }
+}
+
+void ChatView::show(const MicrophoneMuted& /*event*/) {
+  notice("your microphone is off; /mic on switches it on again");
 }
 
 void ChatView::show(const UnsavedLine& event) {
@@ -254,6 +302,7 @@ void ChatView::show_roster() {
     notice("  " + label_of(member, stats, session_.name(), root_));
   }
   if (!stats.banned.empty()) notice(fmt::format("banned: {}", fmt::join(stats.banned, ", ")));
+  show(std::exchange(meeting_, {}));
 }
 
 void ChatView::show_stats() {

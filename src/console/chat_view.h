@@ -43,6 +43,8 @@ class ChatView final : public View {
   void show(const ModeratorsChanged& event);
   void show(const ParentChanged& event);
   void show(const Applied& event);
+  void show(const MeetingState& event);
+  void show(const MicrophoneMuted& event);
   void show(const UnsavedLine& event);
   void show(const Forgotten& event);
   void show(const ChatDeleted& event);
@@ -62,6 +64,7 @@ class ChatView final : public View {
   std::optional<uint64_t> history_;
   std::string root_;
   Showing showing_;
+  MeetingState meeting_;
   size_t unsaved_ = 0;  // lines that are shown as such
   bool next_line_is_shown_ = false;
   bool roster_shown_ = false;

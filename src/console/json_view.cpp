@@ -146,6 +146,21 @@ Devices devices_of(const Line& line, Devices devices) {
   return devices;
 }
 
+// A field can make another request of these two.
+const Verb* verb_of(const Line& line, std::string_view name) {
+  if (name == "hand") {
+    const Line raised = line.value("raised", Line());
+    if (!raised.is_null() && !flag_in(raised, "raised")) return find_verb("lower_hand");
+    if (!text_field(line, "target", true).empty())
+      throw std::invalid_argument("another's hand can only be lowered, with 'raised': false");
+  }
+  if (const Line tracks = line.value("tracks", Line()); name == "mute" && !tracks.is_null()) {
+    if (tracks == Line::array({"microphone"})) return find_verb("mute_microphone");
+    throw std::invalid_argument(R"('tracks' must be ["microphone"], or left out for all media)");
+  }
+  return find_verb(name);
+}
+
 Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*id) : Json(); }
 
 }  // namespace
@@ -201,8 +216,8 @@ void JsonView::on_line(std::string_view text) {
 
 void JsonView::carry_out(const Line& line, RequestId number) {
   const std::string name = text_field(line, "do");
-  if (const Verb* verb = find_verb(name)) {
-    if (verb->argument_optional && line.contains("target")) {
+  if (const Verb* verb = verb_of(line, name)) {
+    if (verb->argument == "to" && line.contains("target")) {
       throw std::invalid_argument(fmt::format("'{}' takes 'to', not 'target'", name));
     }
     const std::string argument =

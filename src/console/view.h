@@ -28,6 +28,18 @@ inline constexpr std::array kVerbs{
     Verb{"delete_chat", RequestKind::kDeleteChat},
     Verb{"reopen", RequestKind::kReopen},
     Verb{"set_council", RequestKind::kSetCouncil, "council"},
+    Verb{"post", RequestKind::kPost, "body"},
+    Verb{"recording", RequestKind::kRecording, "to"},
+    Verb{"hand", RequestKind::kRaiseHand},
+    Verb{"lower_hand", RequestKind::kLowerHand, "target", true},
+    Verb{"mute_microphone", RequestKind::kMuteMicrophone, "target"},
+    Verb{"mute_all", RequestKind::kMuteAll},
+    Verb{"who_may_chat", RequestKind::kWhoMayChat, "to"},
+    Verb{"who_may_share", RequestKind::kWhoMayShare, "to"},
+    Verb{"end", RequestKind::kEnd},
+    Verb{"door", RequestKind::kDoor, "to"},
+    Verb{"admit", RequestKind::kAdmit, "target"},
+    Verb{"turn_away", RequestKind::kTurnAway, "target"},
 };
 
 inline const Verb* find_verb(std::string_view name) {
@@ -37,7 +49,7 @@ inline const Verb* find_verb(std::string_view name) {
 
 inline Request request_for(const Verb& verb, RequestId id, std::string_view argument) {
   Request request{id, verb.kind};
-  (verb.kind == RequestKind::kChat ? request.text : request.target) = argument;
+  (has_text(verb.kind) ? request.text : request.target) = argument;
   return request;
 }
 

@@ -81,9 +81,18 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     if (stopped() || std::exchange(seen_revision_, log.revision()) == log.revision()) return;
     links.set_host(log.host());
     review_devices();
+    follow_limit_on_sharing();
     media.on_log_changed();
     tree.follow_log();
     if (log.standing() > Standing::kMember) update_state();
+  }
+
+  void follow_limit_on_sharing() {
+    const bool barred = !log.view().may_share(links.self().id);
+    if (barred == context.gate.is_screen_barred()) return;
+    const Devices before = context.gate.live();
+    context.gate.set_screen_barred(barred, context.now);
+    media.on_devices_changed(before);
   }
 
   uint32_t devices_revision() const {
@@ -377,6 +386,8 @@ std::vector<PathSummary> Peer::paths() const {
   }
   return paths;
 }
+
+const MeetingState& Peer::meeting() const { return parts_->log.meeting(); }
 
 PeerStats Peer::stats() const {
   const ControlLog& log = parts_->log;

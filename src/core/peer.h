@@ -81,6 +81,7 @@ class Peer {
   PeerStats stats() const;
   // To each member that has been heard in the last few seconds.
   std::vector<PathSummary> paths() const;
+  const MeetingState& meeting() const;
   // What the next media packet will touch, for a driver that runs more peers than its cache holds.
   void outline(Footprint& footprint) const;
 

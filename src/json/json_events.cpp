@@ -1,5 +1,6 @@
 #include "json/json_events.h"
 
+#include "session/text.h"
 #include "session/words.h"
 
 namespace lanternhall {
@@ -47,8 +48,34 @@ Json json_of(const Applied& event) {
             {"kind", word_for(event.kind)},
             {"from", event.from}};
   if (!event.target.empty()) line["target"] = event.target;
-  if (event.kind == EventKind::kChat) line["text"] = event.text;
+  if (event.kind == EventKind::kChat) {
+    line["text"] = event.text;
+  } else if (event.kind == EventKind::kPost && is_utf8(event.text)) {
+    line["body"] = event.text;
+  } else if (event.kind == EventKind::kPost) {
+    line["bytes"] = std::vector<uint8_t>(event.text.begin(), event.text.end());
+  } else if (!event.text.empty()) {
+    line["to"] = event.text;
+  }
+  if (event.time_ms != 0) line["time_ms"] = event.time_ms;
+  if (event.begins_meeting) line["begins_meeting"] = true;
   return line;
+}
+
+Json json_of(const MeetingState& event) {
+  Json waiting = Json::array();
+  for (const MeetingState::Visitor& visitor : event.waiting) waiting.push_back(visitor.name);
+  return {{"event", "meeting"},
+          {"door", word_for(event.door)},
+          {"waiting", waiting},
+          {"hands", event.hands},
+          {"recording", event.recording},
+          {"who_may_chat", kWhoMayWords[event.only_moderators_chat ? 1 : 0]},
+          {"who_may_share", kWhoMayWords[event.only_moderators_share ? 1 : 0]}};
+}
+
+Json json_of(const MicrophoneMuted& event) {
+  return {{"event", "microphone_off"}, {"by", event.by}};
 }
 
 Json json_of(const UnsavedLine& event) {

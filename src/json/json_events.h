@@ -18,6 +18,8 @@ Json json_of(const HostChanged& event);
 Json json_of(const RootChanged& event);
 Json json_of(const ParentChanged& event);
 Json json_of(const Applied& event);
+Json json_of(const MeetingState& event);
+Json json_of(const MicrophoneMuted& event);
 Json json_of(const UnsavedLine& event);
 Json json_of(const Forgotten& event);
 Json json_of(const ChatDeleted& event);

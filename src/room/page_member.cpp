@@ -41,7 +41,7 @@ void PageMember::on_event(const Event& event) {
   if (observer_) observer_(event);
   if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
   const CallEvent outer = translated(event, session_);
-  if (outer.type <= Type::kChat) taken_through_ = outer.index;
+  if (outer.is_logged()) taken_through_ = outer.index;
   members_changed_ |= may_change_members(outer);
   media_.on_event(now(), outer);
   // A flood of joins would list the members once for each.

@@ -50,8 +50,9 @@ std::string to_text(const json& message) {
 }
 
 const char* word_for(CallState state) {
-  return std::array{"joining", "connected", "recovering", "disconnected", "left", "kicked"}.at(
-      static_cast<size_t>(state));
+  return std::array{"joining", "connected", "recovering", "disconnected",
+                    "left",    "kicked",    "waiting"}
+      .at(static_cast<size_t>(state));
 }
 
 Room::Room(Participant& participant) : participant_(participant), attendance_(participant) {

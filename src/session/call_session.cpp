@@ -125,7 +125,8 @@ Time CallSession::close_by(Time now) const {
 }
 
 void CallSession::submit(Time now, Request request) {
-  if (!is_utf8(request.text)) return notify(Refused{request.id, "the text is not valid UTF-8"});
+  if (request.kind != RequestKind::kPost && !is_utf8(request.text))
+    return notify(Refused{request.id, "the text is not valid UTF-8"});
   request.target = std::string(trimmed(request.target));  // as names are
   peer_.submit(advance(now), request);
 }
@@ -253,7 +254,18 @@ bool CallSession::is_inherited(const Event& event) const {
   return applied != nullptr && applied->index <= inherited_through_;
 }
 
+// Once, though a later run applies the event again: its user may have switched on since.
+bool CallSession::obey(const MicrophoneMuted& mute) {
+  if (mute.index <= saver_.profile().microphone_muted_at) return false;
+  set_devices(now_, {false, devices().camera, devices().screen});
+  StoredProfile profile = saver_.profile();
+  profile.microphone_muted_at = mute.index;
+  saver_.set_profile(std::move(profile));
+  return true;
+}
+
 void CallSession::announce(const Event& event) {
+  if (const auto* mute = std::get_if<MicrophoneMuted>(&event); mute && !obey(*mute)) return;
   incoming_.on_event(event);
   if (const auto* applied = std::get_if<Applied>(&event)) announced_through_ = applied->index;
   if (const auto* advice = std::get_if<SendAdvice>(&event)) outgoing_.follow(*advice);

@@ -139,6 +139,7 @@ class CallSession final : private Driver {
   bool has_news() const;
   void withdraw_from_screen(ByteView goodbye);
   void store_confirmed();
+  bool obey(const MicrophoneMuted& mute);
   void announce(const Event& event);
   void end(const Event& last);
 

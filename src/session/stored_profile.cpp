@@ -61,6 +61,7 @@ Bytes encode(const StoredProfile& profile) {
   writer.flag(profile.switches.camera);
   write_secrets(writer, profile.retired_codes);
   writer.varint(profile.switched_on_after);
+  if (profile.microphone_muted_at != 0) writer.varint(profile.microphone_muted_at);
   bytes.resize(writer.size());
   return bytes;
 }
@@ -75,6 +76,7 @@ Result<StoredProfile> decode_profile(ByteView bytes) {
   if (reader.remaining() > 0) profile.switches = {reader.flag(), reader.flag()};
   if (reader.remaining() > 0) profile.retired_codes = read_secrets(reader);
   if (reader.remaining() > 0) profile.switched_on_after = reader.varint();
+  if (reader.remaining() > 0) profile.microphone_muted_at = reader.varint();
   const Result<Invite> read = read_invite(invite);
   if (!reader.ok()) return Failure{"the state folder is damaged: it names no call"};
   if (!read) return Failure{read.why()};

@@ -22,7 +22,8 @@ struct StoredProfile {
   bool kicked = false;          // in its last run
   Switches switches;            // for a folder that has no SwitchFile
   std::vector<Secret> retired_codes;
-  uint64_t switched_on_after = 0;  // the last event known when a device was last switched on
+  uint64_t switched_on_after = 0;    // the last event known when a device was last switched on
+  uint64_t microphone_muted_at = 0;  // the last event that switched the microphone off
 
   // The call has this invite now, so the stored one is of the past.
   void confirm(const Invite& current);

@@ -15,8 +15,17 @@ static_assert(mirrors(Action::kReopen, RequestKind::kReopen));
 static_assert(mirrors(Action::kUnban, RequestKind::kUnban));
 static_assert(mirrors(Action::kDeleteChat, RequestKind::kDeleteChat));
 static_assert(mirrors(Action::kSetCouncil, RequestKind::kSetCouncil));
-static_assert(mirrors(CallState::kKicked, PeerState::kKicked));
+static_assert(mirrors(Action::kTurnAway, RequestKind::kTurnAway));
+static_assert(mirrors(CallState::kWaiting, PeerState::kWaiting));
+static_assert(mirrors(Door::kLocked, DoorState::kLocked));
 static_assert(mirrors(Type::kChat, EventKind::kChat));
+
+// Released types lie between the log's first kinds and its later ones.
+constexpr Type type_of(EventKind kind) {
+  constexpr int kBetween = static_cast<int>(Type::kPost) - static_cast<int>(EventKind::kPost);
+  return static_cast<Type>(static_cast<int>(kind) + (kind > EventKind::kChat ? kBetween : 0));
+}
+static_assert(type_of(EventKind::kTurnAway) == Type::kTurnAway);
 
 struct Translator {
   CallSession& session;
@@ -41,10 +50,15 @@ struct Translator {
     return {.type = Type::kHistory, .text = session.id_of(event)};
   }
   CallEvent operator()(const Applied& event) const {
-    CallEvent outer{static_cast<Type>(event.kind), event.from, event.target, event.text,
-                    event.index};
+    CallEvent outer{type_of(event.kind), event.from, event.target, event.text, event.index};
     outer.since_switched_on = session.is_mute_since_switched_on(event);
+    outer.time_ms = event.time_ms;
+    outer.begins_meeting = event.begins_meeting;
     return outer;
+  }
+  CallEvent operator()(const MeetingState& /*event*/) const { return {Type::kMeeting}; }
+  CallEvent operator()(const MicrophoneMuted& event) const {
+    return {Type::kMicrophoneOff, event.by};
   }
   CallEvent operator()(const UnsavedLine& event) const {
     constexpr std::array kTypes{Type::kUnsaved, Type::kSaved, Type::kNeverSaved};
@@ -104,6 +118,17 @@ std::vector<CallMember> translated(const std::vector<MemberSummary>& members) {
   return outer;
 }
 
+CallMeeting translated(const MeetingState& meeting) {
+  CallMeeting outer{.door = static_cast<Door>(meeting.door),
+                    .hands = meeting.hands,
+                    .recording = meeting.recording,
+                    .only_moderators_chat = meeting.only_moderators_chat,
+                    .only_moderators_share = meeting.only_moderators_share};
+  for (const MeetingState::Visitor& visitor : meeting.waiting)
+    outer.waiting.push_back({.name = visitor.name, .id = static_cast<uint64_t>(visitor.id)});
+  return outer;
+}
+
 std::vector<StoppedTrack> translated(const std::vector<StoppedVideo>& stopped) {
   std::vector<StoppedTrack> outer;
   outer.reserve(stopped.size());
@@ -145,12 +170,13 @@ CallStats stats_of(const CallSession& session) {
 }
 
 bool may_change_members(const CallEvent& event) {
-  return event.type == Type::kMembers || event.type < Type::kChat || event.type == Type::kState;
+  return event.type == Type::kMembers || event.type < Type::kChat || event.type == Type::kState ||
+         event.type == Type::kMicrophoneOff;
 }
 
 Request request_for(Action action, std::string_view argument) {
   Request request{.kind = static_cast<RequestKind>(action)};
-  (action == Action::kChat ? request.text : request.target) = argument;
+  (has_text(request.kind) ? request.text : request.target) = argument;
   return request;
 }
 

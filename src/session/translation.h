@@ -8,6 +8,7 @@ namespace lanternhall {
 // What a session says, in the public headers' terms.
 CallEvent translated(const Event& event, CallSession& session);
 std::vector<CallMember> translated(const std::vector<MemberSummary>& members);
+CallMeeting translated(const MeetingState& meeting);
 std::vector<ShownTrack> translated(const Showing& showing);
 std::vector<StoppedTrack> translated(const std::vector<StoppedVideo>& stopped);
 CallStats stats_of(const CallSession& session);

@@ -8,14 +8,9 @@
 namespace lanternhall {
 
 constexpr std::string_view word_for(PeerState state) {
-  constexpr std::array kWords{"joining",      "connected", "recovering",
-                              "disconnected", "left",      "kicked"};
+  constexpr std::array kWords{"joining", "connected", "recovering", "disconnected",
+                              "left",    "kicked",    "waiting"};
   return kWords.at(static_cast<size_t>(state));
-}
-
-constexpr std::string_view word_for(EventKind kind) {
-  constexpr std::array kWords{"join", "leave", "mute", "unmute", "kick", "chat"};
-  return kWords.at(static_cast<size_t>(kind));
 }
 
 constexpr std::string_view word_for(VideoTrack track) {

@@ -306,7 +306,7 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   EXPECT_EQ(sizeof(lh_options), 64);
   EXPECT_EQ(sizeof(lh_event), 96);
   EXPECT_EQ(sizeof(CallOptions), 7 * sizeof(std::string) + 8);
-  EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 32);
+  EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 48);
 }
 
 TEST_F(Library, ALoneFounderWaitsForTheServersUnderEitherCouncil) {

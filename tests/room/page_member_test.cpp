@@ -104,6 +104,10 @@ class PageMembers : public testing::Test, RendezvousServer::Output, keeper::Serv
     page.ask(now_, request);
     settle();
   }
+  void submit(Page& page, const Request& request) {
+    page.session().submit(now_, request);
+    settle();
+  }
   std::string link_fragment_shown() const { return pages_.front().view()["invite"]; }
 
  private:
@@ -169,6 +173,17 @@ TEST_F(PageMembers, AKickChangesTheLinkToOneThatWorks) {
   EXPECT_EQ(bo.view()["state"], "kicked");
   EXPECT_NE(link_fragment_shown(), before);
   EXPECT_EQ(join("cy").view()["state"], "connected");
+}
+
+TEST_F(PageMembers, MutingAllSwitchesOffOnlyMicrophonesAndTheirOwnersMayUndoIt) {
+  Page& ada = join("ada");
+  Page& bo = join("bo");
+  submit(ada, {.kind = RequestKind::kMuteAll});
+  EXPECT_TRUE(ada.session().devices().microphone);
+  EXPECT_EQ(ada.view()["members"][1]["microphone"], false);
+  EXPECT_EQ(ada.view()["members"][1]["camera"], true);
+  ask(bo, {{"do", "microphone"}, {"on", true}});
+  EXPECT_EQ(ada.view()["members"][1]["microphone"], true);
 }
 
 TEST_F(PageMembers, ABanIsListedUntilItIsLifted) {

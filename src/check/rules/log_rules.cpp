@@ -23,9 +23,38 @@ std::optional<EventKind> event_kind_of(RequestKind kind) {
       return EventKind::kUnmute;
     case RequestKind::kKick:
       return EventKind::kKick;
+    case RequestKind::kPost:
+      return EventKind::kPost;
+    case RequestKind::kRecording:
+      return EventKind::kRecording;
+    case RequestKind::kRaiseHand:
+      return EventKind::kHandRaised;
+    case RequestKind::kLowerHand:
+      return EventKind::kHandLowered;
+    case RequestKind::kMuteMicrophone:
+      return EventKind::kMuteMicrophone;
+    case RequestKind::kMuteAll:
+      return EventKind::kMuteAll;
+    case RequestKind::kWhoMayChat:
+      return EventKind::kWhoMayChat;
+    case RequestKind::kWhoMayShare:
+      return EventKind::kWhoMayShare;
+    case RequestKind::kEnd:
+      return EventKind::kEnd;
+    case RequestKind::kDoor:
+      return EventKind::kDoor;
+    case RequestKind::kAdmit:
+      return EventKind::kAdmit;
+    case RequestKind::kTurnAway:
+      return EventKind::kTurnAway;
     default:
       return std::nullopt;
   }
+}
+
+bool names_a_setting(EventKind kind) {
+  return kind == EventKind::kRecording || kind == EventKind::kWhoMayChat ||
+         kind == EventKind::kWhoMayShare || kind == EventKind::kDoor;
 }
 
 }  // namespace
@@ -59,7 +88,9 @@ bool LogRules::is_behind(Seat seat) const {
 void LogRules::on_request(Seat seat, const Request& request) {
   const std::optional<EventKind> kind = event_kind_of(request.kind);
   if (!kind) return;
-  const Entry entry{*kind, call_.members[seat].name, request.target, request.text};
+  Entry entry{*kind, call_.members[seat].name, request.target, request.text};
+  if (names_a_setting(*kind)) std::swap(entry.target, entry.text);
+  if (kind == EventKind::kHandLowered && entry.target.empty()) entry.target = entry.from;
   ++balances_[entry].requested;
   seats_[seat].pending[request.id] = {entry, call_.now};
   if (call_.members[seat].local) ++call_.results.events_requested;
@@ -76,6 +107,8 @@ void LogRules::on_applied(Seat seat, const Applied& applied) {
   check_sequence(seat, applied.index);
   const auto [first, is_first] = log_.try_emplace(applied.index, entry);
   if (is_first) {
+    if (applied.begins_meeting || entry.kind == EventKind::kEnd)
+      meeting_ended_at_ = std::max(meeting_ended_at_, applied.index);
     record_first(seat, applied.index, entry);
   } else if (first->second != entry) {
     call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
@@ -126,6 +159,14 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
   if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) {
     // Nobody is answered for these, so being applied anywhere is their acknowledgement.
     acked_.try_emplace(index, Acknowledged{entry, call_.now});
+    return;
+  }
+  const Seat target = entry.target.empty() ? kNoSeat : call_.seat_named(entry.target);
+  if (entry.kind == EventKind::kMute && target != kNoSeat && target != author)
+    seats_[target].muted_at = index;
+  // Nobody asks for a mute to end with its meeting.
+  if (entry.kind == EventKind::kUnmute && target != kNoSeat &&
+      std::exchange(seats_[target].muted_at, UINT64_MAX) < meeting_ended_at_ && target == author) {
     return;
   }
   // A machine that was lost may never have told of its peers' last requests.
@@ -224,10 +265,8 @@ void LogRules::report_lost(Seat seat, uint64_t index, std::string_view instead) 
 }
 
 std::string LogRules::describe(const Entry& entry) {
-  constexpr std::array kKinds = {"join", "leave", "mute", "unmute", "kick", "chat"};
-  const auto kind = static_cast<size_t>(entry.kind);
-  return fmt::format("[{} from {}: {}{:.40}]", kind < kKinds.size() ? kKinds[kind] : "order",
-                     entry.from, entry.target, entry.text);
+  return fmt::format("[{} from {}: {}{:.40}]", word_for(entry.kind), entry.from, entry.target,
+                     entry.text);
 }
 
 }  // namespace lanternhall::check

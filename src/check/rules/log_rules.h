@@ -66,6 +66,7 @@ class LogRules {
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
     std::optional<uint64_t> join_index;
     uint64_t first_join_index = UINT64_MAX;
+    uint64_t muted_at = UINT64_MAX;  // the index of a mute by another that still stands
     Time first_applied_at = kNever;  // since its disk was last emptied
     Time stopped_at;
     bool stopped_as_voter = false;
@@ -87,7 +88,8 @@ class LogRules {
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
   uint64_t deleted_through_ = 0;
-  uint64_t lost_through_ = 0;  // by the keeper
+  uint64_t meeting_ended_at_ = 0;  // an index
+  uint64_t lost_through_ = 0;      // by the keeper
 };
 
 }  // namespace lanternhall::check

@@ -42,7 +42,7 @@ struct PeerConfig {
   std::string region;        // empty: derived from the public address
   uint32_t uplink_kbps = 0;  // only a claim; 0: unknown
   uint32_t max_children = 8;
-  Duration wall_clock{};  // Unix time at the start. It only names histories
+  Duration wall_clock{};  // Unix time at the start. It only dates events and histories
   EarlierMappings earlier_mappings;
   // The code that the call had when this state folder was last in it. The invite's may be later.
   std::optional<Secret> folders_code;

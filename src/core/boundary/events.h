@@ -7,11 +7,20 @@
 
 #include "core/base/ids.h"
 #include "core/boundary/gallery.h"
+#include "core/boundary/meeting.h"
 #include "core/boundary/requests.h"
 
 namespace lanternhall {
 
-enum class PeerState : uint8_t { kJoining, kConnected, kRecovering, kDisconnected, kLeft, kKicked };
+enum class PeerState : uint8_t {
+  kJoining,
+  kConnected,
+  kRecovering,
+  kDisconnected,
+  kLeft,
+  kKicked,
+  kWaiting
+};
 
 struct StateChanged {
   PeerState state = PeerState::kJoining;
@@ -35,7 +44,48 @@ struct ParentChanged {
   Generation generation;
 };
 
-enum class EventKind : uint8_t { kJoin, kLeave, kMute, kUnmute, kKick, kChat };
+enum class EventKind : uint8_t {
+  kJoin,
+  kLeave,
+  kMute,
+  kUnmute,
+  kKick,
+  kChat,
+  kPost,
+  kRecording,
+  kHandRaised,
+  kHandLowered,
+  kMuteMicrophone,
+  kMuteAll,
+  kWhoMayChat,
+  kWhoMayShare,
+  kEnd,
+  kDoor,
+  kAdmit,
+  kTurnAway,
+};
+
+constexpr std::string_view word_for(EventKind kind) {
+  constexpr std::array kWords{"join",
+                              "leave",
+                              "mute",
+                              "unmute",
+                              "kick",
+                              "chat",
+                              "post",
+                              "recording",
+                              "hand_raised",
+                              "hand_lowered",
+                              "mute_microphone",
+                              "mute_all",
+                              "who_may_chat",
+                              "who_may_share",
+                              "end",
+                              "door",
+                              "admit",
+                              "turn_away"};
+  return static_cast<size_t>(kind) < kWords.size() ? kWords[static_cast<size_t>(kind)] : "other";
+}
 
 // One of the call's ordered control events.
 struct Applied {
@@ -45,6 +95,8 @@ struct Applied {
   std::string target;
   std::string text;
   MemberId subject = kNobody;  // an order's target, under whatever name
+  uint64_t time_ms = 0;        // Unix time by the host's clock. Releases before 0.5 logged none
+  bool begins_meeting = false;
 };
 
 // A line of chat that cannot be stored just now. It is told of once as it arrives, and once more
@@ -67,6 +119,12 @@ struct Forgotten {
 // A moderator has deleted all chat up to that index.
 struct ChatDeleted {
   uint64_t through = 0;
+  std::string by;
+};
+
+// The event with that index asks this member to switch its microphone off. It may be an old one.
+struct MicrophoneMuted {
+  uint64_t index = 0;
   std::string by;
 };
 
@@ -112,9 +170,10 @@ struct ModeratorsChanged {
   std::vector<std::string> names;
 };
 
-using Event = std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused,
-                           JoinRefused, InviteReplaced, KeyframeWanted, SpeakersChanged,
-                           RootChanged, DevicesChanged, PresenceChanged, Showing, SendAdvice,
-                           HistoryBegan, ModeratorsChanged, UnsavedLine, Forgotten, ChatDeleted>;
+using Event =
+    std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
+                 InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged, DevicesChanged,
+                 PresenceChanged, Showing, SendAdvice, HistoryBegan, ModeratorsChanged, UnsavedLine,
+                 Forgotten, ChatDeleted, MeetingState, MicrophoneMuted>;
 
 }  // namespace lanternhall

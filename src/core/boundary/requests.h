@@ -22,7 +22,24 @@ enum class RequestKind : uint8_t {
   kUnban,         // undoes a kick
   kDeleteChat,    // all of it so far
   kSetCouncil,    // its target is a word of kCouncilPolicyWords
+  kPost,          // an application's own event, whose body is the text
+  kRecording,     // its target is a word of kSwitchWords
+  kRaiseHand,
+  kLowerHand,  // without a target: its own
+  kMuteMicrophone,
+  kMuteAll,
+  kWhoMayChat,   // its target is a word of kWhoMayWords
+  kWhoMayShare,  // likewise
+  kEnd,
+  kDoor,  // its target is a word of kDoorWords
+  kAdmit,
+  kTurnAway,
 };
+
+// Any other kind has its argument in `target`.
+constexpr bool has_text(RequestKind kind) {
+  return kind == RequestKind::kChat || kind == RequestKind::kPost;
+}
 
 using RequestId = uint64_t;
 

@@ -49,7 +49,7 @@ void ControlLog::apply_committed() {
   };
   while (ledger.applied() < through && !stopped()) {
     const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
-    const bool unmutes = entry.kind == EntryKind::kUnmute;
+    const bool unmutes = entry.kind == EntryKind::kUnmute || entry.kind == EntryKind::kMuteEnded;
     const bool was_held = ledger.applied() < held_at_start_.position &&
                           replica_.store.term_at(ledger.applied() + 1) <= held_at_start_.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
@@ -58,7 +58,7 @@ void ControlLog::apply_committed() {
     if (!entry.is_blank) tell_of_blanks();
     if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
     if (unmutes) note_unmuted(silenced, was_held);
-    unsaved_lines_.on_applied();
+    unsaved_lines_.on_applied(outcome.verdict);
     if (outcome.event && entry.is_blank) {
       blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
     } else if (outcome.event) {
@@ -92,6 +92,9 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     replica_.context.driver.notify(
         ChatDeleted{ledger.last_index(), ledger.account(entry.author.member)->member.name});
   }
+  if (outcome.event && mutes_own_microphone(entry, outcome))
+    replica_.context.driver.notify(MicrophoneMuted{outcome.event->index, outcome.event->from});
+  if (entry.kind == EntryKind::kEnd && caught_up_) begin_leaving();
   if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
@@ -111,6 +114,14 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
       replica_.transport.forget(outcome.subject);
     }
   }
+}
+
+bool ControlLog::mutes_own_microphone(const Entry& entry, const Outcome& outcome) const {
+  if (entry.kind == EntryKind::kMuteMicrophone) return outcome.subject == replica_.id();
+  if (entry.kind != EntryKind::kMuteAll) return false;
+  // A run that was dropped comes back with its microphone as it was.
+  const Account* own = replica_.ledger().account(replica_.id());
+  return own && !own->member.moderator && (caught_up_ || own->presence == Presence::kPresent);
 }
 
 // Tells the application which history the next events belong to, if it does not know.
@@ -147,6 +158,13 @@ void ControlLog::report_moderators() {
   const bool same_rights = std::exchange(has_stand_in_, stand_in) == stand_in;
   if (std::exchange(moderators_, names) == names && same_rights) return;
   replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
+}
+
+void ControlLog::report_meeting() {
+  MeetingState meeting = replica_.ledger().meeting();
+  if (meeting == meeting_) return;
+  meeting_ = std::move(meeting);
+  replica_.context.driver.notify(meeting_);
 }
 
 ControlLog::Unmute ControlLog::last_unmute(MemberId member) const {

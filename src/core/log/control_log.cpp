@@ -167,11 +167,11 @@ void ControlLog::on_write_done(WriteId write, bool durable) {
 
 void ControlLog::on_timer() { settle(); }
 
-void ControlLog::submit(const Request& request) {
+void ControlLog::submit(Request request) {
   if (stopped() || replica_.attendance.is_leaving()) {
     return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
   }
-  if (request.kind == RequestKind::kChat && !has_room_for_chat()) {
+  if (has_text(request.kind) && !has_room_for_chat()) {
     return replica_.context.driver.notify(
         Refused{request.id, "the rendezvous has no room for more of this call's chat"});
   }
@@ -186,6 +186,9 @@ void ControlLog::submit(const Request& request) {
     return replica_.context.driver.notify(
         Refused{request.id, "some lines are not yet saved, so delete the chat once they are"});
   }
+  // That needs no moderator.
+  if (request.kind == RequestKind::kLowerHand && request.target == replica_.context.config.name)
+    request.target.clear();
   request.kind == RequestKind::kReopen ? reopen(request.id) : requests_.submit(request);
   settle();
 }
@@ -307,6 +310,7 @@ void ControlLog::report_changes() {
       std::exchange(reported_revision_, replica_.revision.number()) != replica_.revision.number()) {
     report_invite();
     report_moderators();
+    report_meeting();
   }
   const bool prepared = transfer_prepared();
   if (std::exchange(was_prepared_, prepared) != prepared) replica_.revision.raise();

@@ -48,7 +48,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void compare_with(MemberId neighbour);
 
   // Chat and moderators' orders.
-  void submit(const Request& request);
+  void submit(Request request);
 
   // A member that is not staying gives up its seat, and a host hands over.
   void set_resting(bool resting);
@@ -69,6 +69,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   const Roster& roster() const;
   MemberId host() const { return replica_.host.id(); }
   Term term() const { return replica_.host.term(); }
+  // As last reported.
+  const MeetingState& meeting() const { return meeting_; }
   bool is_voter() const;
   // Nothing while this peer has no log.
   std::optional<CouncilPolicy> council_policy() const;
@@ -178,12 +180,14 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool restore(const StoredSnapshot& snapshot);
   void apply_committed();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
+  bool mutes_own_microphone(const control::Entry& entry, const control::Outcome& outcome) const;
   void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);
   void date_unmute_for(MemberId member);
   void note_held_orders();
   void report_history();
   void report_invite();
   void report_moderators();
+  void report_meeting();
   void report_changes();
 
   control::Replica replica_;
@@ -210,6 +214,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   CallView view_;
   std::vector<std::string> moderators_;
   bool has_stand_in_ = false;
+  MeetingState meeting_;
   uint64_t reported_revision_ = 0;
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;

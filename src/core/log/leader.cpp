@@ -62,7 +62,7 @@ void Leader::on_restart(MemberId member) {
 
 void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
   const Position position = replica_.ledger().applied();
-  if (outcome.verdict != Verdict::kAccepted || entry.kind == EntryKind::kChat) return;
+  if (outcome.verdict != Verdict::kAccepted || has_text(entry.kind)) return;
   if (replica_.store.term_at(position) != term()) return;
   replication_.update_members();
   voter_changes_.review_now();

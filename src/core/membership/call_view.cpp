@@ -29,6 +29,8 @@ std::vector<std::string> CallView::banned() const {
   return names;
 }
 
+bool CallView::may_share(MemberId member) const { return !caught_up || ledger->may_share(member); }
+
 bool CallView::silences(MemberId member) const {
   return ledger->roster().silenced(member) || std::ranges::count(silenced_ahead, member) > 0;
 }

@@ -67,6 +67,7 @@ struct CallView {
   std::vector<std::string> banned() const;
   // That run is on the roster, by a join that is older than the member's latest.
   bool joined_before(const control::Seat& run, MemberId member) const;
+  bool may_share(MemberId member) const;
   // Muted or kicked.
   bool silences(MemberId member) const;
   // Media names a run by the low half of its boot id.

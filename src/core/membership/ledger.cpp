@@ -17,7 +17,8 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kNotModerator:
       return "not a moderator";
     case Verdict::kBeyondStandIn:
-      return "a stand-in moderator may only mute, unmute and kick guests";
+      return "a stand-in moderator may only mute, unmute and kick guests, lower their hands and "
+             "answer the lobby";
     case Verdict::kBadSignature:
       return "the order's signature is wrong";
     case Verdict::kNoSuchMember:
@@ -30,6 +31,16 @@ std::string_view explain(Verdict verdict) {
       return "only another moderator can lift this mute";
     case Verdict::kNotBanned:
       return "nobody of that name is banned";
+    case Verdict::kOnlyModeratorsChat:
+      return "only moderators may chat just now";
+    case Verdict::kNotWaiting:
+      return "nobody of that name is waiting";
+    case Verdict::kLocked:
+      return "the meeting is locked. Ask a moderator to unlock it";
+    case Verdict::kLobbyFull:
+      return "the meeting's lobby is full. Try again in a few minutes";
+    case Verdict::kTurnedAway:
+      return "a moderator did not let you in";
     case Verdict::kBadName:
       return "a name must be visible, and 1 to 64 bytes long";
     case Verdict::kNameTaken:
@@ -164,6 +175,8 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (entry.kind == EntryKind::kJoin) return judge_join(entry);
   const Account* author = present(entry.author);
   if (!author) return Verdict::kOutOfTurn;
+  if (entry.kind == EntryKind::kChat && !may_chat(author->member.id))
+    return Verdict::kOnlyModeratorsChat;
   if (!is_order(entry.kind)) return Verdict::kAccepted;
   if (!author->member.moderator) return Verdict::kNotModerator;
   if (!transport_->verify(author->key, signed_part(entry), entry.signature)) {
@@ -171,9 +184,10 @@ Verdict Ledger::judge(const Entry& entry) const {
   }
   // These would outlast the stand-in, and could shut a moderator out or undo its kick.
   const bool lasting = entry.kind == EntryKind::kPromote || entry.kind == EntryKind::kUnban ||
-                       !has_target(entry.kind);
+                       (!has_target(entry.kind) && entry.kind != EntryKind::kMuteAll);
   if (author->member.stand_in && lasting) return Verdict::kBeyondStandIn;
   if (!has_target(entry.kind)) return Verdict::kAccepted;
+  if (answers_visitor(entry.kind)) return judge_answer(entry);
   const Account* target = target_of(entry);
   if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
@@ -193,6 +207,15 @@ Verdict Ledger::judge(const Entry& entry) const {
 }
 
 Outcome Ledger::apply(const Entry& entry) {
+  Outcome outcome = apply_undated(entry);
+  if (outcome.event) {
+    outcome.event->time_ms = entry.time_ms;
+    outcome.event->begins_meeting = outcome.event->index == proceedings_.first_index;
+  }
+  return outcome;
+}
+
+Outcome Ledger::apply_undated(const Entry& entry) {
   ++applied_;
   if (entry.is_blank) last_blank_ = applied_;
   if (entry.kind == EntryKind::kCouncil) {
@@ -204,6 +227,15 @@ Outcome Ledger::apply(const Entry& entry) {
     return {};
   }
   if (entry.kind == EntryKind::kVouch) return {};
+  if (entry.kind == EntryKind::kWaiting || entry.kind == EntryKind::kStoppedWaiting) {
+    if (entry.kind == EntryKind::kStoppedWaiting) {
+      lobby_.give_up(entry.author);
+    } else if (door() == DoorState::kLobby && !account(entry.author.member)) {
+      lobby_.enter(entry.author, entry.name);
+    }
+    return {};
+  }
+  if (entry.kind == EntryKind::kMuteEnded) return apply_end_of_mute(entry.author.member);
   if (entry.kind == EntryKind::kCrowned) return apply_crown(entry);
   if (entry.kind == EntryKind::kTransferred) return apply_transfer(entry);
   if (entry.kind == EntryKind::kJoin) return apply_join(entry);
@@ -228,7 +260,10 @@ void Ledger::apply_council(const Entry& entry) {
   summary_.council_position = applied_;
   summary_.seating = entry.seating;
   summary_.seating.policy = in_force;
-  if (entry.begins_meeting) meeting_began_ = applied_;
+  if (!entry.begins_meeting) return;
+  end_meeting();
+  meeting_began_ = applied_;
+  proceedings_.first_index = last_index_ + 1;
 }
 
 Outcome Ledger::apply_join(const Entry& join) {
@@ -246,6 +281,9 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.member.moderator |= creator;
   joined.member.muted |= join.follows_name;
   if (join.binds) bound_.insert(joined.member.id);
+  if (join.binds && !join.targets.empty() && outdated_mutes_.contains(join.targets[0]))
+    outdated_mutes_.insert(joined.member.id);
+  lobby_.on_joined(joined.member.id);
   if (joined.member.appointed()) end_stand_in();
   if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
   if (joined.member.muted) last_mutes_[joined.member.id] = applied_;
@@ -279,6 +317,7 @@ void Ledger::begin_run(Account& account, BootId boot) {
     replaced_.push_back({{run.member, account.boot}, account.last_request});
   }
   last_mutes_.erase(run.member);
+  proceedings_.set_recording(run.member, false);
   account.boot = boot;
   account.last_request = 0;
   account.lines = 0;
@@ -326,6 +365,8 @@ void Ledger::end_stand_in() {
 void Ledger::remove(Account& account, Presence why) {
   if (account.member.stand_in) end_stand_in();
   if (secret_ && roster_.find(account.member.id)) gone_since_replacement_.insert(account.member.id);
+  proceedings_.set_hand(account.member.id, false);
+  if (why != Presence::kExpired) proceedings_.set_recording(account.member.id, false);
   account.presence = why;
   publish(account);
 }
@@ -350,8 +391,14 @@ Outcome Ledger::apply_request(const Entry& request) {
   Account& author = accounts_[request.author.member];
   author.last_request = request.number;
   last_answer_ = applied_;
+  if (request.kind == EntryKind::kChat) ++author.lines;
   Outcome outcome{judge(request)};
   if (outcome.verdict != Verdict::kAccepted) return outcome;
+  if (request.kind >= EntryKind::kPost) {
+    outcome.event = apply_to_meeting(request, author);
+    outcome.subject = outcome.event->subject;
+    return outcome;
+  }
   if (request.kind == EntryKind::kReplaceInvite) {
     replace_secret(request);
     return outcome;
@@ -368,7 +415,6 @@ Outcome Ledger::apply_request(const Entry& request) {
   outcome.subject = subject.member.id;
   switch (request.kind) {
     case EntryKind::kChat:
-      ++author.lines;
       outcome.event = next_event(EventKind::kChat, author);
       break;
     case EntryKind::kLeave:
@@ -409,6 +455,7 @@ void Ledger::apply_muting(const Entry& order, const Account& author, Account& su
   member.muted = order.kind == EntryKind::kMute;
   if (member.muted) {
     last_mutes_[member.id] = applied_;
+    if (&subject != &author) outdated_mutes_.erase(member.id);
     if (order.binds && &subject != &author) bound_.insert(member.id);
     if (order.binds && member.stand_in) end_stand_in();
   } else {
@@ -453,7 +500,10 @@ void Ledger::publish(const Account& account) {
   for (FormerName& former : former_names_) {
     if (former.member == id) former.muted &= account.member.muted;
   }
-  if (!account.member.muted) bound_.erase(id);
+  if (!account.member.muted) {
+    bound_.erase(id);
+    outdated_mutes_.erase(id);
+  }
   std::erase(roster_.silenced_, id);
   if (account.member.muted || account.presence == Presence::kKicked) {
     roster_.silenced_.push_back(id);
@@ -484,14 +534,16 @@ void Ledger::forget_longest_gone() {
   gone_since_replacement_.erase(weakest->first);
   last_mutes_.erase(weakest->first);
   crowns_.erase(weakest->first);
+  proceedings_.set_recording(weakest->first, false);
   accounts_.erase(weakest);
 }
 
 StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
-  StoredSnapshot snapshot{applied_,
-                          Bytes((accounts_.size() + former_names_.size() + 4) * kRoomForEach +
-                                retired_secrets_.size() * sizeof(Secret))};
+  StoredSnapshot snapshot{
+      applied_, Bytes((accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4) *
+                          kRoomForEach +
+                      retired_secrets_.size() * sizeof(Secret))};
   Writer out(snapshot.bytes);
   Summary summary = summary_;
   summary.end = {term, applied_};
@@ -531,9 +583,12 @@ void Ledger::write_additions(Writer& out) const {
   write(bound_);
   Encoder{out}(meeting_began_, deleted_through_, last_blank_);
   for (const auto& [id, account] : accounts_) Encoder{out}(account.lines, account.reads_after);
-  if (crowns_.empty()) return;
   out.varint(crowns_.size());
   for (const auto& [member, ticket] : crowns_) Encoder{out}(member, ticket);
+  write(outdated_mutes_);
+  proceedings_.write(out);
+  lobby_.write(out);
+  out.fixed(ordered_door_);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -575,6 +630,12 @@ void Ledger::read_additions(Reader& in) {
     if (!account(member)) return in.fail();
     Decoder{in}(crowns_[member]);
   }
+  if (in.remaining() == 0) return;
+  read(outdated_mutes_);
+  proceedings_.read(in);
+  lobby_.read(in);
+  ordered_door_ = in.fixed<DoorState>();
+  if (ordered_door_ > DoorState::kLocked) in.fail();
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

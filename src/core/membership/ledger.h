@@ -6,6 +6,8 @@
 #include "core/base/succession.h"
 #include "core/link/transport.h"
 #include "core/log/store/entry.h"
+#include "core/membership/lobby.h"
+#include "core/membership/proceedings.h"
 #include "core/membership/roster.h"
 
 namespace lanternhall::control {
@@ -37,6 +39,11 @@ enum class Verdict : uint8_t {
   kForked,
   kOwnMute,
   kNotBanned,
+  kOnlyModeratorsChat,
+  kNotWaiting,
+  kLocked,
+  kLobbyFull,
+  kTurnedAway,
 };
 
 std::string_view explain(Verdict verdict);
@@ -128,7 +135,7 @@ class Ledger {
   const std::optional<Secret>& secret() const { return secret_; }
   // The latest of those that were replaced, oldest first.
   const std::vector<Secret>& retired_secrets() const { return retired_secrets_; }
-  // None until the first kick.
+  // None while the door is open.
   const std::optional<Secret>& invite_code() const { return invite_code_; }
   const std::map<MemberId, Account>& accounts() const { return accounts_; }
   const Account* account(MemberId member) const;
@@ -183,6 +190,17 @@ class Ledger {
   // One who has just been removed may be sent the log that far, if it was in the call.
   bool may_read_to_its_removal(MemberId member) const;
 
+  // A kick makes a lobby of an open door, for all who lack the invite's new code.
+  DoorState door() const;
+  // As a moderator last set it.
+  DoorState ordered_door() const { return ordered_door_; }
+  const Lobby& lobby() const { return lobby_; }
+  bool may_chat(MemberId member) const;
+  bool may_share(MemberId member) const;
+  // Those whose mutes are from a meeting that has ended. The host lifts them.
+  const std::set<MemberId>& outdated_mutes() const { return outdated_mutes_; }
+  MeetingState meeting() const;
+
  private:
   // The same, going only by each member's latest name, as stored orders do.
   const Account* last_named(const auto& matches) const {
@@ -194,6 +212,8 @@ class Ledger {
     return last;
   }
   Verdict judge_join(const Entry& join) const;
+  Verdict judge_answer(const Entry& order) const;
+  Outcome apply_undated(const Entry& entry);
   void apply_council(const Entry& entry);
   Outcome apply_crown(const Entry& crown);
   Outcome apply_transfer(const Entry& record);
@@ -204,6 +224,10 @@ class Ledger {
   Outcome apply_refusal(const Entry& refusal);
   Outcome apply_request(const Entry& request);
   void apply_muting(const Entry& order, const Account& author, Account& subject);
+  Applied apply_to_meeting(const Entry& request, const Account& author);
+  Outcome apply_end_of_mute(MemberId member);
+  void set_door(DoorState door);
+  void end_meeting();
   Applied next_event(EventKind kind, const Account& from);
   void begin_run(Account& account, BootId boot);
   void rename(Account& account, std::string_view name);
@@ -225,9 +249,13 @@ class Ledger {
   std::set<MemberId> present_at_replacement_;  // the last
   std::set<MemberId> gone_since_replacement_;  // not in older snapshots, so no verdict rests on it
   std::set<MemberId> bound_;                   // by a mute that another must lift
+  std::set<MemberId> outdated_mutes_;          // of those
   std::map<MemberId, Position> last_mutes_;
   std::map<MemberId, TransferTicket> crowns_;
   Roster roster_;
+  Proceedings proceedings_;
+  Lobby lobby_;
+  DoorState ordered_door_ = DoorState::kOpen;
   Summary summary_;  // but for its end
   std::optional<Secret> secret_;
   std::vector<Secret> retired_secrets_;

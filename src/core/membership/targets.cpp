@@ -11,6 +11,11 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
     if (const Account* banned = ledger.last_banned(is_meant)) targets.push_back(banned->member.id);
     return targets;
   }
+  if (order.kind == RequestKind::kAdmit || order.kind == RequestKind::kTurnAway) {
+    if (const Visitor* visitor = ledger.lobby().waiting(order.target))
+      targets.push_back(visitor->run.member);
+    return targets;
+  }
   const Member* meant = ledger.roster().find_by_sight(order.target);
   if (!meant && order.kind != RequestKind::kPromote) {
     if (const Account* last = ledger.last_holder(is_meant).account) meant = &last->member;

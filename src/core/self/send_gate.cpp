@@ -18,9 +18,15 @@ SendGate::Verdict SendGate::judge(Source source, Time taken) const {
   return taken < open_since ? Verdict::kHidden : Verdict::kOpen;
 }
 
-Devices SendGate::live() const {
+Devices SendGate::allowed() const {
   if (away_) return {false, false, false};
-  return {switches_.microphone, switches_.camera, switches_.screen && !screen_ended_};
+  return {switches_.microphone, switches_.camera, switches_.screen && !screen_barred_};
+}
+
+Devices SendGate::live() const {
+  Devices devices = allowed();
+  devices.screen &= !screen_ended_;
+  return devices;
 }
 
 void SendGate::set_switches(Devices switches, Time since) {
@@ -33,9 +39,14 @@ void SendGate::set_away(bool away, Time since) {
   note_switched_on(since);
 }
 
+void SendGate::set_screen_barred(bool barred, Time since) {
+  screen_barred_ = barred;
+  note_switched_on(since);
+}
+
 void SendGate::note_switched_on(Time since) {
   for (size_t index = 0; index < on_since_.size(); ++index) {
-    if (away_ || !by_source(switches_)[index]) {
+    if (!by_source(allowed())[index]) {
       on_since_[index] = kNever;
     } else if (on_since_[index] == kNever) {
       on_since_[index] = since;

@@ -34,12 +34,15 @@ class SendGate {
   bool is_away() const { return away_; }
   // As the member has set them.
   const Devices& switches() const { return switches_; }
-  // What the others are told: none while away, and no screen whose encoder has ended.
+  // What the others are told: none while away, and no screen that is barred or whose encoder has
+  // ended.
   Devices live() const;
 
-  // What these two switch on was off until `since`.
+  // What these three switch on was off until `since`.
   void set_switches(Devices switches, Time since);
   void set_away(bool away, Time since);
+  void set_screen_barred(bool barred, Time since);
+  bool is_screen_barred() const { return screen_barred_; }
   void set_screen_ended(bool ended) { screen_ended_ = ended; }
   bool has_screen_ended() const { return screen_ended_; }
   // A later call replaces the time.
@@ -50,10 +53,12 @@ class SendGate {
   std::optional<Time> follow_mute(Time now, bool muted, Time unmuted_at);
 
  private:
+  Devices allowed() const;
   void note_switched_on(Time since);
 
   Devices switches_;
   bool away_ = false;
+  bool screen_barred_ = false;  // only moderators may share
   bool screen_ended_ = false;
   std::array<Time, 3> on_since_{kLongAgo, kLongAgo, kLongAgo};  // by Source. kNever while off
   Time unmuted_since_ = kLongAgo;                               // kNever while muted

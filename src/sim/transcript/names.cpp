@@ -58,16 +58,37 @@ std::string_view name_of(TransferPhase phase) {
 }
 
 std::string_view name_of(RequestKind kind) {
-  return among(kind, {"chat", "mute", "unmute", "kick", "promote", "replace invite", "move",
-                      "transfer host", "reopen", "unban", "set council"});
+  return among(kind, {"chat",
+                      "mute",
+                      "unmute",
+                      "kick",
+                      "promote",
+                      "replace invite",
+                      "move",
+                      "transfer host",
+                      "reopen",
+                      "unban",
+                      "delete chat",
+                      "set council",
+                      "post",
+                      "recording",
+                      "raise hand",
+                      "lower hand",
+                      "mute microphone",
+                      "mute all",
+                      "who may chat",
+                      "who may share",
+                      "end",
+                      "door",
+                      "admit",
+                      "turn away"});
 }
 
-std::string_view name_of(EventKind kind) {
-  return among(kind, {"join", "leave", "mute", "unmute", "kick", "chat"});
-}
+std::string_view name_of(EventKind kind) { return word_for(kind); }
 
 std::string_view name_of(PeerState state) {
-  return among(state, {"joining", "connected", "recovering", "disconnected", "left", "kicked"});
+  return among(state,
+               {"joining", "connected", "recovering", "disconnected", "left", "kicked", "waiting"});
 }
 
 }  // namespace lanternhall::sim

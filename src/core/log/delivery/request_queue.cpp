@@ -4,6 +4,7 @@
 
 #include "core/crypto/cipher_suite.h"
 #include "core/log/raft/access_list.h"
+#include "core/membership/names.h"
 #include "core/membership/targets.h"
 
 namespace lanternhall::control {
@@ -15,8 +16,8 @@ constexpr Duration kDetourAfter = 1s;
 constexpr Duration kUnheardFor = 3s;
 constexpr size_t kLengthBytes = 2;
 
-std::optional<EntryKind> entry_kind(RequestKind kind) {
-  switch (kind) {
+std::optional<EntryKind> entry_kind(const Request& request) {
+  switch (request.kind) {
     case RequestKind::kChat:
       return EntryKind::kChat;
     case RequestKind::kMute:
@@ -35,16 +36,59 @@ std::optional<EntryKind> entry_kind(RequestKind kind) {
       return EntryKind::kReplaceInvite;
     case RequestKind::kSetCouncil:
       return EntryKind::kSetCouncil;
+    case RequestKind::kPost:
+      return EntryKind::kPost;
+    case RequestKind::kRecording:
+      return EntryKind::kRecording;
+    case RequestKind::kRaiseHand:
+      return EntryKind::kHand;
+    case RequestKind::kLowerHand:
+      return request.target.empty() ? EntryKind::kHand : EntryKind::kLowerHand;
+    case RequestKind::kMuteMicrophone:
+      return EntryKind::kMuteMicrophone;
+    case RequestKind::kMuteAll:
+      return EntryKind::kMuteAll;
+    case RequestKind::kWhoMayChat:
+      return EntryKind::kWhoMayChat;
+    case RequestKind::kWhoMayShare:
+      return EntryKind::kWhoMayShare;
+    case RequestKind::kEnd:
+      return EntryKind::kEnd;
+    case RequestKind::kDoor:
+      return EntryKind::kDoor;
+    case RequestKind::kAdmit:
+      return EntryKind::kAdmit;
+    case RequestKind::kTurnAway:
+      return EntryKind::kTurnAway;
     default:
       return std::nullopt;
   }
 }
 
-std::optional<CouncilPolicy> policy_named(std::string_view word) {
-  for (const CouncilPolicy policy : {CouncilPolicy::kMembers, CouncilPolicy::kServers}) {
-    if (word_for(policy) == word) return policy;
+// What a request that sets something may have as its target.
+struct Choice {
+  std::span<const std::string_view> words;
+  std::string_view refusal;
+
+  size_t place_of(std::string_view word) const {
+    return std::ranges::find(words, word) - words.begin();
   }
-  return std::nullopt;
+};
+
+Choice choice_in(EntryKind kind) {
+  switch (kind) {
+    case EntryKind::kSetCouncil:
+      return {kCouncilPolicyWords, "the council is `members` or `servers`"};
+    case EntryKind::kDoor:
+      return {kDoorWords, "the door is `open`, `lobby` or `locked`"};
+    case EntryKind::kRecording:
+      return {kSwitchWords, "recording is `on` or `off`"};
+    case EntryKind::kWhoMayChat:
+    case EntryKind::kWhoMayShare:
+      return {kWhoMayWords, "those who may are `everyone` or `moderators`"};
+    default:
+      return {};
+  }
 }
 
 // An order with these targets falls on nobody, and keeps a note of whom its author had in mind.
@@ -68,18 +112,19 @@ void RequestQueue::refuse(RequestId id, std::string_view why) {
 }
 
 void RequestQueue::submit(const Request& request) {
-  const std::optional<EntryKind> kind = entry_kind(request.kind);
+  const std::optional<EntryKind> kind = entry_kind(request);
   if (!kind) return refuse(request.id, "not a request for the log");
-  if (kind == EntryKind::kSetCouncil && !policy_named(request.target))
-    return refuse(request.id, "the council is `members` or `servers`");
-  const bool chat = request.kind == RequestKind::kChat;
+  const Choice choice = choice_in(*kind);
+  if (!choice.words.empty() && choice.place_of(request.target) == choice.words.size())
+    return refuse(request.id, choice.refusal);
+  const bool chat = !is_order(*kind);
   std::list<Unnumbered>& queue = chat ? chats_ : orders_;
   if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
     return refuse(request.id, "too many requests are waiting for an answer");
   }
   if (chat && request.text.size() > kMaxChatBytes) {
-    return refuse(request.id,
-                  "the chat message is longer than " + std::to_string(kMaxChatBytes) + " bytes");
+    const std::string what = kind == EntryKind::kPost ? "the post" : "the chat message";
+    return refuse(request.id, what + " is longer than " + std::to_string(kMaxChatBytes) + " bytes");
   }
   if (chat && !chat_waits()) chat_moved_at_ = replica_.now();
   Targets targets;
@@ -119,14 +164,19 @@ void RequestQueue::number_more() {
 
 void RequestQueue::number(const Unnumbered& next) {
   const Request& request = next.request;
-  Entry entry{.kind = entry_kind(request.kind).value_or(EntryKind::kChat)};
-  if (entry.kind == EntryKind::kChat) {
+  Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat)};
+  const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
+  if (has_text(entry.kind)) {
     entry.text = request.text;
   } else if (entry.kind == EntryKind::kReplaceInvite) {
     entry.secret = fresh_secret();
     if (!replica_.ledger().secret()) entry.first_secret = replica_.context.config.call_secret;
   } else if (entry.kind == EntryKind::kSetCouncil) {
-    entry.seating.policy = policy_named(request.target).value_or(kDefaultCouncilPolicy);
+    entry.seating.policy = CouncilPolicy{chosen};
+  } else if (settings_of(entry.kind) > 0) {
+    entry.setting = request.kind == RequestKind::kRaiseHand ? 1 : chosen;
+  } else if (answers_visitor(entry.kind)) {
+    if (!aim_at_visitor(entry, next)) return;
   } else if (has_target(entry.kind) && !aim(entry, next)) {
     return;
   }
@@ -164,16 +214,38 @@ bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
   } else if (request.kind != RequestKind::kUnmute) {  // which must list those who share the mute
     order.name = request.target;
   }
-  by_name_ = request;
-  for (Unnumbered& later : orders_) later.is_informed = true;
+  await_verdict_on(request);
   return true;
+}
+
+bool RequestQueue::aim_at_visitor(Entry& order, const Unnumbered& given) {
+  const Lobby& lobby = replica_.ledger().lobby();
+  const Visitor* visitor =
+      given.targets.empty() ? lobby.waiting(given.request.target) : lobby.waiting(given.targets[0]);
+  if (visitor && look_alike(visitor->name, given.request.target)) {
+    order.targets.push_back(visitor->run.member);
+    order.name = visitor->name;
+  } else if (given.is_informed || !given.targets.empty()) {
+    refuse(given.request.id, explain(Verdict::kNotWaiting));
+    return false;
+  } else {
+    await_verdict_on(given.request);
+  }
+  return true;
+}
+
+void RequestQueue::await_verdict_on(const Request& order) {
+  by_name_ = order;
+  for (Unnumbered& later : orders_) later.is_informed = true;
 }
 
 // Of the first request that waits.
 bool RequestQueue::asks_again(RequestId id, Verdict verdict) {
   if (!by_name_ || by_name_->id != id) return false;
   const Request order = *std::exchange(by_name_, std::nullopt);
-  if (verdict != Verdict::kNoSuchMember && verdict != Verdict::kNotBanned) return false;
+  if (verdict != Verdict::kNoSuchMember && verdict != Verdict::kNotBanned &&
+      verdict != Verdict::kNotWaiting)
+    return false;
   orders_.push_front({order, subject_of_enquiry(decode_trusted(waiting_.front().body)), true});
   return true;
 }
@@ -215,7 +287,7 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   const bool again = id && asks_again(*id, outcome.verdict);
   waiting_.pop_front();
   unanswered_since_ = replica_.now();
-  if (entry.kind == EntryKind::kChat) chat_moved_at_ = replica_.now();
+  if (!is_order(entry.kind)) chat_moved_at_ = replica_.now();
   number_more();
   if (!id || again) return;
   if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));
@@ -262,16 +334,18 @@ std::vector<Unsaved::Order> RequestQueue::waiting_orders() const {
     const Entry order = decode_trusted(request.body);
     add(order.kind, order.targets, order.number);
   }
-  for (const Unnumbered& order : orders_) add(entry_kind(order.request.kind), order.targets, 0);
+  for (const Unnumbered& order : orders_) add(entry_kind(order.request), order.targets, 0);
   return orders;
 }
 
 std::optional<std::string_view> RequestQueue::waiting_line(size_t ahead) const {
   for (const Waiting& request : waiting_) {
-    if (request.id && !request.order && ahead-- == 0) return decode_trusted(request.body).text;
+    if (request.order) continue;
+    const Entry entry = decode_trusted(request.body);
+    if (entry.kind == EntryKind::kChat && ahead-- == 0) return entry.text;
   }
   for (const Unnumbered& line : chats_) {
-    if (ahead-- == 0) return line.request.text;
+    if (line.request.kind == RequestKind::kChat && ahead-- == 0) return line.request.text;
   }
   return std::nullopt;
 }

@@ -10,6 +10,7 @@ inline constexpr size_t kMostWaitingRequests = 2048;
 
 // This peer's requests. Each is numbered, and offered to whoever leads until it is seen applied.
 // Only a datagram's worth of chat is numbered at a time, so that an order passes the rest.
+// Whatever else needs no moderator, such as a post or a hand, waits in line with the chat.
 class RequestQueue {
  public:
   explicit RequestQueue(Replica& replica) : replica_(replica) {}
@@ -73,6 +74,8 @@ class RequestQueue {
   bool may_number(const std::list<Unnumbered>& queue) const;
   void number(const Unnumbered& next);
   bool aim(Entry& order, const Unnumbered& given);
+  bool aim_at_visitor(Entry& order, const Unnumbered& given);
+  void await_verdict_on(const Request& order);
   bool asks_again(RequestId id, Verdict verdict);
   void enqueue(std::optional<RequestId> id, Entry entry);
   Secret fresh_secret() const;

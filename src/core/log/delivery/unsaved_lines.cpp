@@ -46,7 +46,7 @@ bool UnsavedLines::on_line(MemberId from, const SignedLine& line) {
   const MemberId id = line.author.member;
   const Account* account = ledger.present(line.author);
   if (!account || !ledger.roster().find(from)) return true;
-  if (line.ordinal == held_through(*account) + 1 && has_room_for(id) &&
+  if (line.ordinal == held_through(*account) + 1 && has_room_for(id) && ledger.may_chat(id) &&
       std::ranges::count(orders_.kicked(), id) == 0) {
     if (!replica_.transport.verify(account->key, signed_part(line), line.signature)) return false;
     keep(*account, line);
@@ -84,7 +84,7 @@ void UnsavedLines::end_first(Author& author, UnsavedLine::Fate fate) {
   ++author.saved;
 }
 
-void UnsavedLines::on_applied() {
+void UnsavedLines::on_applied(Verdict verdict) {
   log_moved_at_ = replica_.now();
   for (auto& [id, author] : authors_) {
     const Account* account = replica_.ledger().present({id, author.boot});
@@ -95,7 +95,8 @@ void UnsavedLines::on_applied() {
       account = own;
     }
     while (!author.lines.empty() && (!account || author.saved < account->lines))
-      end_first(author, account ? UnsavedLine::Fate::kSaved : UnsavedLine::Fate::kLost);
+      end_first(author, account && verdict == Verdict::kAccepted ? UnsavedLine::Fate::kSaved
+                                                                 : UnsavedLine::Fate::kLost);
   }
   std::erase_if(authors_, [](const auto& each) { return each.second.lines.empty(); });
 }
@@ -104,7 +105,7 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   const Time waits_since = own.chat_waits_since();
   const Account* self = waits_since == kNever ? nullptr : ledger.present(replica_.seat());
-  if (!self) return;
+  if (!self || !ledger.may_chat(replica_.id())) return;
   // While the call works, a line only waits for its turn, and to spread it would add to the load.
   // Only the host and its deputies hear often enough that it works to go by a short silence.
   const Time worked_at = std::max(log_moved_at_, replica_.host.able_at());

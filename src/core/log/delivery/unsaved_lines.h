@@ -25,7 +25,7 @@ class UnsavedLines {
   bool on_line(MemberId from, const SignedLine& line);
   void on_held(MemberId from, const LinesHeld& held);
   // After each entry is applied, and before the application is told of it.
-  void on_applied();
+  void on_applied(Verdict verdict);
   void poll(const RequestQueue& own, Alarm& alarm);
   bool empty() const { return authors_.empty(); }
 

@@ -117,7 +117,7 @@ bool Replica::contradicts(const LogEnd& previous, ByteView entries) const {
 }
 
 Outcome Replica::apply(const Entry& entry) {
-  if (entry.kind != EntryKind::kChat) revision.raise();
+  if (!has_text(entry.kind)) revision.raise();
   return ledger_.apply(entry);
 }
 

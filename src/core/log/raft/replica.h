@@ -23,6 +23,10 @@ class Replica {
   Replica(Context& shared, Transport& links, const StoredState& stored);
 
   Time now() const { return context.now; }
+  // Unix time.
+  Duration wall_clock() const {
+    return std::max(context.config.wall_clock + (now() - started), {});
+  }
   MemberId id() const { return transport.self().id; }
   Seat seat() const { return {id(), transport.self().boot}; }
 

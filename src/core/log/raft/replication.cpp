@@ -161,9 +161,10 @@ void Replication::order_take_over(MemberId member) {
   if (successor) prod(*successor);
 }
 
-void Replication::append(ByteView body) {
+void Replication::append(Entry entry) {
   LogStore& store = replica_.store;
-  store.append(term_, body);
+  if (entry.kind != EntryKind::kCouncil) entry.time_ms = replica_.wall_clock() / 1ms;
+  store.append(term_, encode(entry));
   store.hurry();
   awaiting_commit_since_ = std::min(awaiting_commit_since_, replica_.now());
   if (store.council_position() == store.last()) {

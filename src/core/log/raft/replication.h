@@ -79,8 +79,8 @@ class Replication {
   const KeeperSeat& keeper_seat() const { return keeper_; }
   const keeper::Client& keeper() const { return keeper_.client(); }
 
-  void append(const Entry& entry) { append(encode(entry)); }
-  void append(ByteView body);
+  // It is given the time.
+  void append(Entry entry);
   // For a host that has been away. The keeper stores the mark only if nobody has hosted meanwhile.
   void begin_meeting(Alarm& alarm);
   void on_reply(const Contact& from, const AppendReply& reply);

@@ -17,7 +17,7 @@ constexpr uint8_t kHasConsent = 64;
 
 Entry read_entry(Reader& in) {
   auto entry = read_as<Entry>(in);
-  if (entry.kind == EntryKind::kChat) {
+  if (has_text(entry.kind)) {
     entry.is_blank = in.remaining() == 0;
     if (!entry.is_blank) entry.text = in.text();
   }
@@ -55,14 +55,14 @@ bool bears_on_orders(const Entry& entry) {
          entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
          entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick ||
          entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire ||
-         entry.kind == EntryKind::kUnban;
+         entry.kind == EntryKind::kUnban || entry.kind == EntryKind::kDoor;
 }
 
 Bytes encode(const Entry& entry) {
   std::array<uint8_t, kMessageBudget> buffer;
   Writer out(buffer);
   Encoder{out}(entry);
-  if (entry.kind == EntryKind::kChat && !entry.is_blank) Encoder{out}(entry.text);
+  if (has_text(entry.kind) && !entry.is_blank) Encoder{out}(entry.text);
   write_additions(out, entry);
   return {out.written().begin(), out.written().end()};
 }
@@ -70,7 +70,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kVouch &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kStoppedWaiting &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.seating.council.empty()) &&
                      entry.seating.policy <= CouncilPolicy::kServers;
@@ -88,6 +88,7 @@ Bytes signed_part(Entry order) {
   constexpr std::string_view kPurpose = "lanternhall order";
   order.signature = {};
   order.unseen = {};
+  order.time_ms = 0;
   Bytes bytes = encode(order);
   bytes.insert(bytes.begin(), kPurpose.begin(), kPurpose.end());
   return bytes;

@@ -57,19 +57,52 @@ enum class EntryKind : uint8_t {
   kSetCouncil,
   kDeleteChat,
   kVouch,  // made by a moderator who has reopened the call: its signature on the keeper's key
+  // Requests of any member.
+  kPost,
+  kRecording,
+  kHand,
+  // Orders.
+  kLowerHand,
+  kMuteMicrophone,
+  kAdmit,
+  kTurnAway,
+  kMuteAll,
+  kWhoMayChat,
+  kWhoMayShare,
+  kEnd,
+  kDoor,
+  // Made by the host.
+  kMuteEnded,       // its subject's mute is from an earlier meeting
+  kWaiting,         // its subject's run is in the lobby
+  kStoppedWaiting,  // and has gone from there
 };
 
 constexpr bool is_order(EntryKind kind) {
-  return (kind >= EntryKind::kMute && kind <= EntryKind::kReplaceInvite) ||
-         kind == EntryKind::kUnban || kind == EntryKind::kSetCouncil ||
-         kind == EntryKind::kDeleteChat;
+  using enum EntryKind;
+  return (kind >= kMute && kind <= kReplaceInvite) || (kind >= kUnban && kind <= kDeleteChat) ||
+         (kind >= kLowerHand && kind <= kDoor);
 }
-constexpr bool has_target(EntryKind order) {
-  return order != EntryKind::kReplaceInvite && order != EntryKind::kSetCouncil &&
-         order != EntryKind::kDeleteChat;
+constexpr bool has_target(EntryKind kind) {
+  using enum EntryKind;
+  return (kind >= kMute && kind <= kPromote) || kind == kUnban ||
+         (kind >= kLowerHand && kind <= kTurnAway);
+}
+// Its target is in the lobby, and has no account.
+constexpr bool answers_visitor(EntryKind kind) {
+  return kind == EntryKind::kAdmit || kind == EntryKind::kTurnAway;
+}
+constexpr bool has_text(EntryKind kind) {
+  return kind == EntryKind::kChat || kind == EntryKind::kPost;
 }
 constexpr bool is_request(EntryKind kind) {
-  return kind == EntryKind::kLeave || kind == EntryKind::kChat || is_order(kind);
+  using enum EntryKind;
+  return kind == kLeave || kind == kChat || (kind >= kPost && kind <= kHand) || is_order(kind);
+}
+// How many values its setting can have. 0 if it has none.
+constexpr size_t settings_of(EntryKind kind) {
+  using enum EntryKind;
+  if (kind == kDoor) return 3;
+  return kind == kRecording || kind == kHand || kind == kWhoMayChat || kind == kWhoMayShare ? 2 : 0;
 }
 
 inline constexpr Secret kDoorShut{};
@@ -98,6 +131,8 @@ struct Entry {
   Signature signature{};
   // In a council entry: the call's last meeting had ended. Newcomers start from here.
   bool begins_meeting = false;
+  uint8_t setting = 0;
+  uint64_t time_ms = 0;  // Unix time at the host that took it in. No signature covers it
 
   // What follows was added later. It comes last, after a byte of flags, and only if there is any.
   // So older entries stay as they are, and their verdicts stand.
@@ -119,8 +154,20 @@ struct Entry {
   Targets unseen;
   std::optional<Consent> consent;
 
+  static constexpr uint8_t kTimeFollows = 128;  // in the byte of the kind
+
+  static void head(const Entry& self, Encoder& out) {
+    out(static_cast<uint8_t>(static_cast<uint8_t>(self.kind) | (self.time_ms ? kTimeFollows : 0)));
+    if (self.time_ms != 0) out(self.time_ms);
+  }
+  static void head(Entry& self, Decoder& in) {
+    uint8_t first = 0;
+    in(first);
+    self.kind = static_cast<EntryKind>(first & ~kTimeFollows);
+    if ((first & kTimeFollows) != 0) in(self.time_ms);
+  }
   static void fields(auto& self, auto& codec) {
-    codec(self.kind);
+    head(self, codec);
     if (self.kind == EntryKind::kCouncil) {
       codec(self.seating);
       if (!self.seating.is_imported()) codec(self.begins_meeting);
@@ -132,6 +179,11 @@ struct Entry {
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);
     if (self.kind == EntryKind::kReplaceInvite) codec(self.secret);
     if (self.kind == EntryKind::kSetCouncil) codec(self.seating.policy);
+    if (self.kind == EntryKind::kWaiting) codec(self.name);
+    if (settings_of(self.kind) > 0) {
+      codec(self.setting);
+      codec.require(self.setting < settings_of(self.kind));
+    }
     if (is_order(self.kind)) codec(self.name, self.signature);
   }
 };

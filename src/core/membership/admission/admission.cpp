@@ -56,20 +56,21 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
       return false;
     if (request->number != next) continue;
     // A flood from a member whose kick waits would keep its successor from catching up.
-    if (request->kind == EntryKind::kChat && progress && progress->unwanted_until > replica_.now())
+    if (!is_order(request->kind) && request->kind != EntryKind::kLeave && progress &&
+        progress->unwanted_until > replica_.now())
       break;
     if (!join_policy_.has_room() || !clear_the_way(*request) ||
         !charge(from.id, body.size(), credit))
       break;
     if (request->kind == EntryKind::kKick &&
         replica_.ledger().judge(*request) == Verdict::kAccepted) {
-      join_policy_.append_kick(body);
+      join_policy_.append_kick(*request);
     } else if (request->kind == EntryKind::kUnmute) {
       Entry unmute = *request;
       unmute.unseen = muted_namesakes(unmute.name, unmute.targets, replica_.whole_ledger());
       replication_.append(unmute);
     } else {
-      replication_.append(body);
+      replication_.append(*request);
     }
     ++next;
   }

@@ -95,6 +95,7 @@ bool JoinPolicy::must_wait(const Entry& join) const {
     if (entry.kind == EntryKind::kInviteCode) return account == nullptr;
     if (entry.kind == EntryKind::kReplaceInvite) return !account || !account->keeps_name();
     if (is_order(entry.kind)) {
+      if (!has_target(entry.kind)) return false;
       const Account* target = replica_.ledger().target_of(entry);
       return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name) ||
              (target && look_alike(target->member.name, join.name));
@@ -163,7 +164,7 @@ void JoinPolicy::note_last_holder(Entry& join) const {
 
 // The target is sent the log up to its kick, so the new code must follow that. Should only a part
 // of these three outlive this host, the first keeps the door shut until the next host makes a code.
-void JoinPolicy::append_kick(ByteView kick) {
+void JoinPolicy::append_kick(const Entry& kick) {
   replication_.append(Entry{.kind = EntryKind::kInviteCode, .secret = kDoorShut});
   replication_.append(kick);
   append_new_code();
@@ -175,6 +176,15 @@ void JoinPolicy::append_new_code() {
                               std::to_string(replica_.store.last());
   replication_.append(Entry{.kind = EntryKind::kInviteCode,
                             .secret = config.suite->derive(config.entropy, purpose)});
+}
+
+// Each gets an entry of its own, so that applications see an `unmute` for every `mute`.
+void JoinPolicy::end_outdated_mutes() {
+  const Ledger& ledger = replica_.ledger();
+  if (ledger.outdated_mutes().empty() || any_uncommitted(EntryKind::kMuteEnded)) return;
+  for (const MemberId member : ledger.outdated_mutes()) {
+    if (has_room()) replication_.append({.kind = EntryKind::kMuteEnded, .author = {member}});
+  }
 }
 
 void JoinPolicy::expire(const Progress& member) {
@@ -197,6 +207,7 @@ void JoinPolicy::poll(Alarm& alarm) {
   if (!replication_.established() || !has_room()) return;
   if (ledger.invite_code() == kDoorShut && !any_uncommitted(EntryKind::kInviteCode))
     append_new_code();
+  end_outdated_mutes();
   if (now >= next_sweep_ || !ledger.roster().has_moderator()) acting_moderator_.review();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;

@@ -31,7 +31,7 @@ class JoinPolicy {
   // From any run of any member, the leader's own included. Gives the answer, if there is one.
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   // Also changes the invite's code, so that the target cannot come back as a stranger.
-  void append_kick(ByteView kick);
+  void append_kick(const Entry& kick);
   void poll(Alarm& alarm);
 
  private:
@@ -43,6 +43,7 @@ class JoinPolicy {
   void note_last_holder(Entry& join) const;
   bool any_uncommitted(EntryKind kind) const;
   void append_new_code();
+  void end_outdated_mutes();
   void expire(const Progress& member);
   void append_expiry(const Account& account);
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/ids.h"
+
+namespace lanternhall {
+
+enum class DoorState : uint8_t { kOpen, kLobby, kLocked };
+
+// The words by which requests and events name a setting, in the order of its values.
+inline constexpr std::array<std::string_view, 3> kDoorWords{"open", "lobby", "locked"};
+inline constexpr std::array<std::string_view, 2> kWhoMayWords{"everyone", "moderators"};
+inline constexpr std::array<std::string_view, 2> kSwitchWords{"off", "on"};
+
+constexpr std::string_view word_for(DoorState door) {
+  return kDoorWords[static_cast<size_t>(door)];
+}
+
+// How the meeting is being run. As an event, it says that this has changed.
+struct MeetingState {
+  struct Visitor {
+    MemberId id = kNobody;
+    std::string name;
+    friend bool operator==(const Visitor&, const Visitor&) = default;
+  };
+
+  DoorState door = DoorState::kOpen;
+  std::vector<Visitor> waiting;    // in the order of their coming
+  std::vector<std::string> hands;  // in the order of their raising
+  std::vector<std::string> recording;
+  bool only_moderators_chat = false;
+  bool only_moderators_share = false;
+
+  friend bool operator==(const MeetingState&, const MeetingState&) = default;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,128 @@
+// The part of Ledger that applies what a meeting is run with: hands, limits, the door and its
+// lobby.
+
+#include "core/membership/ledger.h"
+
+namespace lanternhall::control {
+
+DoorState Ledger::door() const {
+  return ordered_door_ == DoorState::kOpen && invite_code_ ? DoorState::kLobby : ordered_door_;
+}
+
+bool Ledger::may_chat(MemberId member) const {
+  const Account* found = account(member);
+  return !proceedings_.only_moderators_chat || (found && found->member.moderator);
+}
+
+bool Ledger::may_share(MemberId member) const {
+  const Account* found = account(member);
+  return !proceedings_.only_moderators_share || (found && found->member.moderator);
+}
+
+MeetingState Ledger::meeting() const {
+  const auto names_of = [this](const std::vector<MemberId>& members) {
+    std::vector<std::string> names;
+    for (const MemberId id : members) {
+      if (const Member* member = roster_.find(id)) names.push_back(member->name);
+    }
+    return names;
+  };
+  MeetingState meeting{.door = door(),
+                       .hands = names_of(proceedings_.hands),
+                       .recording = names_of(proceedings_.recorders),
+                       .only_moderators_chat = proceedings_.only_moderators_chat,
+                       .only_moderators_share = proceedings_.only_moderators_share};
+  for (const Visitor& visitor : lobby_.visitors()) {
+    if (visitor.stage == Visitor::Stage::kWaiting)
+      meeting.waiting.push_back({visitor.run.member, visitor.name});
+  }
+  return meeting;
+}
+
+Verdict Ledger::judge_answer(const Entry& order) const {
+  const Visitor* visitor = order.targets.empty() ? nullptr : lobby_.waiting(order.targets[0]);
+  return visitor && visitor->name == order.name ? Verdict::kAccepted : Verdict::kNotWaiting;
+}
+
+Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
+  const bool on = request.setting != 0;
+  const auto event = [&](EventKind kind, std::string_view text = {}) {
+    Applied applied = next_event(kind, author);
+    applied.text = text;
+    return applied;
+  };
+  const auto event_about = [&](EventKind kind, MemberId subject, std::string_view name) {
+    Applied applied = next_event(kind, author);
+    applied.subject = subject;
+    applied.target = name;
+    return applied;
+  };
+  const bool has_account = has_target(request.kind) && !answers_visitor(request.kind);
+  const Member& subject = (has_account ? *target_of(request) : author).member;
+  switch (request.kind) {
+    case EntryKind::kRecording:
+      proceedings_.set_recording(subject.id, on);
+      return event(EventKind::kRecording, kSwitchWords[request.setting]);
+    case EntryKind::kHand:
+    case EntryKind::kLowerHand:
+      proceedings_.set_hand(subject.id, on);
+      return on ? event(EventKind::kHandRaised)
+                : event_about(EventKind::kHandLowered, subject.id, subject.name);
+    case EntryKind::kMuteMicrophone:
+      return event_about(EventKind::kMuteMicrophone, subject.id, subject.name);
+    case EntryKind::kMuteAll:
+      return event(EventKind::kMuteAll);
+    case EntryKind::kWhoMayChat:
+      proceedings_.only_moderators_chat = on;
+      return event(EventKind::kWhoMayChat, kWhoMayWords[request.setting]);
+    case EntryKind::kWhoMayShare:
+      proceedings_.only_moderators_share = on;
+      return event(EventKind::kWhoMayShare, kWhoMayWords[request.setting]);
+    case EntryKind::kEnd:
+      end_meeting();
+      return event(EventKind::kEnd);
+    case EntryKind::kDoor:
+      set_door(DoorState{request.setting});
+      return event(EventKind::kDoor, kDoorWords[request.setting]);
+    case EntryKind::kAdmit:
+      lobby_.answer(request.targets[0], Visitor::Stage::kAdmitted);
+      return event_about(EventKind::kAdmit, request.targets[0], request.name);
+    case EntryKind::kTurnAway:
+      lobby_.answer(request.targets[0], Visitor::Stage::kTurnedAway);
+      return event_about(EventKind::kTurnAway, request.targets[0], request.name);
+    default:
+      return event(EventKind::kPost, request.text);
+  }
+}
+
+// Strangers may hold the code that the call has had so far, so the host must make another.
+void Ledger::set_door(DoorState door) {
+  if (door == DoorState::kOpen) {
+    invite_code_.reset();
+  } else if (ordered_door_ == DoorState::kOpen) {
+    invite_code_ = kDoorShut;
+  }
+  ordered_door_ = door;
+  if (door != DoorState::kLobby) lobby_.end_waiting();
+}
+
+void Ledger::end_meeting() {
+  outdated_mutes_ = bound_;
+  proceedings_.only_moderators_chat = proceedings_.only_moderators_share = false;
+  lobby_.clear();
+}
+
+Outcome Ledger::apply_end_of_mute(MemberId member) {
+  if (outdated_mutes_.erase(member) == 0 || !account(member)) return {Verdict::kOutOfTurn};
+  Account& freed = accounts_[member];
+  freed.member.muted = false;
+  publish(freed);
+  // The event would be taken for one about the name's new holder.
+  if (lost_their_names_.contains(member) || freed.presence == Presence::kKicked) return {};
+  Applied event = next_event(EventKind::kUnmute, freed);
+  event.target = freed.member.name;
+  event.subject = member;
+  return {Verdict::kAccepted, member, event};
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,97 @@
+#include "core/membership/lobby.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/boundary/config.h"
+#include "core/membership/names.h"
+
+namespace lanternhall::control {
+namespace {
+
+using Stage = Visitor::Stage;
+
+// Of each kind. Whoever's answer is forgotten waits again.
+constexpr size_t kMostAnswers = 2 * kLobbyLimit;
+
+MemberId id_of(const Visitor& visitor) { return visitor.run.member; }
+
+}  // namespace
+
+const Visitor* Lobby::find(MemberId member, Stage stage) const {
+  const auto found = std::ranges::find(visitors_, member, id_of);
+  return found != visitors_.end() && found->stage == stage ? &*found : nullptr;
+}
+
+const Visitor* Lobby::waiting(MemberId member) const { return find(member, Stage::kWaiting); }
+
+const Visitor* Lobby::waiting(std::string_view name) const {
+  for (const bool exactly : {true, false}) {
+    for (const Visitor& visitor : visitors_) {
+      if (visitor.stage != Stage::kWaiting) continue;
+      if (exactly ? visitor.name == name : look_alike(visitor.name, name)) return &visitor;
+    }
+  }
+  return nullptr;
+}
+
+bool Lobby::is_admitted(MemberId member) const { return find(member, Stage::kAdmitted) != nullptr; }
+
+bool Lobby::is_turned_away(const Seat& run) const {
+  const Visitor* visitor = find(run.member, Stage::kTurnedAway);
+  return visitor && visitor->run == run;
+}
+
+bool Lobby::is_full() const {
+  return std::cmp_greater_equal(std::ranges::count(visitors_, Stage::kWaiting, &Visitor::stage),
+                                kLobbyLimit);
+}
+
+void Lobby::enter(const Seat& run, std::string_view name) {
+  if (is_admitted(run.member) || is_turned_away(run)) return;
+  const auto known = std::ranges::find(visitors_, run.member, id_of);
+  if (waiting(run.member)) {
+    *known = {run, std::string(name)};
+  } else if (!is_full()) {
+    if (known != visitors_.end()) visitors_.erase(known);
+    visitors_.push_back({run, std::string(name)});
+  }
+}
+
+void Lobby::give_up(const Seat& run) {
+  std::erase_if(visitors_,
+                [&](const Visitor& one) { return one.run == run && one.stage == Stage::kWaiting; });
+}
+
+void Lobby::answer(MemberId member, Stage answer) {
+  const auto visitor = std::ranges::find(visitors_, member, id_of);
+  if (visitor == visitors_.end()) return;
+  *visitor = {visitor->run, {}, answer};
+  std::rotate(visitor, visitor + 1, visitors_.end());
+  if (std::cmp_greater(std::ranges::count(visitors_, answer, &Visitor::stage), kMostAnswers))
+    visitors_.erase(std::ranges::find(visitors_, answer, &Visitor::stage));
+}
+
+void Lobby::end_waiting() {
+  std::erase_if(visitors_, [](const Visitor& one) { return one.stage == Stage::kWaiting; });
+}
+
+void Lobby::on_joined(MemberId member) {
+  std::erase_if(visitors_, [member](const Visitor& one) { return id_of(one) == member; });
+}
+
+void Lobby::write(Writer& out) const {
+  out.varint(visitors_.size());
+  for (const Visitor& one : visitors_) Encoder{out}(one.run, one.stage, std::string_view(one.name));
+}
+
+void Lobby::read(Reader& in) {
+  visitors_.resize(in.varint_up_to(kLobbyLimit + 2 * kMostAnswers));
+  for (Visitor& one : visitors_) {
+    Decoder{in}(one.run, one.stage);
+    one.name = in.text();
+    if (one.stage > Stage::kTurnedAway || one.name.size() > kMaxNameBytes) in.fail();
+  }
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/codec.h"
+#include "core/base/log_ids.h"
+
+namespace lanternhall::control {
+
+inline constexpr size_t kLobbyLimit = 100;
+
+// A stranger who has come to a door that is not open.
+struct Visitor {
+  enum class Stage : uint8_t { kWaiting, kAdmitted, kTurnedAway };
+
+  Seat run;
+  std::string name;  // while it waits
+  Stage stage = Stage::kWaiting;
+};
+
+// The part of the ledger that knows who waits, and what moderators have answered. An admission
+// holds for the identity until it has joined. A refusal holds for one run, so it is no ban.
+class Lobby {
+ public:
+  // Those who wait are in the order of their coming.
+  std::span<const Visitor> visitors() const { return visitors_; }
+  // Null unless it waits.
+  const Visitor* waiting(MemberId member) const;
+  // The first who waits under that name, or else under one that looks alike.
+  const Visitor* waiting(std::string_view name) const;
+  bool is_admitted(MemberId member) const;
+  bool is_turned_away(const Seat& run) const;
+  bool is_full() const;
+
+  // Another run of one who waits keeps its place.
+  void enter(const Seat& run, std::string_view name);
+  void give_up(const Seat& run);
+  void answer(MemberId member, Visitor::Stage answer);
+  // For all who wait. The answers stay.
+  void end_waiting();
+  void on_joined(MemberId member);
+  void clear() { visitors_.clear(); }
+
+  void write(Writer& out) const;
+  void read(Reader& in);
+
+ private:
+  const Visitor* find(MemberId member, Visitor::Stage stage) const;
+
+  std::vector<Visitor> visitors_;  // each identity once
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/codec.h"
+
+namespace lanternhall::control {
+
+// The part of the ledger that keeps order within one meeting.
+struct Proceedings {
+  uint64_t first_index = 1;     // of the meeting's events
+  std::vector<MemberId> hands;  // in the order of their raising
+  // One who is dropped stays listed, since its run may come back still recording.
+  std::vector<MemberId> recorders;
+  bool only_moderators_chat = false;
+  bool only_moderators_share = false;
+
+  // A hand that is up already keeps its place.
+  void set_hand(MemberId member, bool raised);
+  void set_recording(MemberId member, bool records);
+
+  void write(Writer& out) const;
+  void read(Reader& in);
+};
+
+}  // namespace lanternhall::control
