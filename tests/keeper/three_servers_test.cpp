@@ -52,6 +52,33 @@ TEST_F(ThreeServers, TwoAreEnoughAndOneIsNot) {
   EXPECT_EQ(ada.client.office(), Office::kHosting);
 }
 
+TEST_F(ThreeServers, AReadIsNotEndedByAServerThatLags) {
+  cut_off(2);
+  cut(ada, 2);
+  ASSERT_TRUE(ada.say("one"));
+  Member& bo = bed.add(2);
+  bo.client.stay_connected(true);
+  ASSERT_TRUE(bo.look());
+  for (const size_t server : {0, 1}) cut(bo, server);
+  bo.client.read(0);
+  bed.run_for(3s);
+  bed.heal();
+  ASSERT_TRUE(bed.run_until([&] { return !bo.client.is_reading(); }));
+  EXPECT_EQ(bo.texts(), ada.texts());
+}
+
+TEST_F(ThreeServers, AHostReadsExactlyTheLogThatItBuildsOn) {
+  ASSERT_TRUE(ada.say("one"));
+  ada.is_up = false;
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.host());
+  ASSERT_TRUE(bo.say("two"));
+  bo.log.clear();
+  bo.commit = 0;
+  ASSERT_TRUE(bo.read());
+  EXPECT_EQ(bo.last(), bo.client.base().position);
+}
+
 TEST_F(ThreeServers, EachDiskMayBeLostInTurn) {
   for (size_t server = 0; server < 3; ++server) {
     bed.restart(server, server == 1 ? backup : kLongAgo);

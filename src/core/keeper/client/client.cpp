@@ -324,7 +324,9 @@ Duration Client::round_trip() const { return parts_->quorum.round_trip(); }
 const Bytes& Client::receipt() const { return parts_->context.config.receipt; }
 
 void Client::read(Position after) {
-  if (!parts_->is_candidate()) parts_->reader.emplace(parts_->context, parts_->quorum, after);
+  if (parts_->is_candidate()) return;
+  LogReader& reader = parts_->reader.emplace(parts_->context, parts_->quorum, after);
+  if (const auto& certificate = parts_->certificate) reader.aim_at(certificate->base().link);
 }
 
 void Client::read_whole_log() { parts_->context.config.reads_whole_log = true; }

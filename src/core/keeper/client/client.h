@@ -135,7 +135,7 @@ class Client {
   // Worth storing now and then: it exposes a server's old disk, and lets its holder reopen.
   const Bytes& receipt() const;
 
-  // Reads to the end of the keeper's log. Standing ends a read.
+  // Reads as far as view().end, or for a host exactly to base(). Standing ends a read.
   void read(Position after);
   bool is_reading() const;
   void read_whole_log();  // from now on: see ClientConfig

@@ -127,7 +127,17 @@ void LogReader::on_end(const Report& report, const ReadEnd& end) {
     if (report.standing >= Standing::kForgotten && cursor_) start_again();
     return;
   }
-  done_ = !target_ && cursor_ == report.tip.link && snapshot_at_ == 0;
+  const bool is_at_its_end = !target_ && cursor_ == report.tip.link && snapshot_at_ == 0;
+  const auto is_ahead = [&](const Connection* other) {
+    const std::optional<Report>& said = other->report();
+    return said && said->tip > report.tip;
+  };
+  // The reader's owner takes what it is given to be the log that View describes.
+  if (is_at_its_end && std::ranges::any_of(quorum_.members(), is_ahead)) {
+    failures_ = 0;
+    return;
+  }
+  done_ = is_at_its_end;
   retry_ = {};
 }
 
