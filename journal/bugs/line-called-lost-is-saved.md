@@ -6,8 +6,10 @@
 
 **Cause.** `UnsavedLines` gave up the lines of any author who was dropped. But a dropped run rejoins by itself, and its requests still stand.
 
-**Fix.** A member keeps its own lines when it is dropped.
+**Fix.** Every member keeps a dropped author's lines waiting. They are lost only once the log shows that this run cannot return. The first fix did that only for a member's own lines, so the others were still told `lost`.
 
-**Still open.** The others cannot know whether it will return. If they had seen the line, they are told that it is `lost`, and may then get it after all.
+**Not taken.** The author could give its lines up when it learns that it was dropped. That makes `lost` true by losing what someone wrote.
 
-**Test.** `Unsaved.AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost`.
+**Cost.** If the author has crashed for good, its line stays "not yet saved" until a moderator kicks that name. Such lines are not handed on to newcomers, and do not hold up `delete_chat`.
+
+**Tests.** `Unsaved.AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost` and `.NobodyIsToldThatALineIsLostWhichItsAuthorComesBackToSave`.

@@ -16,8 +16,10 @@ other lay in the socket of a server that was frozen while everybody left.
 **Not taken.** A woken host could step down and stand again, but a lone host would then no longer reopen its call unasked at a server that comes back without its disk. To go by the keeper's silence alone would split a
 live meeting at the first election after an outage.
 
-**What is left.** Under `members`, the fix covers only a last member who is alone. Voters who all sleep and wake together go on without the keeper, and still join two meetings
-(`KnownIssueEndsWhileAllOfThemSleep`). A line that is still unsent when the lid shuts may be sent in the next meeting. A host that is alone through 30 s of outage begins a meeting needlessly, which hides the earlier chat only from newcomers.
+**Voters.** The first fix left out voters who all sleep and wake together, since they go on without the keeper. Their host now appends the same mark, which a majority stores only if nobody was elected meanwhile.
+If they elect another first, each vote says whether its voter has been meeting, and the winner marks its first entry if none has. Six cases of `MeetingOfVoters` failed before.
+
+**What is left.** A line that is still unsent when the lid shuts may be sent in the next meeting. A host that is alone through 30 s of outage begins a meeting needlessly, which hides the earlier chat only from newcomers.
 
 **Tests.** `tests/stories/meeting_ends_test.cpp`, in which 16 cases failed before, and `NorDoesAHeartbeatThatWaitedForAFrozenServer`.
 

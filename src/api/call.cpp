@@ -154,7 +154,8 @@ class Call::Engine final : CallSession::Listener {
       session_.hold_media_until(muted_at_ + kReadsMuteWithin);
     }
     if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
-    if (outer.type != Type::kMembers) push(std::move(outer), session_.is_inherited(event));
+    if (outer.type != Type::kMembers || outer.since_switched_on)
+      push(std::move(outer), session_.is_inherited(event));
     if (changes_members) note_members();
   }
   uint64_t taken_through() const override { return events_.taken_through(); }

@@ -401,8 +401,8 @@ PeerStats Peer::stats() const {
   const DeviceBoard::Entry own{id(), gate().live(), {.away = gate().is_away()}};
   for (const Member& member : log.roster().members()) {
     const auto [_, devices, availability] = member.id == id() ? own : parts_->devices.of(member.id);
-    stats.members.push_back({member.name, member.moderator, member.muted, devices, availability,
-                             member.stand_in, member.id});
+    stats.members.push_back({member.name, member.moderator, log.view().silences(member.id), devices,
+                             availability, member.stand_in, member.id});
     if (member.id == log.host()) stats.host = member.name;
   }
   stats.banned = log.view().banned();

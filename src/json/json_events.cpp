@@ -87,6 +87,10 @@ Json json_of(const UnsavedLine& event) {
           {"text", event.text}};
 }
 
+Json json_of(const UnsavedMutes& event) {
+  return {{"event", "unsaved_mutes"}, {"names", event.names}};
+}
+
 Json json_of(const Forgotten& event) {
   return {{"event", "forgotten"}, {"first", event.first}, {"last", event.last}};
 }

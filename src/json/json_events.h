@@ -21,6 +21,7 @@ Json json_of(const Applied& event);
 Json json_of(const MeetingState& event);
 Json json_of(const MicrophoneMuted& event);
 Json json_of(const UnsavedLine& event);
+Json json_of(const UnsavedMutes& event);
 Json json_of(const Forgotten& event);
 Json json_of(const ChatDeleted& event);
 Json json_of(const JoinRefused& event);

@@ -37,6 +37,7 @@ bool ChatBook::on_event(const CallEvent& event) {
     add("forgotten", {});
   } else if (event.type == Type::kChatDeleted) {
     lines_dropped_ += std::exchange(lines_, {}).size();
+    unsaved_.clear();
     add("chat_deleted", event);
   } else if (event.type <= Type::kChat) {
     add(kLogKinds.at(static_cast<size_t>(event.type)), event);

@@ -167,13 +167,15 @@ void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId
     StoredProfile profile = saver_.profile();
     profile.switched_on_after = std::max(profile.switched_on_after, announced_through_);
     saver_.set_profile(std::move(profile));
+    switched_on_since_foretold_ = true;
   }
   if (request) saver_.after_switches(now_, [this, request] { notify(Acked{*request}); });
 }
 
 bool CallSession::is_mute_since_switched_on(const Applied& event) const {
   return event.kind == EventKind::kMute && event.subject == peer_.id() &&
-         event.index > saver_.profile().switched_on_after;
+         event.index > saver_.profile().switched_on_after &&
+         !(event.was_foretold && switched_on_since_foretold_);
 }
 
 void CallSession::set_away(Time now, bool away, Time since) {
@@ -268,6 +270,8 @@ void CallSession::announce(const Event& event) {
   if (const auto* mute = std::get_if<MicrophoneMuted>(&event); mute && !obey(*mute)) return;
   incoming_.on_event(event);
   if (const auto* applied = std::get_if<Applied>(&event)) announced_through_ = applied->index;
+  if (const auto* mutes = std::get_if<UnsavedMutes>(&event); mutes && mutes->mutes_self)
+    switched_on_since_foretold_ = false;
   if (const auto* advice = std::get_if<SendAdvice>(&event)) outgoing_.follow(*advice);
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
     invite_.secret = replaced->call_secret;

@@ -153,7 +153,8 @@ class CallSession final : private Driver {
   std::vector<HostPort> given_rendezvous_;
   bool entered_ = false;
   uint64_t inherited_through_ = 0;
-  uint64_t announced_through_ = 0;  // the log's events
+  uint64_t announced_through_ = 0;           // the log's events
+  bool switched_on_since_foretold_ = false;  // the latest mute of this member
   std::deque<Event> events_;
   std::vector<std::string> warnings_;
 

@@ -64,6 +64,9 @@ struct Translator {
     constexpr std::array kTypes{Type::kUnsaved, Type::kSaved, Type::kNeverSaved};
     return {kTypes.at(static_cast<size_t>(event.fate)), event.from, {}, event.text, event.id};
   }
+  CallEvent operator()(const UnsavedMutes& event) const {
+    return {.type = Type::kMembers, .since_switched_on = event.mutes_self};
+  }
   CallEvent operator()(const Forgotten& event) const {
     return {.type = Type::kForgotten, .text = std::to_string(event.first), .index = event.last};
   }

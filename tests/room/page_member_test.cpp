@@ -95,7 +95,7 @@ class PageMembers : public testing::Test, RendezvousServer::Output, keeper::Serv
     const Address address = Address::v4(0xcb007100 + number, 7000);
     membership.config.rendezvous = {kServer};
     membership.config.local_addresses = {address};
-    membership.config.council = CouncilPolicy::kMembers;
+    membership.config.council = council;
     Page& page = pages_.emplace_back(pending_, std::move(membership), address, now_);
     settle();
     return page;
@@ -109,6 +109,12 @@ class PageMembers : public testing::Test, RendezvousServer::Output, keeper::Serv
     settle();
   }
   std::string link_fragment_shown() const { return pages_.front().view()["invite"]; }
+  void set_server_up(bool up) {
+    server_is_up_ = up;
+    settle();
+  }
+
+  CouncilPolicy council = CouncilPolicy::kMembers;
 
  private:
   void settle() {
@@ -119,7 +125,7 @@ class PageMembers : public testing::Test, RendezvousServer::Output, keeper::Serv
       Pending due = std::exchange(pending_, {});
       for (const auto& answer : due.answers) answer(now_);
       for (auto& [from, to, bytes] : due.datagrams) {
-        if (to == kServer) {
+        if (to == kServer && server_is_up_) {
           keeper::is_keeper_datagram(bytes) ? keeper_.handle_datagram(now_, from, bytes)
                                             : server_.handle_datagram(now_, from, bytes);
         }
@@ -134,6 +140,7 @@ class PageMembers : public testing::Test, RendezvousServer::Output, keeper::Serv
   }
 
   Time now_{1h};
+  bool server_is_up_ = true;
   Pending pending_;
   RendezvousServer server_{real_suite(), {3}, *this};
   keeper::ModelServer keeper_{{.suite = &real_suite()}, *this};
@@ -163,6 +170,27 @@ TEST_F(PageMembers, AMuteSwitchesOffAndLeavingIsNoUnmute) {
   EXPECT_EQ(bo.view()["state"], "left");
   EXPECT_EQ(bo.view()["ended"], true);
   EXPECT_THAT(bo.lines(), Not(Contains("unmuted ")));
+}
+
+TEST_F(PageMembers, AMuteThatWaitsForTheServerIsShownAndSwitchesOffOnlyOnce) {
+  council = CouncilPolicy::kServers;
+  Page& ada = join("ada");
+  Page& bo = join("bo");
+  set_server_up(false);
+  ask(ada, {{"do", "mute"}, {"target", "bo"}});
+  EXPECT_EQ(bo.view()["muted"], true);
+  EXPECT_EQ(bo.view()["microphone"], false);
+  EXPECT_EQ(ada.view()["members"][1]["muted"], true);
+
+  ask(ada, {{"do", "unmute"}, {"target", "bo"}});
+  EXPECT_EQ(bo.view()["muted"], false);
+  EXPECT_FALSE(bo.session().devices().microphone);
+
+  ask(bo, {{"do", "microphone"}, {"on", true}});
+  set_server_up(true);
+  ASSERT_THAT(bo.lines(), Contains("unmute "));
+  EXPECT_TRUE(bo.session().devices().microphone);
+  EXPECT_THAT(bo.lines(), Contains("unmuted ").Times(1));
 }
 
 TEST_F(PageMembers, AKickChangesTheLinkToOneThatWorks) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "stories/kept_calls.h"
 
 // A meeting ends although its last member's program runs on, asleep or offline.
@@ -96,18 +94,52 @@ TEST(MeetingGoesOn, AmongMembersWhoseServersAreDown) {
   EXPECT_THAT(call.chats("di"), ElementsAre("earlier", "later"));
 }
 
-TEST(MeetingOfVoters, KnownIssueEndsWhileAllOfThemSleep) {
-  Story call(seated_members());
-  call.join_all({"ada", "bo", "cy"});
-  call.run_for(5s);
-  say(call, "ada", "earlier");
-  for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 35s);
+class MeetingOfVoters : public testing::TestWithParam<size_t> {
+ protected:
+  MeetingOfVoters() {
+    voters.resize(GetParam());
+    call.join_all(voters);
+    call.run_for(5s);
+    say(call, "ada", "earlier");
+  }
+  Names shown_to_a_stranger() {
+    say(call, "bo", "later", 20s);
+    call.join("stranger");
+    say(call, "stranger", "hello");
+    return call.chats("stranger");
+  }
+
+  Names voters{"ada", "bo", "cy"};
+  Story call{seated_members({.video_kbps = 0})};
+};
+
+TEST_P(MeetingOfVoters, EndsWhileAllOfThemSleep) {
+  for (const std::string& name : voters) call.pause(name, 35s);
   call.run_for(35s);
-  say(call, "ada", "later", 20s);
-  call.join("di");
-  say(call, "di", "hello");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(call.chats("di").at(0), "earlier"), "earlier");
+  EXPECT_THAT(shown_to_a_stranger(), ElementsAre("later", "hello"));
 }
+
+TEST_P(MeetingOfVoters, EndsThoughTheirHostSleepsOn) {
+  for (const std::string& name : voters) call.pause(name, name == "ada" ? kForever : 35s);
+  call.run_for(35s);
+  EXPECT_THAT(shown_to_a_stranger(), ElementsAre("later", "hello"));
+}
+
+TEST_P(MeetingOfVoters, EndsWhileEachIsOffline) {
+  for (const std::string& name : voters) call.partition({name}, 35s);
+  call.run_for(35s);
+  EXPECT_THAT(shown_to_a_stranger(), ElementsAre("later", "hello"));
+}
+
+TEST_P(MeetingOfVoters, GoesOnThoughOneWhoHasJustWokenIsElected) {
+  call.pause("ada", 35s);
+  call.run_for(35s);
+  say(call, "ada", "awake");
+  ASSERT_EQ(call.await(call.transfer_host("ada", "ada")), Answer::kAcked);
+  EXPECT_THAT(shown_to_a_stranger(), ElementsAre("earlier", "awake", "later", "hello"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, MeetingOfVoters, testing::Values(2U, 3U));
 
 }  // namespace
 }  // namespace lanternhall::story

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "core/log/delivery/unsaved_lines.h"
 #include "stories/kept_calls.h"
 
@@ -99,7 +97,30 @@ TEST_F(Unsaved, ALineOutlivesItsAuthorUntilItIsKnownToBeLost) {
   EXPECT_THAT(lines("ed", kLost), IsEmpty());
   call.set_rendezvous_up(true);
   call.run_for(40s);
+  EXPECT_THAT(lines("ed", kLost), IsEmpty());  // it may only be cut off
+  EXPECT_EQ(call.await(call.order("bo", RequestKind::kDeleteChat, {})), Answer::kAcked);
+  call.restart("cy");
+  ASSERT_TRUE(call.settle());
   EXPECT_THAT(lines("ed", kLost), ElementsAre("last words"));
+}
+
+TEST_F(Unsaved, NobodyIsToldThatALineIsLostWhichItsAuthorComesBackToSave) {
+  lose_servers_and_host();
+  call.chat("cy", "before the tunnel");
+  call.run_for(4s);
+  call.partition({"cy"});
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.run_until([&] { return call.stats("ed").members.size() == 3; }, 45s));
+  call.join("flo");
+  const Rule& passed_on = call.watch(control::MessageType::kSignedLine).to("flo");
+  call.run_for(2s);
+  EXPECT_EQ(passed_on.hits(), 0U);
+  call.heal();
+  say(call, "cy", "back", 15s);
+  ASSERT_TRUE(call.settle());
+  EXPECT_THAT(lines("ed", kLost), IsEmpty());
+  EXPECT_THAT(lines("ed", kSaved), testing::Contains("before the tunnel"));
+  EXPECT_THAT(call.chats("ed"), ElementsAre("ok", "before the tunnel", "back"));
 }
 
 TEST_F(Unsaved, AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost) {
@@ -113,24 +134,27 @@ TEST_F(Unsaved, AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost) {
   EXPECT_THAT(call.chats("cy"), ElementsAre("ok", "from a tunnel", "back"));
 }
 
-TEST(UnsavedOrders, KnownIssueAnUnmuteFreesADeputyOfALiveHost) {
+TEST(UnsavedOrders, AnUnmuteFreesADeputyOfALiveHost) {
   Story call(kept_by_servers());
-  call.join_all({"ada", "bo"});
+  call.join_all({"ada", "bo", "cy"});
   call.give_floor("bo");
   call.run_for(3s);
   call.set_rendezvous_up(false);
   call.run_for(7s);
-  ASSERT_THAT(call.diary("ada").arrivals, testing::Not(IsEmpty()));
   RequestId id = 1000;
-  for (const RequestKind kind : {RequestKind::kMute, RequestKind::kUnmute}) {
-    call.tell("ada", [&](Peer& peer, Time now) { peer.submit(now, {++id, kind, "bo"}); });
+  for (const bool mutes : {true, false, true, false}) {
+    call.tell("ada", [&](Peer& peer, Time now) {
+      peer.submit(now, {++id, mutes ? RequestKind::kMute : RequestKind::kUnmute, "bo"});
+    });
     call.run_for(2s);
+    for (const char* listener : {"ada", "cy"}) {
+      const size_t before = call.diary(listener).arrivals.size();
+      call.run_for(1s);
+      EXPECT_EQ(call.diary(listener).arrivals.size() == before, mutes) << listener;
+    }
+    for (const char* name : {"ada", "bo", "cy"})
+      EXPECT_EQ(call.stats(name).members.at(1).muted, mutes) << name;
   }
-  const size_t before = call.diary("ada").arrivals.size();
-  call.run_for(1s);
-  const bool is_heard = call.diary("ada").arrivals.size() > before;
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_heard), "is_heard");
 }
 
 TEST_F(Unsaved, AFloodIsShownOnlyUpToALimitAndAllOfItIsSaved) {

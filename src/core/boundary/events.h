@@ -97,10 +97,11 @@ struct Applied {
   MemberId subject = kNobody;  // an order's target, under whatever name
   uint64_t time_ms = 0;        // Unix time by the host's clock. Releases before 0.5 logged none
   bool begins_meeting = false;
+  bool was_foretold = false;   // a mute of this peer, of which UnsavedMutes has told
 };
 
 // A line of chat that cannot be stored just now. It is told of once as it arrives, and once more
-// when its fate is known: just before its Applied, or when its author has gone without saving it.
+// when its fate is known: just before its Applied, or once its author can never save it.
 struct UnsavedLine {
   enum class Fate : uint8_t { kWaiting, kSaved, kLost };
 
@@ -108,6 +109,12 @@ struct UnsavedLine {
   Fate fate = Fate::kWaiting;
   std::string from;
   std::string text;
+};
+
+// Whose media is held back by a mute or kick that is yet to be applied.
+struct UnsavedMutes {
+  std::vector<std::string> names;
+  bool mutes_self = false;  // a new one is of this peer, though its unmute may have come with it
 };
 
 // It stands for the events with these indexes, which this peer cannot have.
@@ -174,6 +181,6 @@ using Event =
     std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
                  InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged, DevicesChanged,
                  PresenceChanged, Showing, SendAdvice, HistoryBegan, ModeratorsChanged, UnsavedLine,
-                 Forgotten, ChatDeleted, MeetingState, MicrophoneMuted>;
+                 UnsavedMutes, Forgotten, ChatDeleted, MeetingState, MicrophoneMuted>;
 
 }  // namespace lanternhall

@@ -53,7 +53,8 @@ void ControlLog::apply_committed() {
     const bool was_held = ledger.applied() < held_at_start_.position &&
                           replica_.store.term_at(ledger.applied() + 1) <= held_at_start_.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
-    const Outcome outcome = replica_.apply(entry);
+    Outcome outcome = replica_.apply(entry);
+    if (outcome.event) outcome.event->was_foretold = held_orders_.has_told_of(entry);
     if (entry.kind == EntryKind::kCouncil) report_history();
     if (!entry.is_blank) tell_of_blanks();
     if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
@@ -202,24 +203,11 @@ void ControlLog::note_unmuted(std::span<const MemberId> were_silenced, bool was_
   }
 }
 
-// Each held order counts as it would if all were committed, but none lifts a mute that the
-// application has been told of, or that is of this peer.
-void ControlLog::note_held_orders() {
-  const Ledger& ledger = replica_.ledger();
-  const std::pair held(ledger.applied(), replica_.store.end());
-  if (!caught_up_ || std::exchange(held_in_, held) == held) return;
-  std::vector<MemberId> silent;
-  if (replica_.any_uncommitted([](const Entry& entry) {
-        return entry.kind == EntryKind::kMute || entry.kind == EntryKind::kKick;
-      })) {
-    silent = replica_.whole_ledger().roster().all_silenced();
-    const auto mutes_self = [&](const Entry& entry) {
-      return entry.kind == EntryKind::kMute && ledger.judge(entry) == Verdict::kAccepted &&
-             ledger.target_of(entry)->member.id == replica_.id();
-    };
-    if (replica_.any_uncommitted(mutes_self)) silent.push_back(replica_.id());
-  }
-  if (std::exchange(held_silent_, silent) != silent) replica_.revision.raise();
+void ControlLog::report_unsaved_mutes() {
+  if (!caught_up_ || stopped()) return;
+  for (const auto& [author, number] : unsaved_orders_.numbered_mutes_of(replica_.id()))
+    held_orders_.note_own_mute(author, number);
+  held_orders_.report(view_.silenced_ahead);
 }
 
 }  // namespace lanternhall

@@ -16,7 +16,7 @@ constexpr Duration kOverslept = 5s;
 ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
     : replica_(context, transport, stored),
       follower_(replica_, fetcher_, transfers_),
-      election_(replica_),
+      election_(replica_, solitude_),
       joiner_(replica_, guests_),
       requests_(replica_) {
   if (!failure().empty()) return;
@@ -182,7 +182,7 @@ void ControlLog::submit(Request request) {
   }
   // They could be saved after the deletion, though the moderator meant them too.
   if (request.kind == RequestKind::kDeleteChat &&
-      (!unsaved_lines_.empty() || requests_.order_would_pass_chat())) {
+      (unsaved_lines_.any_of_members() || requests_.order_would_pass_chat())) {
     return replica_.context.driver.notify(
         Refused{request.id, "some lines are not yet saved, so delete the chat once they are"});
   }
@@ -225,6 +225,7 @@ void ControlLog::settle() {
   run_roles();
   role_.check();
   publish();
+  report_unsaved_mutes();
 }
 
 void ControlLog::run_roles() {
@@ -245,7 +246,7 @@ void ControlLog::run_roles() {
   if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
   replica_.keeper.poll(alarm_);
   replica_.poll_store(alarm_);
-  note_held_orders();
+  if (caught_up_) held_orders_.review();
   report_changes();
 }
 

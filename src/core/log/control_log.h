@@ -4,6 +4,7 @@
 #include "core/link/listener.h"
 #include "core/log/council/leave_extension.h"
 #include "core/log/delivery/fetch_server.h"
+#include "core/log/delivery/held_orders.h"
 #include "core/log/delivery/request_queue.h"
 #include "core/log/delivery/right_of_way.h"
 #include "core/log/delivery/unsaved_lines.h"
@@ -183,7 +184,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool mutes_own_microphone(const control::Entry& entry, const control::Outcome& outcome) const;
   void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);
   void date_unmute_for(MemberId member);
-  void note_held_orders();
+  void report_unsaved_mutes();
   void report_history();
   void report_invite();
   void report_moderators();
@@ -196,8 +197,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::FetchServer fetch_server_{replica_};
   control::TransferRecord transfers_{replica_};
   control::Follower follower_;
-  control::Election election_;
   control::Solitude solitude_{replica_};
+  control::Election election_;
   control::KeeperElection keeper_election_{replica_, solitude_};
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
@@ -205,6 +206,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
   control::RequestQueue requests_;
+  control::HeldOrders held_orders_{replica_};
   control::UnsavedOrders unsaved_orders_{replica_};
   control::UnsavedLines unsaved_lines_{replica_, unsaved_orders_};
   control::RightOfWay right_of_way_{replica_};
@@ -216,8 +218,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool has_stand_in_ = false;
   MeetingState meeting_;
   uint64_t reported_revision_ = 0;
-  std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
-  std::pair<control::Position, control::LogEnd> held_in_;
   control::LogEnd held_at_start_ = replica_.store.end();
   std::map<MemberId, Unmute> unmutes_;  // each member's last
   Unmute dated_unmute_;                 // of this peer, by another

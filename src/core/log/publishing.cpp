@@ -29,7 +29,7 @@ void ControlLog::write_view(CallView& view) const {
   view.applied_position = replica_.ledger().applied();
   view.ledger = &replica_.ledger();
   view.shows_roster = caught_up_ || role_.has_led();
-  view.silenced_ahead = held_silent_;
+  view.silenced_ahead = held_orders_.silenced();
   event_push_.add_muted_to(view.silenced_ahead);
   unsaved_orders_.add_silenced_to(view.silenced_ahead);
 }

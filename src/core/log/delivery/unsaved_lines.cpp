@@ -87,18 +87,21 @@ void UnsavedLines::end_first(Author& author, UnsavedLine::Fate fate) {
 void UnsavedLines::on_applied(Verdict verdict) {
   log_moved_at_ = replica_.now();
   for (auto& [id, author] : authors_) {
-    const Account* account = replica_.ledger().present({id, author.boot});
-    // This peer rejoins by itself if it was dropped, and its requests still stand.
-    if (const Account* own = replica_.ledger().account(id); id == replica_.id() && own &&
-                                                            own->presence == Presence::kExpired &&
-                                                            own->boot == author.boot) {
-      account = own;
-    }
-    while (!author.lines.empty() && (!account || author.saved < account->lines))
-      end_first(author, account && verdict == Verdict::kAccepted ? UnsavedLine::Fate::kSaved
-                                                                 : UnsavedLine::Fate::kLost);
+    const Account* account = replica_.ledger().account(id);
+    // A run that was dropped rejoins by itself, and its requests still stand.
+    const bool may_save =
+        account && account->boot == author.boot &&
+        (account->presence == Presence::kPresent || account->presence == Presence::kExpired);
+    while (!author.lines.empty() && (!may_save || author.saved < account->lines))
+      end_first(author, may_save && verdict == Verdict::kAccepted ? UnsavedLine::Fate::kSaved : UnsavedLine::Fate::kLost);
   }
   std::erase_if(authors_, [](const auto& each) { return each.second.lines.empty(); });
+}
+
+bool UnsavedLines::any_of_members() const {
+  return std::ranges::any_of(authors_, [this](const auto& each) {
+    return replica_.ledger().present({each.first, each.second.boot}) != nullptr;
+  });
 }
 
 void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
@@ -155,7 +158,9 @@ void UnsavedLines::poll(const RequestQueue& own, Alarm& alarm) {
   for (const MemberId to : neighbours) {
     if (!replica_.ledger().roster().find(to) || std::ranges::count(kicked, to) > 0) continue;
     for (auto& [id, author] : authors_) {
-      if (id != to && std::ranges::count(kicked, id) == 0) pass_on(author, to, alarm);
+      if (id != to && replica_.ledger().present({id, author.boot}) &&
+          std::ranges::count(kicked, id) == 0)
+        pass_on(author, to, alarm);
     }
   }
 }

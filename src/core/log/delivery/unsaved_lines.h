@@ -27,7 +27,8 @@ class UnsavedLines {
   // After each entry is applied, and before the application is told of it.
   void on_applied(Verdict verdict);
   void poll(const RequestQueue& own, Alarm& alarm);
-  bool empty() const { return authors_.empty(); }
+  // Those of authors who were dropped do not count, since they may wait for ever.
+  bool any_of_members() const;
 
  private:
   struct Line {

@@ -109,6 +109,15 @@ void UnsavedOrders::poll(std::span<const Unsaved::Order> own, Time since, Alarm&
   }
 }
 
+std::vector<std::pair<Seat, uint64_t>> UnsavedOrders::numbered_mutes_of(MemberId target) const {
+  std::vector<std::pair<Seat, uint64_t>> mutes;
+  for (const Held& held : held_) {
+    if (held.target == target && !held.kicks && held.number != 0)
+      mutes.emplace_back(held.author, held.number);
+  }
+  return mutes;
+}
+
 std::vector<MemberId> UnsavedOrders::kicked() const {
   std::vector<MemberId> members;
   for (const Held& held : held_) {

@@ -17,6 +17,8 @@ class UnsavedOrders {
   // `own` are this peer's orders, which have been waiting since then.
   void poll(std::span<const Unsaved::Order> own, Time since, Alarm& alarm);
   void add_silenced_to(std::vector<MemberId>& silenced) const;
+  // The author and the number of each such request.
+  std::vector<std::pair<Seat, uint64_t>> numbered_mutes_of(MemberId target) const;
   std::vector<MemberId> kicked() const;
   // Those of them whose kick no host can be counted on to carry out.
   std::vector<MemberId> shunned() const;

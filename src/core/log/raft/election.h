@@ -3,12 +3,14 @@
 #include <vector>
 
 #include "core/log/raft/replica.h"
+#include "core/log/raft/solitude.h"
 
 namespace lanternhall::control {
 
 struct Backer {
   Seat run;
   LogEnd log;
+  bool is_meeting = false;  // see Vote
 };
 
 // What a won election hands to the new leader.
@@ -26,7 +28,7 @@ struct Mandate {
 // it lasts until a majority has tired of it and a later term begins, or until the log changes.
 class Election {
  public:
-  explicit Election(Replica& replica) : replica_(replica) {}
+  Election(Replica& replica, const Solitude& solitude) : replica_(replica), solitude_(solitude) {}
 
   void on_suspicion(const Contact& from, const Suspicion& suspicion);
   // These two come after any newer term in the message has been adopted.
@@ -76,6 +78,7 @@ class Election {
   std::optional<Mandate> count_votes() const;
 
   Replica& replica_;
+  const Solitude& solitude_;
   std::vector<Suspecter> suspecters_;
   Time next_repeat_ = kLongAgo;
   Time electable_since_ = kNever;

@@ -34,8 +34,11 @@ struct Vote {
   Term term = 0;
   LogEnd log;
   bool granted = false;
+  bool is_meeting = false;  // the voter knows that the last meeting has not ended
 
-  static void fields(auto& self, auto& codec) { codec(self.term, self.log, self.granted); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.log, self.granted, self.is_meeting);
+  }
 };
 
 // Member to leader: its least round trips, from which failure domains are inferred.

@@ -182,7 +182,7 @@ void Replication::begin_meeting(Alarm& alarm) {
   const LogStore& store = replica_.store;
   const bool is_marked =
       store.last() > replica_.commit() && store.entry_at(store.last()).begins_meeting;
-  if (!store.is_kept() || is_marked) return;
+  if (is_marked) return;
   append(Entry{.kind = EntryKind::kCouncil, .seating = store.seating(), .begins_meeting = true});
   keeper_.poll(sendable_to_keeper(), alarm);
 }
@@ -191,9 +191,10 @@ void Replication::begin_meeting(Alarm& alarm) {
 void Replication::forewarn_deputies() {
   const Position last = replica_.store.last();
   const EntryKind kind = replica_.store.entry_at(last).kind;
-  if (kind != EntryKind::kMute && kind != EntryKind::kKick) return;
+  const bool unmutes = kind == EntryKind::kUnmute;
+  if (kind != EntryKind::kMute && kind != EntryKind::kKick && !unmutes) return;
   for (Progress& member : members_) {
-    if (!member.close) continue;
+    if (!member.close || (unmutes && member.forewarned_through <= replica_.commit())) continue;
     const auto kicks_it = [&](const Entry& entry) {
       const Account* target =
           entry.kind == EntryKind::kKick ? replica_.ledger().target_of(entry) : nullptr;

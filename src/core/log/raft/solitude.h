@@ -31,6 +31,7 @@ class Solitude {
   bool may_have_missed_the_end() const {
     return replica_.host.able_at() < outlasted_at_ + kHostIsGoneAfter;
   }
+  bool is_meeting() const { return replica_.attendance.has_joined() && !may_have_missed_the_end(); }
 
  private:
   const Replica& replica_;
