@@ -1,4 +1,4 @@
-# A run was heard before it knew that it was muted (open in part)
+# A run was heard before it knew that it was muted
 
 **Found by** independent testing of restarts on real processes.
 
@@ -30,11 +30,19 @@ and the encoder is asked for another. From the start of a fifth member who talks
 
 One that has missed many events also waits until it has fetched them.
 
-**Open.** Independent testing counts the first cost as a bug, since media is to need no majority. The expected failure is `KnownIssueOfWhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`.
+**That first cost was a bug**, since media is to need no majority.
 
 **Tried and undone.** A run sent after 4 s without a host if its folder showed it present and held no mute of it, and a root that knew of a later mute refused it. That passed the
 story, though the member still heard nobody. But independent testing then had a member muted while it was down, beside a listener who slept: that listener got all of its audio, 3 of 3.
 So did one beside a member that returned with a folder from before its mute.
 
-The restarted member and its listener hold the same logs and get the same datagrams whether or not there was such a mute, so no rule can let it be heard in the one call and not in the other.
-Silence is the lesser harm. `WhoIsHeard.NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat` is the other call.
+**Its fix** is `Reentry`. A member that has had no working host for 3 s answers a knock with how far its log is committed. The restarted run applies that much, and goes on as if its last run had slept.
+Three rules close what undid the first try. A member that has slept since it last had a host is no witness. The run catches up from the witness, so an old folder hides nothing.
+And it reads any server that answers, though that is no quorum, and stays out if it finds a mute or kick there.
+
+Its generations begin at the log's position and the wall clock, which lies between those of its last join and its next. It cannot be the root, since an epoch needs a join of its own.
+
+**What is left.** If the witness was cut off when the order was given, and no server that holds it answers, nothing can tell that call from one without an order. The restarted member is then heard,
+as one who had only slept always was. If the clock is set back between two such restarts, the second may have to wait for a host.
+
+**Tests.** `WhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`, which failed before, and the four after it. `WhoIsHeard.NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat` is unchanged.

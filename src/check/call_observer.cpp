@@ -238,9 +238,6 @@ void CallObserver::requested(Time now, Seat seat, const Request& request) {
 
 void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   Parts& parts = parts_->at(now);
-  if (step.kind == TraceKind::kHistoryBegan || step.kind == TraceKind::kHistoryFollowed) {
-    parts.call.members[seat].history = step.detail;
-  }
   parts.sources.on_trace(seat, step);
   if (step.kind == TraceKind::kUploadSent) return;
   if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();

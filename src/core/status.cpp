@@ -47,8 +47,8 @@ void Status::note_arrivals() {
 
 void Status::note_host() {
   const Time now = context_.now;
-  if (std::exchange(tenure_, call_.tenure) != call_.tenure) {
-    tenure_since_ = now;
+  if (std::exchange(term_, call_.term) != call_.term) {
+    term_since_ = now;
     ++hosts_since_served_;
   }
   // Word of a host may come only every 2 s. While it is the root, its packets show that it lasts.
@@ -56,7 +56,7 @@ void Status::note_host() {
   host_seen_at_ = std::max({host_seen_at_, call_.hosted_at, feeds ? fresh_at_ : kLongAgo});
   const control::Position answer = call_.last_answer();
   const bool has_answered = std::exchange(last_answer_, answer) < answer;
-  if (has_answered || host_seen_at_ >= tenure_since_ + kTimeToServe) hosts_since_served_ = 0;
+  if (has_answered || host_seen_at_ >= term_since_ + kTimeToServe) hosts_since_served_ = 0;
   if (hosts_since_served_ == 0) served_at_ = std::max(served_at_, host_seen_at_);
   // The application knows of this wait, so the next hosts get the whole time.
   if (now - hosted_at_ >= kDisconnectedAfter) served_at_ = now;
@@ -66,7 +66,7 @@ void Status::note_host() {
 // One is no sign of trouble, since the winner of an election may hand over to the root at once.
 bool Status::hosts_only_give_up() const {
   const Time now = context_.now;
-  const bool newest_may_last = now - std::max(host_seen_at_, tenure_since_) < kRecoveringAfter;
+  const bool newest_may_last = now - std::max(host_seen_at_, term_since_) < kRecoveringAfter;
   return hosts_since_served_ > (newest_may_last ? 2U : 1U) &&
          now - served_at_ >= kDisconnectedAfter;
 }
@@ -81,7 +81,7 @@ PeerState Status::derive() const {
   const bool hosted = now - std::min(hosted_at_, call_.chat_waits_since) < kDisconnectedAfter &&
                       !hosts_only_give_up();
   // Until then it can name nobody, so the application has neither a root nor media.
-  const bool caught_up = !call_.roster().members().empty();
+  const bool caught_up = !call_.roster().members().empty() && call_.incarnation != 0;
   if (is_in_minority()) return PeerState::kDisconnected;
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
   // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.

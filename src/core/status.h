@@ -52,8 +52,8 @@ class Status {
   Time in_touch_at_ = started_;  // it heard another member, or had none to hear
 
   // A host has served once it has answered something, or has lasted.
-  control::Tenure tenure_;
-  Time tenure_since_ = kLongAgo;
+  Term term_ = 0;
+  Time term_since_ = kLongAgo;
   Time host_seen_at_ = kLongAgo;
   Time served_at_ = kLongAgo;
   uint32_t hosts_since_served_ = 0;

@@ -17,7 +17,7 @@ class Histories : public ScriptedCall {
   void return_as_host(Disk disk) {
     observer.set_paused(now, 1, true);
     restart(0, disk);
-    observer.on_trace(now, 0, {.kind = TraceKind::kHistoryBegan, .detail = 9});
+    follow(0);
     trace_term(0, TraceKind::kHostBegan, 1);
   }
   void follow(Seat seat) { observer.on_event(now, seat, HistoryBegan{9}); }

@@ -89,6 +89,8 @@ std::string spell(ByteView message) {
       return "unsaved orders";
     case MessageType::kSignedLine:
       return "signed line";
+    case MessageType::kWitness:
+      return "witness";
     case MessageType::kLinesHeld:
       return "lines held";
     case MessageType::kUnmuted:

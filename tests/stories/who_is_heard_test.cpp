@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "either_council.h"
 
 // A speaker whose log is behind does not know whether it may be heard.
@@ -246,7 +244,7 @@ TEST_F(WhoIsHeard, NorOneThatHadLeft) {
   EXPECT_EQ(heard("bo", "di", 8s), 0U);
 }
 
-// Di and Bo see the same as in the story after this one.
+// Only the server that is left knows of the mute.
 TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat) {
   call.kill("di");
   call.lose(Channel::kLog).to("bo");
@@ -256,15 +254,69 @@ TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat) {
   EXPECT_EQ(heard("bo", "di", 8s), 0U);
 }
 
-class KnownIssueOfWhoIsHeard : public WhoIsHeard {};
-
-TEST_F(KnownIssueOfWhoIsHeard, AMemberThatWasNeverMutedAndRestartsWithoutAHost) {
-  call.kill("di");
+TEST_F(WhoIsHeard, AMemberThatWasNeverMutedAndRestartsWithoutAHost) {
   lose_the_host();
-  call.restart("di");
-  const uint64_t packets = heard("bo", "di", 8s);
+  for (int run = 0; run < 2; ++run) {
+    const Generation before = call.generation("di");
+    call.kill("di");
+    call.restart("di");
+    call.run_for(4s);
+    EXPECT_GT(heard("bo", "di", 1s), 40U);
+    EXPECT_GT(call.generation("di"), before);
+  }
+}
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(packets, 0U), "packets");
+TEST_F(WhoIsHeard, OneThatRestartsWhileNothingCanBeSavedHearsAndSpeaksAndLaterJoins) {
+  call.kill("di");
+  lose_council(call, {});
+  call.chat("bo", "this waits");
+  call.run_for(4s);
+  call.restart("di");
+  call.run_for(3s);
+  call.mark();
+  EXPECT_GT(heard("bo", "di", 1s), 40U);
+  call.set_rendezvous_up(true);
+  EXPECT_GT(heard("bo", "di", 8s), 390U);
+  EXPECT_EQ(call.state("di"), PeerState::kConnected);
+  EXPECT_LT(call.gap("di"), 300ms);
+}
+
+TEST_F(WhoIsHeard, NotOneThatRestartsToShedAnOrderThatWaits) {
+  lose_council(call, {});
+  call.run_for(4s);
+  for (const RequestKind kind : {RequestKind::kMute, RequestKind::kKick}) {
+    call.order("ada", kind, "di");
+    call.run_for(2s);
+    call.kill("di");
+    call.restart("di");
+    const size_t arrivals = call.diary("di").arrivals.size();
+    EXPECT_EQ(heard("bo", "di", 5s), 0U);
+    EXPECT_TRUE(kind == RequestKind::kMute || call.diary("di").arrivals.size() == arrivals);
+  }
+}
+
+TEST_F(WhoIsHeard, OneThatCameBackWithoutAHostIsMutedAndUnmutedLikeAnyOther) {
+  lose_council(call, {});
+  call.kill("di");
+  call.restart("di");
+  call.run_for(6s);
+  ASSERT_GT(heard("bo", "di", 1s), 40U);
+  for (const RequestKind kind : {RequestKind::kMute, RequestKind::kUnmute}) {
+    call.order("ada", kind, "di");
+    call.run_for(1s);
+    EXPECT_EQ(heard("bo", "di", 1s) == 0, kind == RequestKind::kMute);
+  }
+}
+
+TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownBesideOneWhoSleptWithEveryServerDown) {
+  call.kill("di");
+  call.pause("bo", 8s);
+  call.run_for(4s);
+  order(RequestKind::kMute);
+  call.set_rendezvous_up(false);
+  for (const char* name : {"ada", "cy"}) call.kill(name);
+  call.restart("di");
+  EXPECT_EQ(heard("bo", "di", 15s), 0U);
 }
 
 }  // namespace

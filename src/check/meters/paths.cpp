@@ -31,8 +31,6 @@ std::string path_of(const Trace& step) {
       return "host.began";
     case TraceKind::kHostEnded:
       return "host.ended";
-    case TraceKind::kHistoryBegan:
-      return "history.began";
     case TraceKind::kRootBegan:
       return "root.began";
     case TraceKind::kVotersChanged:

@@ -97,7 +97,7 @@ struct Applied {
   MemberId subject = kNobody;  // an order's target, under whatever name
   uint64_t time_ms = 0;        // Unix time by the host's clock. Releases before 0.5 logged none
   bool begins_meeting = false;
-  bool was_foretold = false;   // a mute of this peer, of which UnsavedMutes has told
+  bool was_foretold = false;  // a mute of this peer, of which UnsavedMutes has told
 };
 
 // A line of chat that cannot be stored just now. It is told of once as it arrives, and once more

@@ -41,12 +41,10 @@ enum class TraceKind : uint8_t {
   kAttemptRenewed,  // other, generation, lease: the child may swap for this much longer
   kSlotRenewed,     // other, generation, lease: the parent may feed for this much longer
   // A standby's side. Its child traces an attempt of AttemptKind::kStandby.
-  kStandbyGranted,   // other, generation, lease, covers; detail: the room for audio. Also a renewal
-  kStandbyFreed,     // other, generation. If the child has claimed it, kSlotGranted comes next
-  kStandbySent,      // other, generation, epoch: a pulse or audio, under a grant and not a slot
-  kHistoryBegan,     // term; detail: its id. Traced by its first host, before kElected
-  kHistoryFollowed,  // detail: its id. At each start, and on taking up another's
-  kUploadSent,       // other: the next datagram takes media toward a root, and is no feed
+  kStandbyGranted,  // other, generation, lease, covers; detail: the room for audio. Also a renewal
+  kStandbyFreed,    // other, generation. If the child has claimed it, kSlotGranted comes next
+  kStandbySent,     // other, generation, epoch: a pulse or audio, under a grant and not a slot
+  kUploadSent,      // other: the next datagram takes media toward a root, and is no feed
 };
 
 enum class AttemptKind : uint8_t { kPlanned, kRepair, kStandby };

@@ -24,7 +24,7 @@ bool ControlLog::restore(const StoredSnapshot& snapshot) {
 // What a newcomer or a restarted peer goes through on its way is not the call as it is now.
 const Roster& ControlLog::roster() const {
   static const Roster kNobodyYet;
-  return caught_up_ || role_.has_led() ? replica_.ledger().roster() : kNobodyYet;
+  return is_current() || role_.has_led() ? replica_.ledger().roster() : kNobodyYet;
 }
 
 void ControlLog::apply_committed() {
@@ -204,7 +204,7 @@ void ControlLog::note_unmuted(std::span<const MemberId> were_silenced, bool was_
 }
 
 void ControlLog::report_unsaved_mutes() {
-  if (!caught_up_ || stopped()) return;
+  if (!is_current() || stopped()) return;
   for (const auto& [author, number] : unsaved_orders_.numbered_mutes_of(replica_.id()))
     held_orders_.note_own_mute(author, number);
   held_orders_.report(view_.silenced_ahead);

@@ -83,6 +83,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Unsaved>(from, body);
     case MessageType::kSignedLine:
       return receive<SignedLine>(from, body);
+    case MessageType::kWitness:
+      return receive<Witness>(from, body);
     case MessageType::kLinesHeld:
       return receive<LinesHeld>(from, body);
   }
@@ -230,7 +232,10 @@ void ControlLog::settle() {
 
 void ControlLog::run_roles() {
   if (role_.is_starting()) start();
-  if (alarm_.due() < replica_.now() - kOverslept) joiner_.on_woken();
+  if (alarm_.due() < replica_.now() - kOverslept) {
+    joiner_.on_woken();
+    reentry_.on_woken();
+  }
   alarm_.clear();
   // Before any heartbeat, which would make the keeper take the last meeting to be going on.
   if (solitude_.outlasts_meeting() && leader()) leader()->replication().begin_meeting(alarm_);
@@ -246,7 +251,7 @@ void ControlLog::run_roles() {
   if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
   replica_.keeper.poll(alarm_);
   replica_.poll_store(alarm_);
-  if (caught_up_) held_orders_.review();
+  if (is_current()) held_orders_.review();
   report_changes();
 }
 
@@ -256,6 +261,7 @@ void ControlLog::poll_roles() {
   if (stopped()) return;
   if (!leader()) {
     joiner_.poll(alarm_);
+    reentry_.poll(alarm_);
     follower_.poll(alarm_);
     distances_.poll(alarm_);
   }

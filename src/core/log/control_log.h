@@ -18,6 +18,7 @@
 #include "core/log/role.h"
 #include "core/membership/admission/guest_list.h"
 #include "core/membership/admission/joiner.h"
+#include "core/membership/admission/reentry.h"
 #include "core/membership/call_view.h"
 
 namespace lanternhall {
@@ -113,6 +114,8 @@ class ControlLog final : public HostRole, public HostTrouble {
 
   Intent intent() const { return replica_.attendance.intent(); }
   bool hosting() const { return replica_.host.is_self(); }
+  // The ledger shows the call as it is now, with this member in it.
+  bool is_current() const { return caught_up_ || reentry_.is_granted(); }
   Time unmuted_at() const;
   Unmute last_unmute(MemberId member) const;
   template <class Body>
@@ -136,6 +139,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::Unsaved& unsaved);
   bool handle(const Contact& from, const control::SignedLine& line);
   bool handle(const Contact& from, const control::LinesHeld& held);
+  bool handle(const Contact& from, const control::Witness& witness);
 
   void knock_at_own_door();
   void answer_knock(const Contact& from, const control::Knock& knock);
@@ -203,6 +207,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
   control::Joiner joiner_;
+  control::Reentry reentry_{replica_};
   control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
   control::RequestQueue requests_;

@@ -106,11 +106,11 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
 }
 
 bool ControlLog::handle(const Contact& from, const Unsaved& unsaved) {
-  return !caught_up_ || !replica_.store.is_kept() || unsaved_orders_.on_message(from.id, unsaved);
+  return !is_current() || !replica_.store.is_kept() || unsaved_orders_.on_message(from.id, unsaved);
 }
 
 bool ControlLog::handle(const Contact& from, const SignedLine& line) {
-  return !caught_up_ || unsaved_lines_.on_line(from.id, line);
+  return !is_current() || unsaved_lines_.on_line(from.id, line);
 }
 
 bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
@@ -127,7 +127,7 @@ void ControlLog::spread_unsaved() {
   keeper_election_.shun(guests().shunned);
   // Or a line could be saved ahead of the kick that it followed, where the kicked may read it.
   requests_.hold_chat(!guests().shunned.empty());
-  if (spreads && caught_up_) unsaved_lines_.poll(requests_, alarm_);
+  if (spreads && is_current()) unsaved_lines_.poll(requests_, alarm_);
 }
 
 void ControlLog::offer_requests() {

@@ -10,9 +10,17 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
   guests_.on_knock(from, knock);
   guests_.publish(caught_up_);
   date_unmute_for(from.id);
+  const bool order_waits = view_.silences(from.id) && !roster().silenced(from.id);
+  if (caught_up_ && !order_waits) reentry_.on_knock(from);
   if (!leader()) joiner_.direct(from);
   answer_knock(from, knock);
   if (!leader() && trust_in(from.id) == Trust::kStranger) check_on(from.id);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Witness& witness) {
+  reentry_.on_witness(witness);
+  if (replica_.commit() < witness.commit.position) compare_with(from.id);
   return true;
 }
 

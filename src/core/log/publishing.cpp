@@ -6,7 +6,12 @@ namespace lanternhall {
 
 void ControlLog::write_view(CallView& view) const {
   view.incarnation = replica_.attendance.incarnation();
-  view.caught_up = caught_up_;
+  view.generations_after =
+      view.incarnation != 0 ? Generation{view.incarnation} : reentry_.generation();
+  // A root can check that a speaker knows of its last mute only if that run has joined.
+  view.may_send =
+      caught_up_ || (reentry_.is_granted() &&
+                     replica_.ledger().last_mute(replica_.id()) <= held_at_start_.position);
   view.own_intent = replica_.attendance.own_intent();
   view.dismissed_until = replica_.attendance.dismissed_until();
   view.unmuted_at = unmuted_at();
@@ -15,7 +20,7 @@ void ControlLog::write_view(CallView& view) const {
 
   const control::KnownHost& host = replica_.host;
   view.host = host.id();
-  view.tenure = {.term = host.term()};
+  view.term = host.term();
   view.hosting = host.is_self();
   view.host_is_changing = replica_.store.term() > host.term();
   view.succession.assign(host.succession().begin(), host.succession().end());
@@ -28,7 +33,7 @@ void ControlLog::write_view(CallView& view) const {
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();
   view.ledger = &replica_.ledger();
-  view.shows_roster = caught_up_ || role_.has_led();
+  view.shows_roster = is_current() || role_.has_led();
   view.silenced_ahead = held_orders_.silenced();
   event_push_.add_muted_to(view.silenced_ahead);
   unsaved_orders_.add_silenced_to(view.silenced_ahead);

@@ -133,7 +133,7 @@ void Media::on_log_changed() {
 
 void Media::follow_mute() {
   // Nothing goes out yet, and a mute on the way to the join may be from before this run.
-  if (!call_.caught_up) return;
+  if (!call_.may_send) return;
   const bool muted = call_.silences(transport_.self().id);
   const std::optional<Time> ended =
       context_.gate.follow_mute(context_.now, muted, call_.unmuted_at);
@@ -157,7 +157,7 @@ void Media::on_timer() {
   intake_.on_timer();
   keyframes_.on_timer();
   const SendGate& gate = context_.gate;
-  const bool may_show = !gate.is_muted() && !gate.is_held(context_.now) && call_.caught_up;
+  const bool may_show = !gate.is_muted() && !gate.is_held(context_.now) && call_.may_send;
   if (keyframes_.take_unanswered_screen() && may_show) {
     studio_.begin_repeat();
   }
@@ -233,7 +233,7 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   const bool meant =
       verdict != SendGate::Verdict::kOff && packet.payload.size() <= kMaxPayloadBytes;
-  const bool goes = meant && !hidden && !stale && call_.caught_up;
+  const bool goes = meant && !hidden && !stale && call_.may_send;
   media::Stream* stream = goes ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);

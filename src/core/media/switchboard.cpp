@@ -224,7 +224,7 @@ void Switchboard::replan() {
 
 void Switchboard::gather_sources(const Allowance& upload) {
   own_.clear();
-  if (call_.caught_up && !call_.silences(self()))
+  if (call_.may_send && !call_.silences(self()))
     studio_.offer(transport_.self(), upload.essential, own_);
   const bool path_is_short = upload.essential == upload_.own.essential;
   for (Source& own : own_) {

@@ -29,7 +29,14 @@ std::vector<std::string> CallView::banned() const {
   return names;
 }
 
-bool CallView::may_share(MemberId member) const { return !caught_up || ledger->may_share(member); }
+bool CallView::may_share(MemberId member) const {
+  return !shows_roster || ledger->may_share(member);
+}
+
+bool CallView::awaits_join(const control::Seat& run) const {
+  const control::Account* account = ledger->account(run.member);
+  return account && account->boot != run.boot;
+}
 
 bool CallView::silences(MemberId member) const {
   return ledger->roster().silenced(member) || std::ranges::count(silenced_ahead, member) > 0;

@@ -24,7 +24,9 @@ struct CallView {
   // committed. The roster may still be catching up when it is first set.
   uint64_t incarnation = 0;
   // This run has applied its join, and so every order from before it, and any mute of its name.
-  bool caught_up = false;
+  // Or no host can admit it, and it has applied all that another member has.
+  bool may_send = false;
+  Generation generations_after;          // empty until this run may ask for a parent
   Intent own_intent = Intent::kStaying;  // whatever a kick may make of it
   Time dismissed_until = kLongAgo;       // a kick of this member waits
   Time unmuted_at = kLongAgo;            // a time by which its last mute had ended
@@ -33,7 +35,7 @@ struct CallView {
 
   // ---- The newest host that this peer knows to have begun.
   MemberId host = kNobody;
-  control::Tenure tenure;
+  Term term = 0;
   bool hosting = false;           // this peer leads, and has committed an entry of its term
   bool host_is_changing = false;  // a later term has begun, whose host has not
   // The voters that would follow the host, best first.
@@ -68,6 +70,8 @@ struct CallView {
   // That run is on the roster, by a join that is older than the member's latest.
   bool joined_before(const control::Seat& run, MemberId member) const;
   bool may_share(MemberId member) const;
+  // The log knows its member only by another run.
+  bool awaits_join(const control::Seat& run) const;
   // Muted or kicked.
   bool silences(MemberId member) const;
   // Media names a run by the low half of its boot id.

@@ -378,14 +378,14 @@ struct Detour {
   static void fields(auto& self, auto& codec) { codec(self.asker, self.way); }
 };
 
-// Only the host of its tenure starts a transfer for it, so a late copy can start nothing.
+// Only the host of its term starts a transfer for it, so a late copy can start nothing.
 struct TransferAsk {
-  control::Tenure tenure;
+  Term term = 0;
   uint64_t number = 0;
   MemberId to = kNobody;
   std::optional<Detour> detour;
   static void fields(auto& self, auto& codec) {
-    codec(self.tenure, self.number, self.to, self.detour);
+    codec(self.term, self.number, self.to, self.detour);
   }
 };
 

@@ -65,7 +65,7 @@ void Role::take_epoch(const Epoch& overrules) {
   const Epoch seen = std::max(highest_, upstream_.epoch());
   handoff_.detach();
   upstream_.reign(
-      {std::max(seen.term, around_.call.tenure.term), seen.count + 1, around_.call.incarnation});
+      {std::max(seen.term, around_.call.term), seen.count + 1, around_.call.incarnation});
   reign_ = {.overrules = overrules, .began = around_.now()};
   around_.run_soon();
 }

@@ -59,7 +59,7 @@ void Seeker::tick(bool seeks) {
     begin_search();
   }
   // A newcomer is an orphan that has no generation to ask under yet.
-  if (around_.call.incarnation != 0) ask_next();
+  if (around_.call.generations_after != Generation{}) ask_next();
   if (around_.has_come(search_->next_hail)) hail();
 }
 

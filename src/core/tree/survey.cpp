@@ -174,6 +174,7 @@ void Survey::name_backup() {
   const auto fit = [&](MemberId member) {
     const Contact* contact = around_.transport.find(member);
     return contact != nullptr && contact->path == Path::kDirect &&
+           !around_.call.awaits_join({member, contact->boot}) &&
            (has_reported(member) || (member == backup_ && parent_of(member) != kNobody)) &&
            contact->profile.max_children > 0 && intent_of(member) == Intent::kStaying &&
            around_.now() - contact->last_heard < kReportInterval + kReportRetry;

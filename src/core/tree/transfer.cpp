@@ -25,13 +25,13 @@ constexpr double kCostThatHalvesMerit = kMapNoise;
 std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
                                                   const TransferAsk& ask) {
   const CallView& call = around_.call;
-  const control::Tenure tenure = call.tenure;
-  if (!call.hosting || ask.tenure > tenure) return std::nullopt;
+  const Term term = call.term;
+  if (!call.hosting || ask.term > term) return std::nullopt;
   // What an earlier host began is over only once the role of a working host has no root to follow.
   const bool settled = (role_.reigning() || around_.host_role.root_declines_to_host()) &&
                        around_.now() - call.hosted_at < kHostIsCurrentFor;
-  if (ask.tenure < tenure && !settled) return std::nullopt;
-  if (std::exchange(verdicts_in_, tenure) != tenure) verdicts_.clear();
+  if (ask.term < term && !settled) return std::nullopt;
+  if (std::exchange(verdicts_in_, term) != term) verdicts_.clear();
   std::erase_if(verdicts_, [&](const Verdict& old) {
     const MemberId member = old.ticket.asker.member;
     return member == from.member ? old.ticket.asker != from : !call.roster().find(member);
@@ -43,7 +43,7 @@ std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
   if (ask.number > verdict->ticket.number) {
     *verdict = {.ticket = {from, ask.number}};
     verdict->failure = start_for(verdict->ticket, ask);
-    verdict->begun = !verdict->failure || ask.tenure < tenure;
+    verdict->begun = !verdict->failure || ask.term < term;
   }
   if (around_.host_role.root_declines_to_host()) fail_asks(TransferFailure::kRootCannotHost);
   if (!verdict->failure || (verdict->begun && !is_called_off(*verdict))) return std::nullopt;
@@ -67,7 +67,7 @@ std::optional<TransferFailure> Transfer::start_for(const control::TransferTicket
     return std::nullopt;
   }
   if (!role_.reigning()) return TransferFailure::kRootCannotHost;
-  if (ask.tenure != verdicts_in_) return TransferFailure::kOvertaken;
+  if (ask.term != verdicts_in_) return TransferFailure::kOvertaken;
   const MemberId to = ask.to != kNobody ? ask.to : choose_successor();
   if (around_.path_to(to) == Path::kNone) return TransferFailure::kNoSuccessor;
   if (around_.transport.find(to)->profile.max_children == 0 || survey_.capped(to)) {
@@ -239,7 +239,7 @@ bool Transfer::host_is_due() {
   const bool apart = host != nullptr && survey_.has_reported(host->id) && may_succeed(host->id) &&
                      can_carry_the_call(*host);
   watch_.hostless_since = apart ? std::min(watch_.hostless_since, now) : kNever;
-  const bool stalled = passed_over_.empty() && around_.call.tenure.term == upstream_.epoch().term;
+  const bool stalled = passed_over_.empty() && around_.call.term == upstream_.epoch().term;
   const uint64_t own_kbps = around_.transport.self().profile.uplink_kbps;
   const bool returns = apart && stalled && host->profile.uplink_kbps > 2 * own_kbps;
   // On slow disks the host's role may still be on its way here, and the two would change places.

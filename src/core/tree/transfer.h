@@ -28,7 +28,7 @@ class Transfer {
   void tick();
 
  private:
-  // The last ask of each member in this tenure.
+  // The last ask of each member in this term.
   struct Verdict {
     control::TransferTicket ticket;
     std::optional<TransferFailure> failure;
@@ -73,7 +73,7 @@ class Transfer {
   const Dismissal& dismissal_;
 
   std::vector<Verdict> verdicts_;
-  control::Tenure verdicts_in_;
+  Term verdicts_in_ = 0;
   MemberId asked_successor_ = kNobody;  // of the last ask that was begun
   MemberId crowned_in_vain_ = kNobody;  // unless it took over unheard
   Time doubt_until_ = kLongAgo;

@@ -44,7 +44,7 @@ void TransferRequest::begin(RequestId request, MemberId to) {
     return answer(request, "this peer has not joined yet");
   }
   pending_ =
-      Pending{request, {call.tenure, ++asked_, to}, around_.now(), around_.now() + kDetourAfter};
+      Pending{request, {call.term, ++asked_, to}, around_.now(), around_.now() + kDetourAfter};
 }
 
 void TransferRequest::on_ask(control::Seat from, TransferAsk ask) {

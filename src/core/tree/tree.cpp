@@ -129,7 +129,7 @@ void Tree::release_eased() {
 
 void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived) {
   const Epoch& epoch = header.position.label.epoch;
-  if (epoch > upstream_.epoch() && epoch.term > around_.call.tenure.term)
+  if (epoch > upstream_.epoch() && epoch.term > around_.call.term)
     around_.host_role.note_term(epoch.term);
   if (!handoff_.admit(from.id, header)) return;
   upstream_.note_age(header, from, around_.now() - arrived);

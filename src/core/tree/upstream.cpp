@@ -125,7 +125,10 @@ void Upstream::review_silence() {
   brisk_limit_ = limit(kBriskInterval, kFewestMissed * kBriskInterval);
 }
 
-Generation Upstream::next_generation() { return {around_.call.incarnation, ++last_counter_}; }
+Generation Upstream::next_generation() {
+  const Generation& after = around_.call.generations_after;
+  return {after.incarnation, after.counter + ++last_counter_};
+}
 
 void Upstream::swap_to(MemberId parent, Generation generation, bool rescued) {
   LANTERNHALL_REQUIRE(!reigns_ && generation > generation_);

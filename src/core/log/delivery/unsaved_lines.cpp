@@ -93,7 +93,8 @@ void UnsavedLines::on_applied(Verdict verdict) {
         account && account->boot == author.boot &&
         (account->presence == Presence::kPresent || account->presence == Presence::kExpired);
     while (!author.lines.empty() && (!may_save || author.saved < account->lines))
-      end_first(author, may_save && verdict == Verdict::kAccepted ? UnsavedLine::Fate::kSaved : UnsavedLine::Fate::kLost);
+      end_first(author, may_save && verdict == Verdict::kAccepted ? UnsavedLine::Fate::kSaved
+                                                                  : UnsavedLine::Fate::kLost);
   }
   std::erase_if(authors_, [](const auto& each) { return each.second.lines.empty(); });
 }

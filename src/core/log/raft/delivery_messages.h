@@ -57,6 +57,14 @@ struct Unmuted {
   static void fields(auto& self, auto& codec) { codec(self.position, self.age); }
 };
 
+// To a restarted member that knocks while no host works: it is on the roster as of that entry.
+struct Witness {
+  static constexpr MessageType kType = MessageType::kWitness;
+  LogEnd commit;
+
+  static void fields(auto& self, auto& codec) { codec(self.commit); }
+};
+
 // One moderator's mutes and kicks that are yet to be committed. It passes through the tree.
 struct Unsaved {
   static constexpr MessageType kType = MessageType::kUnsaved;

@@ -26,6 +26,7 @@ enum class MessageType : uint8_t {
   kUnsaved,
   kSignedLine,
   kLinesHeld,
+  kWitness,
 };
 
 // A member that the hosts have missed. Each host goes on counting where the last one stopped.
