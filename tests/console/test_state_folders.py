@@ -435,11 +435,8 @@ class TestStartWithNoFolder:
         assert bo.name in [member["name"] for member in ada.stats()["members"]]
 
 
-@pytest.mark.parametrize("name", [
-    "set-aside-for-choir",
-    pytest.param("set-aside-2027-choir", marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/folder-named-set-aside.md")),
-])
+@pytest.mark.parametrize("name", ["set-aside-for-choir", "set-aside-2027-choir",
+                                  "set-aside-2027-01-08"])
 def test_a_folder_whose_name_only_sounds_set_aside_meets_the_call(call: Call, name: str) -> None:
     call.gather(1)
     call.add(state_dir=call.folder / name).chat().acked(10)

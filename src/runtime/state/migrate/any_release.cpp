@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "runtime/os/or_throw.h"
 #include "runtime/state/call_note.h"
@@ -122,9 +123,9 @@ ChosenFolder given_folder_to_start(const fs::path& given) {
 }
 
 bool is_set_aside(const fs::path& folder) {
-  constexpr std::string_view kPrefix = "set-aside-";  // and then its history's number
-  const std::string name = folder.filename();
-  return name.starts_with(kPrefix) && name.find_first_of("0123456789") == kPrefix.size();
+  // Its history, which is 0 or made from the time, then its log's last term and position.
+  static const std::regex kName("set-aside-(0|[0-9]{7,})-[0-9]+-[0-9].*");
+  return std::regex_match(folder.filename().string(), kName);
 }
 
 bool has_log_set_aside(const StateFolder& folder) {
