@@ -67,7 +67,9 @@ TEST(KnownBugsOfTwo, AWokenHostThatNobodyReplacedDoesNotTakeItsSleepForTheirSile
   call.run_for(5s);
 
   EXPECT_TRUE(call.converged());
-  EXPECT_EQ(call[0].stored().council_position(), council);
+  // The only new council is the mark of the next meeting.
+  EXPECT_EQ(call[0].stored().council_position(), council + 1);
+  EXPECT_TRUE(call[0].stored().seating() == call[0].stored().seating_at(council));
   EXPECT_EQ(call.witness.events(), 2U);
 }
 
