@@ -208,7 +208,7 @@ Verdict Ledger::judge(const Entry& entry) const {
 
 Outcome Ledger::apply(const Entry& entry) {
   Outcome outcome = apply_undated(entry);
-  if (outcome.event) {
+  if (outcome.event && entry.time_ms != 0) {
     outcome.event->time_ms = entry.time_ms;
     outcome.event->begins_meeting = outcome.event->index == proceedings_.first_index;
   }
@@ -261,7 +261,7 @@ void Ledger::apply_council(const Entry& entry) {
   summary_.seating = entry.seating;
   summary_.seating.policy = in_force;
   if (!entry.begins_meeting) return;
-  end_meeting();
+  if (!entry.servers_are_fresh || roster_.members().empty()) end_meeting();
   meeting_began_ = applied_;
   proceedings_.first_index = last_index_ + 1;
 }

@@ -131,6 +131,8 @@ struct Entry {
   Signature signature{};
   // In a council entry: the call's last meeting had ended. Newcomers start from here.
   bool begins_meeting = false;
+  // They have only just started, so that may have been a short power cut, which ends no mute.
+  bool servers_are_fresh = false;
   uint8_t setting = 0;
   uint64_t time_ms = 0;  // Unix time at the host that took it in. No signature covers it
 
@@ -170,7 +172,7 @@ struct Entry {
     head(self, codec);
     if (self.kind == EntryKind::kCouncil) {
       codec(self.seating);
-      if (!self.seating.is_imported()) codec(self.begins_meeting);
+      if (!self.seating.is_imported()) codec.flags(self.begins_meeting, self.servers_are_fresh);
       return;
     }
     if (self.kind == EntryKind::kVouch) return codec(self.key, self.signature);
