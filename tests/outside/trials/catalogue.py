@@ -26,16 +26,15 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(kicks.kick_keeps_out, lax_invite("masked got in", "masked")),
     Trial(kicks.host_dies_after_kicks, lost_identity("prints state", "ada"), False),
     Trial(kicks.kept_names, option("got in", "\u0430da", "--name", "--name=eve")),
-    Trial(histories.right_disk, without_field("the history is the old one", "id"), False),
+    Trial(histories.right_disk, forgotten("an event was lost", "in company"), False),
     Trial(histories.empty_companion, forgotten("an event was lost", "the last word"), False),
-    Trial(histories.old_disk_in_company, Fault("the old disk went on", word=lambda _, word: (
-        word.replace("/old", "/ada"))), False),
-    Trial(histories.old_disk_alone, Fault("the old disk went on", word=lambda _, word: (
-        word.replace("/old", "/ada"))), False),
+    Trial(histories.old_disk_in_company, forgotten("an event was lost", "in company"), False),
+    Trial(histories.old_disk_alone, forgotten("an event was lost", "in company"), False),
     Trial(histories.forked_call, without_field("kept the old history's id", "id"), False),
     Trial(meetings.next_meeting, forgotten("differs at index", "after ada left"), False),
     Trial(meetings.kick_by_the_last_leaver,
           read_as("the kick was forgotten", b'"kick"', b'"mute"'), False),
+    Trial(meetings.any_survivor, printed("was lost", "cy", 0, text="the last word"), False),
     Trial(meetings.too_few_survivors, forgotten("an event was lost", "the last word"), False),
     Trial(moderators.stand_in, read_as("di was let promote", b'"promote"', b'"unmute"')),
     Trial(moderators.stand_in_for_the_dead, printed("too soon", "bo", 0, kind="leave"), False),
@@ -73,11 +72,19 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(figures.listed_metrics, without_field("differ in {'nackCount'}", "nackCount")),
 )}
 
-# These are about members' seats or stop every server, and so use `--council members`.
+# These are about members' seats or stop every server.
 OF_MEMBERS = {
-    histories.right_disk, histories.empty_companion, histories.old_disk_in_company,
-    histories.old_disk_alone, histories.forked_call, meetings.next_meeting,
-    meetings.kick_by_the_last_leaver, meetings.too_few_survivors, outages.full_disk_never_counts,
+    histories.empty_companion, meetings.too_few_survivors, outages.full_disk_never_counts,
     outages.full_disk, outages.restarted_rendezvous, outages.spare_rendezvous,
     duties.replaced_voter, duties.lost_region,
 }
+OF_BOTH = {
+    histories.right_disk, histories.old_disk_in_company, histories.old_disk_alone,
+    histories.forked_call, meetings.next_meeting, meetings.kick_by_the_last_leaver,
+}
+
+
+def councils_of(trial: Trial) -> list[str]:
+    if trial.play in OF_BOTH:
+        return ["servers", "members"]
+    return ["members" if trial.play in OF_MEMBERS else "servers"]

@@ -5,11 +5,10 @@ import signal
 import time
 
 from tests.outside.trials.peer import Peer, wait
-from tests.outside.trials.stage import Stage, assert_whole
+from tests.outside.trials.stage import Stage, assert_kept_out, assert_whole
 
 LONG_LOG = 400  # Lines: more than a peer keeps in memory.
-LISTED_S = 4.0  # Only members that the rendezvous lists are waited for.
-TEMPTED_S = 8.0  # Twice as long as a lone disk waits for the rendezvous.
+TEMPTED_S = 8.0  # Twice as long as a restarted keeper holds back its vote.
 
 
 def chat_of(peer: Peer) -> dict[int, str]:
@@ -33,7 +32,8 @@ def _call_with_old_copy(stage: Stage, *names: str) -> list[Peer]:
     ada.process.send_signal(signal.SIGCONT)
     peers = [ada, *(stage.join(name) for name in names)]
     assert_whole(peers)
-    wait("all vote", lambda: all(each.stats()["voter"] for each in peers))
+    if stage.council == "members":
+        wait("all vote", lambda: all(each.stats()["voter"] for each in peers))
     ada.do("chat", text="in company")
     for peer in peers:
         peer.expect("applied", text="in company")
@@ -41,14 +41,14 @@ def _call_with_old_copy(stage: Stage, *names: str) -> list[Peer]:
 
 
 def right_disk(stage: Stage) -> None:
-    """The host of two restarts on its own folder: a new history, with every event at its index."""
+    """The host of two restarts on its own folder, and goes on with every event at its index."""
     ada, bo = _call_with_old_copy(stage, "bo")
     first, chat = history_of([ada, bo]), chat_of(ada)
     ada.kill()
     ada = stage.join("ada")
+    _assert_goes_on_from(chat, ada, ada.request("chat", text="back again"))
     assert_whole([ada, bo])
-    assert history_of([ada, bo]) != first, "the history is the old one"
-    assert chat.items() <= chat_of(ada).items(), "an event was lost"
+    assert history_of([ada, bo]) == first, "a new history began"
 
 
 def empty_companion(stage: Stage) -> None:
@@ -72,65 +72,75 @@ def empty_companion(stage: Stage) -> None:
     assert "the last word" in chat_of(host).values(), "an event was lost"
 
 
+def _assert_goes_on_from(chat: dict[int, str], peer: Peer, request: str) -> None:
+    answer = peer.answer(request)
+    assert answer.get("index", 0) > max(chat), f"after index {max(chat)} came {answer}"
+    peer.expect("applied", index=answer["index"])
+    assert chat.items() <= chat_of(peer).items(), "an event was lost"
+
+
 def old_disk_in_company(stage: Stage) -> None:
-    """While a frozen member may hold more, an old disk starts nothing. Nor once that wakes."""
+    """An old disk catches up. It waits for a frozen companion only if that holds a seat."""
     ada, bo = _call_with_old_copy(stage, "bo")
     chat = chat_of(ada)
-    time.sleep(LISTED_S)
     bo.process.send_signal(signal.SIGSTOP)
     ada.kill()
-    shutil.rmtree(stage.folder / "lanternhall-marks")  # They alone would hold it back.
     stale = stage.join("ada", state_dir=stage.folder / "old")
     request = stale.request("chat", text="on the old disk")
-    time.sleep(TEMPTED_S)
+    if stage.council == "members":
+        time.sleep(TEMPTED_S)
+        assert not stale.answers(request) and not stale.printed("host"), "the old disk went on"
+    else:
+        stale.answer(request)
     bo.process.send_signal(signal.SIGCONT)
-    time.sleep(TEMPTED_S)
-    assert not stale.answers(request) and not stale.printed("host"), "the old disk went on"
-    for peer in (stale, bo):
-        assert "folder" in peer.last("state").get("why", ""), f"{peer.name} names no cause"
-    stale.kill()
-    ada = stage.join("ada")
-    assert_whole([ada, bo])
-    assert chat.items() <= chat_of(ada).items(), "an event was lost"
+    _assert_goes_on_from(chat, stale, request)
+    assert_whole([stale, bo])
 
 
 def old_disk_alone(stage: Stage) -> None:
-    """With everyone else gone, only its machine can tell that the founder's folder is old."""
+    """With everyone else gone, an old disk gets what it lacks from the keeper."""
     ada, bo = _call_with_old_copy(stage, "bo")
     chat = chat_of(ada)
     bo.leave()
     ada.leave()
     stale = stage.join("ada", state_dir=stage.folder / "old")
-    request = stale.request("chat", text="on the old disk")
-    time.sleep(TEMPTED_S)
-    assert not stale.answers(request) and not stale.printed("host"), "the old disk went on"
-    assert "folder" in stale.last("state").get("why", ""), "it names no cause"
-    stale.kill()
-    ada = stage.join("ada")
-    assert_whole([ada, stage.join("bo")])
-    assert chat.items() <= chat_of(ada).items(), "an event was lost"
+    _assert_goes_on_from(chat, stale, stale.request("chat", text="on the old disk"))
+    assert_whole([stale, stage.join("bo")])
 
 
 def forked_call(stage: Stage) -> None:
-    """A restored machine goes on once all are gone. When they return, its branch stops."""
+    """Once the keeper has lost the call, only `reopen` goes on. Those who hold more then stop."""
     ada, bo, cy = _call_with_old_copy(stage, "bo", "cy")
-    first, chat = history_of([ada, bo, cy]), chat_of(ada)
-    for peer in (ada, bo, cy):
-        peer.kill()
-    shutil.rmtree(stage.folder / "lanternhall-marks")
+    first = history_of([ada, bo, cy])
+    wait("all have stored it", lambda: all(_holds(stage, each, "in company") for each in (bo, cy)))
+    for child in stage.children:
+        child.process.kill()
+    for child in stage.children:
+        child.exit_code()
+    stores = list(stage.folder.rglob("keeper*.db*"))
+    assert stores, "the keeper's store is elsewhere"
+    for file in stores:
+        file.unlink()
+    stage.rendezvous()
     stale = stage.join("ada", state_dir=stage.folder / "old")
+    assert_kept_out(stale)
+    time.sleep(TEMPTED_S)
+    assert not stale.printed("host"), "the old disk went on"
+    assert "`reopen`" in stale.last("state").get("why", ""), "it names no way on"
+    stale.do("reopen")
     stale.do("chat", text="on the old disk")
-    newcomer = stage.join("di")
-    assert_whole([stale, newcomer])
-    assert history_of([stale, newcomer]) != first, "the fork kept the old history's id"
-    peers = [stage.join("bo"), stage.join("cy")]
-    for peer in (stale, newcomer):
-        assert peer.exit_code() == 1 and "fork" in peer.stderr, f"{peer.name}: {peer.stderr!r}"
-    kept = b"".join(file.read_bytes() for file in (stage.folder / "old").glob("state.db*"))
-    assert b"on the old disk" in kept, "the stopped branch lost a line"
-    peers.append(stage.join("ada"))
+    peers = [stale, stage.join("di")]
     assert_whole(peers)
-    assert history_of(peers) == first, "the first history did not go on"
-    for peer in peers:
-        assert chat.items() <= chat_of(peer).items(), "an event was lost"
+    assert history_of(peers) != first, "the fork kept the old history's id"
+    for peer in (stage.join("bo"), stage.join("cy")):
+        assert peer.exit_code() == 1 and "fork" in peer.stderr, f"{peer.name}: {peer.stderr!r}"
+        assert _holds(stage, peer, "in company"), "the stopped branch lost a line"
         assert "on the old disk" not in chat_of(peer).values(), f"{peer.name} mixed the two"
+    assert_whole(peers)
+    for peer in peers:
+        assert "in company" not in chat_of(peer).values(), f"{peer.name} mixed the two"
+
+
+def _holds(stage: Stage, peer: Peer, text: str) -> bool:
+    files = (stage.folder / peer.name).glob("state.db*")
+    return any(text.encode() in file.read_bytes() for file in files)

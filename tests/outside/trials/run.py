@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tests.outside.network import NAMESPACE
 from tests.outside.process import DIES_WITH_US
-from tests.outside.trials.catalogue import OF_MEMBERS, TRIALS
+from tests.outside.trials.catalogue import TRIALS, councils_of
 from tests.outside.trials.fault import Fault
 from tests.outside.trials.stage import Stage
 
@@ -19,10 +19,17 @@ LAST_CHILDREN = 12
 
 def run_trial(program: Path, name: str, planted: bool = False) -> str | None:
     """Says what went wrong: the trial failed or, with its fault planted, did not catch it."""
+    for council in councils_of(TRIALS[name]):
+        if (failure := _run_under(council, program, name, planted)) is not None:
+            return f"under --council {council}: {failure}"
+    return None
+
+
+def _run_under(council: str, program: Path, name: str, planted: bool) -> str | None:
     with tempfile.TemporaryDirectory(prefix="outside-") as folder:
         result = subprocess.run(
             [*DIES_WITH_US, *NAMESPACE, "--mount", sys.executable, "-m", __name__,
-             program.resolve(), folder, name, "planted" * planted],
+             program.resolve(), folder, name, council, "planted" * planted],
             cwd=Path(__file__).parents[3], capture_output=True, text=True, timeout=HUNG_S,
             env={**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin", "XDG_STATE_HOME": folder,
                  "LANTERNHALL_INVITE": ""})
@@ -34,10 +41,9 @@ def run_trial(program: Path, name: str, planted: bool = False) -> str | None:
     return None if caught else f"it was not caught\n{report}"
 
 
-def _play(program: str, folder: str, name: str, planted: str) -> None:
+def _play(program: str, folder: str, name: str, council: str, planted: str) -> None:
     stage = Stage(Path(program), Path(folder), TRIALS[name].fault if planted else Fault(""))
-    if TRIALS[name].play in OF_MEMBERS:
-        stage.council = "members"
+    stage.council = council
     try:
         TRIALS[name].play(stage)
         for child in stage.children:
