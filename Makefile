@@ -7,7 +7,11 @@ BUILD ?= build
 # For one test that is bound by the CPU. It only has to end a hang, so few cores get longer.
 TIMEOUT_S ?= $(shell echo $$(( $(JOBS) < 16 ? 7200 : 1800 )))
 PYTHON := /usr/bin/python3
-SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
+# A failed check of a pointer traps, and AddressSanitizer prints the stack. A report would take the
+# address of every temporary, which doubles the time of the tests (journal/ci-speed.md).
+SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer \
+	-fsanitize-trap=null,alignment,object-size,pointer-overflow
+CLANG := CC=clang CXX=clang++
 C_FAMILY := -name '*.cpp' -o -name '*.h' -o -name '*.c'
 
 # packages/build-x86_64.txt and its like add to a list on that kind of machine.
@@ -21,6 +25,7 @@ benchmark = PYTHONPATH=tools $(PYTHON) -m bench.$(1) $(ARGS)
 compile = cmake --build $(1) --parallel $(JOBS) $(2) -- -k 0
 ctest = ctest --test-dir $(1) --output-on-failure --no-tests=error --no-label-summary
 pytest = LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --quiet --continue-on-collection-errors
+export ASAN_OPTIONS = handle_sigill=1
 export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppressions=0
 
 .PHONY: all meet dev everything sanitized fuzzers demo format dist deb clean
@@ -67,7 +72,7 @@ test sanitize fuzz lint soak: stages
 	@:
 
 stages:
-	$(call need,build test $(filter fuzz lint,$(goals)))
+	$(call need,build test $(filter sanitize lint,$(goals:fuzz=sanitize)))
 	@$(PYTHON) tools/stages.py $(goals) --added $(PROGRAMS) $(CHECKS)
 
 quick: dev lint-format
@@ -76,7 +81,8 @@ quick: dev lint-format
 	$(call pytest,build-dev) tests/layout
 
 sanitized:
-	$(call need,build test)
+	$(call need,build test sanitize)
+	$(CLANG) LDFLAGS="-shared-libsan -Wl,-rpath,$$(clang -print-runtime-dir)" \
 	cmake -B build-sanitize -G Ninja -DCMAKE_BUILD_TYPE=Sanitize --log-level=WARNING \
 		-DCMAKE_CXX_FLAGS_SANITIZE="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS)" \
 		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)" -DLANTERNHALL_MEET=ON
@@ -117,10 +123,9 @@ fresh-seeds: everything
 
 FUZZ_SECONDS ?= 10
 fuzzers:
-	$(call need,build test fuzz)
-	cmake -B build-fuzz -G Ninja -DCMAKE_BUILD_TYPE=Fuzz --log-level=WARNING \
-		-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DFUZZ_SECONDS=$(FUZZ_SECONDS) \
-		-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
+	$(call need,build test sanitize)
+	$(CLANG) cmake -B build-fuzz -G Ninja -DCMAKE_BUILD_TYPE=Fuzz --log-level=WARNING \
+		-DFUZZ_SECONDS=$(FUZZ_SECONDS) \
 		-DCMAKE_CXX_FLAGS_FUZZ="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS) -fsanitize=fuzzer-no-link"
 	$(call compile,build-fuzz,--target fuzzers)
 

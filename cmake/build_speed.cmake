@@ -19,6 +19,9 @@ set(standard_headers
     <numeric> <optional> <set> <span> <string> <string_view> <tuple> <unordered_map> <utility>
     <variant> <vector>)
 
+# clang wants -pthread on both sides of a precompiled header, and ccache wants no times in it.
+add_compile_options("$<$<CXX_COMPILER_ID:Clang>:SHELL:-pthread -Xclang -fno-pch-timestamp>")
+
 function(precompile name)
   file(CONFIGURE OUTPUT ${name}.cpp CONTENT "")
   add_library(${name} OBJECT EXCLUDE_FROM_ALL ${PROJECT_BINARY_DIR}/${name}.cpp)

@@ -58,7 +58,7 @@ The sanitizers slow the simulator ten to thirteen times, and the profile is flat
 
 | sanitized build | running | building the simulator and its tests |
 | --- | --- | --- |
-| GCC at `-O1`, kept | 24.3, and 19.0 beside clang's | 857, of which a few files came from the cache |
+| GCC at `-O1` | 24.3, and 19.0 beside clang's | 857, of which a few files came from the cache |
 | GCC at `-O2` | 20.7, beside the 24.3 | 1,194 |
 | clang 14 at `-O1` | 17.9 | 773 |
 
@@ -69,7 +69,26 @@ Precompiling `story.h` too took a story file from 5.1 to 3.3, which is about 300
 We suspected that the linker was giving the core the test bodies' unoptimised copies of inline functions. Linking the optimised libraries
 first made two sanitized stories no quicker (17.5 against 15.2). ccache's depend mode saved nothing that we could measure on a cold cache.
 
-## Where the time is now
+## Halving the sanitized tests
+
+The flat profile hid one cause. We built the simulator seven ways, and ran the `bottleneck` scenario in each six times on a quiet machine.
+
+| build, at `-O1` unless it says otherwise | CPU-seconds, median | to build |
+| --- | --- | --- |
+| GCC 12 | 33.5 | 1,194 |
+| with UBSan trapping in place of reporting | 32.4 | 1,093 |
+| and more early inlining | 29.9 | 1,168 |
+| trapping, at `-O2` | 29.2 | 1,415 |
+| without UBSan's four checks of pointers | 27.5 | 926 |
+| without the check for use after scope | 19.4 | 992 |
+| **clang 14, trapping** | **17.4** | 1,264, without precompiled headers |
+
+Nearly half of the time went into poisoning and unpoisoning temporaries, such as each `Duration` that is passed by reference. GCC seems to mark them
+before it inlines. clang marks only what is left after inlining, but UBSan's reports take the address of every object that they check, so all were left.
+That explains why clang alone, and trapping alone, had each gained nothing. Together they halve the time with no check dropped.
+Only the four checks of pointers trap in the build that we kept. Five planted mistakes, among them a use after scope, are all still caught.
+
+## Where the time was before that
 
 The aim of 15 minutes is missed. A whole run at b1a08db9 took 1,134 s on 32 cores, in a fresh clone whose ccache held about half of the objects.
 The machine's host took up to a fifth of its CPU at times. An earlier run on another machine, with a cold cache and packages to install, was stopped

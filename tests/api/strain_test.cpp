@@ -25,8 +25,10 @@ TEST_F(Strain, APinOfInvisibleCharactersIsRefusedToItsCaller) {
 }
 
 TEST_F(Strain, WithNoDescriptorLeftAMicrophoneStillGoesOff) {
-#ifdef __SANITIZE_ADDRESS__
+#ifdef __has_feature
+#if __has_feature(address_sanitizer)
   GTEST_SKIP() << "the sanitizers need descriptors of their own";
+#endif
 #endif
   const DescriptorLimit limit(256);
   const std::vector<Descriptor> taken = use_up_descriptors();
