@@ -59,10 +59,12 @@ endforeach()
 set(page ${CMAKE_BINARY_DIR}/page)
 file(GLOB licences ${debian}/*/debian/copyright /usr/share/doc/wasi-libc/copyright
      /usr/share/doc/libc++-19-dev-wasm32/copyright /usr/share/doc/libfmt-dev/copyright
-     /usr/share/doc/nlohmann-json3-dev/copyright)
+     /usr/share/doc/nlohmann-json3-dev/copyright /usr/share/doc/bootstrap-icons/copyright)
 add_custom_target(page ALL
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${page}
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${root}/meet/page ${page}
+  COMMAND ${CMAKE_COMMAND} -DPAGE=${page}/index.html -DOUTPUT=${page}/icons.css
+          -P ${PROJECT_SOURCE_DIR}/icons.cmake
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module> ${page}/peer/core.wasm
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:media> ${page}/media/media.wasm
   COMMAND ${CMAKE_COMMAND} -E cat ${licences} > ${page}/licences.txt)

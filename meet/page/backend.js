@@ -63,6 +63,7 @@ export const backend = {
   invitationIn: linkIn,
   endings: {
     left: { again: true },
+    closed: { again: true },
     refused: { again: true },
     stopped: { title: "The meeting has stopped in this tab", again: true },
   },
@@ -71,7 +72,7 @@ export const backend = {
     const why = whyUnsupported();
     if (why) throw new Error(why);
     prepared ??= new Peer(onMessage);
-    return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0 };
+    return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0, quietings: 0 };
   },
 
   async join(name) {

@@ -8,6 +8,11 @@ import { keep, recall } from "./storage.js";
 const KINDS = /** @type {const} */ ([["microphone", "audioinput"], ["camera", "videoinput"]]);
 // A phone codes VP8 in software, and a larger picture would only heat it.
 const PICTURE = { ...(/Mobi|Android/.test(navigator.userAgent) ? { width: 640, height: 360 } : { width: 1280, height: 720 }), frameRate: 30 };
+// The sound of this tab, or of the whole computer, would send the others their own voices.
+const SHARE = {
+  video: true, audio: { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
+  selfBrowserSurface: "exclude", systemAudio: "exclude", windowAudio: "exclude",
+};
 const hasEncoders = "VideoEncoder" in window;
 /** @type {Record<string, string>} */
 const CAUSES = {
@@ -28,7 +33,7 @@ export const canShare = () => Boolean(navigator.mediaDevices?.getDisplayMedia) &
  */
 async function open(device) {
   const { mediaDevices } = navigator;
-  if (device === "screen") return mediaDevices.getDisplayMedia({ video: true });
+  if (device === "screen") return mediaDevices.getDisplayMedia(SHARE);
   /** @param {MediaTrackConstraints} which */
   const ask = (which) => mediaDevices.getUserMedia(device === "camera" ? { video: { ...PICTURE, ...which } } : { audio: which });
   const chosen = recall("localStorage", device, "") || listOf(device).value;
@@ -53,13 +58,15 @@ function whyNot(device, { name, message }) {
 }
 
 /**
- * Rejects with a sentence for the user.
+ * A shared tab may bring its `sound`. Rejects with a sentence for the user.
  * @param {Device} device
  */
 export async function capture(device) {
   if (device === "camera" && !hasEncoders) throw new Error("This browser can neither send nor show pictures, so you have only sound.");
   try {
-    return (await open(device)).getTracks()[0];
+    const stream = await open(device);
+    const [track, sound] = [...stream.getVideoTracks(), ...stream.getAudioTracks()];
+    return { track, sound };
   } catch (error) {
     throw new Error(whyNot(device, /** @type {Error} */ (error)), { cause: error });
   }

@@ -3,15 +3,16 @@
 import { backend } from "./backend.js";
 import { byId, sentence } from "./elements.js";
 import { isLoss, messageOf } from "./errors.js";
+import { withLinks } from "./links.js";
+import { act } from "./requests.js";
 
 const MOST_LINES = 1000;
 const END_SLACK = 4;
+const CLOCK = new Intl.DateTimeFormat([], { timeStyle: "short" });
 /** @type {Record<string, string>} */
 const WORDS = {
-  join: " joined", leave: " left", mute: " muted ", unmute: " unmuted ", kick: " removed ", chat: " ",
-  never_saved: " went before this was saved: ", chat_deleted: " deleted the chat",
+  never_saved: " went before this was saved: ",
   forgotten: "Some earlier messages are no longer kept.",
-  refused: "That was refused: ",
   unmuted: "A moderator has unmuted you, and you can switch on whatever you want the others to get.",
   invite_changed: `The ${backend.invitation} has changed, so copy the new one to invite people.`,
 };
@@ -63,6 +64,7 @@ function append(kind, ...pieces) {
   if (log.childElementCount > MOST_LINES) log.firstElementChild?.remove();
   if (["notice", "warning", "unmuted", "refused", "unsent", "invite"].includes(kind)) {
     following = true;
+    showSide(true);
     line.classList.toggle("below-waiting", byId("waiting").hasChildNodes());
   }
   byId("newer").hidden = following;
@@ -80,11 +82,35 @@ function settle() {
   });
 }
 
+/** @param {boolean} shown */
+function showSide(shown) {
+  byId("side").ariaExpanded = String(shown);
+  byId("side").removeAttribute("data-unread");
+}
+
+/** @param {number} unixMs 0 if it is not known */
+function timeOf(unixMs) {
+  const date = new Date(unixMs);
+  if (!date.getTime()) return "";
+  return Object.assign(document.createElement("time"), { dateTime: date.toISOString(), textContent: `${CLOCK.format(date)} ` });
+}
+
+/** @param {string} why the call's own account, for whoever helps the user */
+function detailsOf(why) {
+  const button = Object.assign(document.createElement("button"), { textContent: "Details" });
+  button.onclick = () => button.replaceWith(" ", isolated("note", why));
+  return button;
+}
+
 /** @param {import("./types.js").Line} line */
-export function addLine({ kind, from = "", target = "", text = "" }) {
+export function addLine({ kind, from = "", words, text = "", why = "", time_ms = 0 }) {
   if (kind === "invite_changed") for (const dead of pane.querySelectorAll(".invite")) dead.remove();
   if (kind === "chat_deleted") for (const dead of pane.querySelectorAll(".chat, .never_saved")) dead.remove();
-  append(kind, isolated("from", from), WORDS[kind] ?? "", isolated("text", kind === "warning" ? sentence(text) : target || text));
+  const body = isolated("text", text);
+  if (kind === "chat") body.replaceChildren(...withLinks(text));
+  if (kind === "chat") byId("side").toggleAttribute("data-unread", byId("side").ariaExpanded === "false");
+  const between = words === undefined ? WORDS[kind] ?? "" : ` ${words}${words && text && " "}`;
+  append(kind, timeOf(time_ms), isolated("from", from), between, body, why && sentence(why) !== text ? detailsOf(sentence(why)) : "");
 }
 
 /**
@@ -120,9 +146,13 @@ export function showWaiting(texts, unsaved) {
  * @param {unknown} error
  */
 export function complain(error) {
-  if (!isLoss(error)) addLine({ kind: "warning", text: messageOf(error) });
+  if (!isLoss(error)) addLine({ kind: "warning", text: sentence(messageOf(error)) });
 }
 
+/** @param {import("./types.js").RoomRequest} body If the room refuses it, the chat says so. */
+export const request = (body) => act(body).catch(complain);
+
+byId("side").onclick = () => showSide(byId("side").ariaExpanded === "false");
 pane.onscroll = noteScroll;
 byId("newer").onclick = showNewest;
 new ResizeObserver(settle).observe(pane);

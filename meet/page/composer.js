@@ -69,6 +69,7 @@ export function followComposer(view) {
   unsaved = view.unsaved;
   ownUnsaved = unsaved.filter(({ from }) => from === view.name).length;
   noteWaiting(taken);
+  Object.assign(box, { readOnly: !view.may.chat, placeholder: view.may.chat ? "Message everyone" : "Only moderators may write" });
   draw();
 }
 

@@ -9,7 +9,7 @@ import { media } from "./media/media.js";
 import { act } from "./requests.js";
 import { isNoted, noteSwitch } from "./switch_notes.js";
 
-/** @import { Device, Preview } from "./types.js" */
+/** @import { Device, Preview, View } from "./types.js" */
 
 /**
  * A device's latest switching, and what has come of it.
@@ -17,6 +17,7 @@ import { isNoted, noteSwitch } from "./switch_notes.js";
  * @property {boolean} [on]
  * @property {string} [trouble] why it is off, unless the user or a moderator did that
  * @property {MediaStreamTrack} [track]
+ * @property {MediaStreamTrack} [sound] of a shared tab
  * @property {boolean} [told] the room knows
  * @property {boolean} [live] the track is in the preview or the call
  */
@@ -36,6 +37,11 @@ const SILENCED = {
   camera: "Nobody can see you, because your camera gives no picture.",
   screen: "",
 };
+const QUIETED = "A moderator has switched your microphone off, and you can switch it on again to speak.";
+const NO_SHARING = "Only moderators may share a screen in this meeting.";
+
+/** @param {Press} press */
+const stop = ({ track, sound }) => [track, sound].forEach((each) => each?.stop());
 
 /** @type {(device: Device, press: Press, blocked: boolean) => string} */
 const labelOf = (device, { on, live }, blocked) => {
@@ -51,6 +57,8 @@ export class Devices {
   #name = "";
   #muted = false;
   #mutes = 0;
+  #quietings = 0;
+  #mayShare = true;
   #released = false;
 
   /** @param {() => void} onChange */
@@ -66,6 +74,7 @@ export class Devices {
     this.#name = preview.name;
     this.#muted = preview.muted;
     this.#mutes = preview.mutes;
+    this.#quietings = preview.quietings;
     for (const device of DEVICES) {
       byId(device).onclick = () => this.#muted || this.#set(device, !this.#latest[device].on);
     }
@@ -104,10 +113,16 @@ export class Devices {
 
   /**
    * A mute switches everything off, so that an unmute makes nothing live.
-   * @param {Preview} view
+   * @param {View} view
    */
-  follow({ muted, mutes }) {
+  follow({ muted, mutes, quietings, may }) {
     this.#muted = muted;
+    this.#mayShare = may.share;
+    if (!may.share && this.#latest.screen.on) this.#set("screen", false, NO_SHARING);
+    if (this.#quietings !== (this.#quietings = quietings)) {
+      this.#latest.screen.sound?.stop();
+      if (this.#latest.microphone.on) this.#set("microphone", false, QUIETED);
+    }
     if (mutes === this.#mutes) return;
     this.#mutes = mutes;
     for (const device of DEVICES) {
@@ -126,18 +141,19 @@ export class Devices {
 
   /** @type {(device: Device, on: boolean, trouble?: string) => Promise<void>} */
   #set = async (device, on, trouble = "") => {
-    this.#latest[device].track?.stop();
+    if (on && device === "screen" && !this.#mayShare) return this.#set(device, false, NO_SHARING);
+    stop(this.#latest[device]);
     /** @type {Press} */
     const press = (this.#latest[device] = { on, trouble });
-    if (REMEMBERED.includes(device)) noteSwitch(this.#name, device, on || trouble ? "wanted" : "off");
+    if (REMEMBERED.includes(device)) noteSwitch(this.#name, device, on || (trouble && trouble !== QUIETED) ? "wanted" : "off");
     this.#onChange();
     if (on) {
       try {
-        press.track = await capture(device);
+        ({ track: press.track, sound: press.sound } = await capture(device));
       } catch (error) {
         return this.#fail(device, press, messageOf(error));
       }
-      if (this.#latest[device] !== press) return press.track.stop();
+      if (this.#latest[device] !== press) return stop(press);
       press.track.onended = () => this.#fail(device, press, ENDED[device]);
       press.track.onmute = press.track.onunmute = this.#onChange;
       this.#list();
@@ -165,11 +181,11 @@ export class Devices {
     const on = Boolean(press.on);
     /** @param {unknown} error */
     const fail = (error) => isLoss(error) || this.#fail(device, press, `Your ${device} could not be sent to the others.`);
-    const told = act({ do: device, on }).then(() => (press.told = true), fail);
+    const told = act({ do: device, on, sound: Boolean(press.sound) }).then(() => (press.told = true), fail);
     if (on) await told; // or the call would drop the opening keyframe
     if (this.#latest[device] !== press || (on && !press.told)) return;
     if (on && REMEMBERED.includes(device)) noteSwitch(this.#name, device, "");
-    media.send(device, press.track ?? null).catch(fail);
+    media.send(device, press.track ?? null, press.sound).catch(fail);
     press.live = on;
     this.#onChange();
   }
@@ -178,7 +194,7 @@ export class Devices {
   release() {
     this.#released = true;
     for (const device of DEVICES) {
-      this.#latest[device].track?.stop();
+      stop(this.#latest[device]);
       this.#latest[device] = {};
       buttonById(device).disabled = true;
     }

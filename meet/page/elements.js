@@ -16,6 +16,9 @@ export const byId = (id) => find(document, `#${id}`, HTMLElement);
 /** @param {string} id */
 export const buttonById = (id) => find(document, `#${id}`, HTMLButtonElement);
 
+/** @param {string} selector */
+export const all = (selector) => /** @type {HTMLElement[]} */ ([...document.querySelectorAll(selector)]);
+
 /**
  * Shows that text, or hides the element. Screen readers repeat whatever is set, even if it is the same.
  * @param {HTMLElement} element
@@ -35,20 +38,22 @@ export const sentence = (clause) =>
 
 /**
  * Gives `parent` one child for each item, and keeps those that it had, with their focus and video.
+ * Unless they are `ordered`, new ones come last.
  * @template {{ key: string }} Item
  * @param {HTMLElement} parent
  * @param {string} template its id
  * @param {Item[]} items
  * @param {(child: HTMLElement, item: Item) => void} update
  */
-export function reconcile(parent, template, items, update) {
+export function reconcile(parent, template, items, update, { ordered = false } = {}) {
   const keys = new Set(items.map((item) => item.key));
   const children = /** @type {HTMLElement[]} */ ([...parent.children]);
   const known = new Map(children.map((child) => [child.dataset.key ?? "", child]));
   for (const [key, child] of known) if (!keys.has(key)) child.remove();
   const { content } = find(document, `#${template}`, HTMLTemplateElement);
-  for (const item of items) {
+  for (const [at, item] of items.entries()) {
     const child = known.get(item.key) ?? parent.appendChild(document.importNode(find(content, "*", HTMLElement), true));
+    if (ordered && parent.children[at] !== child) parent.children[at].before(child);
     child.dataset.key = item.key;
     update(child, item);
   }
@@ -63,7 +68,7 @@ export function setButton(parent, selector, { shown = true, pressed, text, label
   const button = find(parent, selector, HTMLButtonElement);
   Object.assign(button, { hidden: !shown, onclick: onPress, ariaLabel: label });
   if (pressed !== undefined) button.ariaPressed = String(pressed);
-  if (text !== undefined) button.textContent = text;
+  if (text !== undefined && button.textContent !== text) button.textContent = text;
 }
 
 /**
@@ -74,4 +79,15 @@ export function setButton(parent, selector, { shown = true, pressed, text, label
 export function setText(parent, selector, text) {
   const element = find(parent, selector, HTMLElement);
   if (element.textContent !== text) element.textContent = text;
+}
+
+/**
+ * A name has the same colour on everyone's screen.
+ * @param {HTMLElement} parent
+ * @param {string} name
+ */
+export function setInitial(parent, name) {
+  const hue = [...name].reduce((sum, letter) => (sum * 31 + 137 * (letter.codePointAt(0) ?? 0)) % 360, 0);
+  parent.style.setProperty("--hue", String(hue));
+  setText(parent, ".initial", [...name][0]?.toUpperCase());
 }

@@ -1,7 +1,7 @@
 // Lays out the tiles.
 
-import { byId, find, reconcile, setButton, setText } from "./elements.js";
-import { chooseTiles } from "./tiles.js";
+import { byId, find, reconcile, say, setButton, setInitial, setText } from "./elements.js";
+import { gridTiles, stageTiles, tilesToRecord } from "./tiles.js";
 
 /** @import { Tile } from "./tiles.js" */
 /** @import { View } from "./types.js" */
@@ -15,7 +15,16 @@ const SMALL_SHARE_BY_SCREEN = 0.2;
 const LEAST_SMALL_HEIGHT = 56;
 const MOST_TILES = 49;
 
+const GRID_WIDTH = 210;
+const MOST_ROWS = 4;
+// A tile that is wider needs more than a camera's smallest size.
+const SHARP_UP_TO = 400;
+
 const element = byId("gallery");
+/** @type {number | null} of the grid, from 0. With none, the stage is shown */
+let page = null;
+let pages = 1;
+let byScreen = false;
 
 function innerWidth() {
   return element.clientWidth - 2 * parseFloat(getComputedStyle(element).paddingLeft);
@@ -26,9 +35,14 @@ function innerWidth() {
  * @param {number} height
  */
 function capacity(height) {
-  if (document.hidden) return 0;
   const rows = Math.max(Math.floor(height / (SMALL_WIDTH * 9 / 16)), 1);
   return Math.min(Math.max(Math.floor(innerWidth() / SMALL_WIDTH), 3) * rows, MOST_TILES);
+}
+
+function pageSize() {
+  const columns = Math.min(Math.max(Math.floor(innerWidth() / GRID_WIDTH), 2), MOST_ROWS);
+  const rows = Math.round(element.clientHeight / (innerWidth() / columns * 9 / 16));
+  return columns * Math.min(Math.max(rows || 0, 1), MOST_ROWS);
 }
 
 /**
@@ -37,12 +51,12 @@ function capacity(height) {
  * @param {number} width
  * @param {number} height
  */
-function fit(count, width, height) {
+export function fit(count, width, height, gap = GAP) {
   let best = { width: 0, height: 0, columns: 1, total: 0 };
   for (let columns = 1; columns <= count; ++columns) {
     const rows = Math.ceil(count / columns);
-    const each = Math.floor(Math.min(width / columns - GAP, (height / rows - GAP) * 16 / 9));
-    if (each > best.width) best = { width: each, height: each * 9 / 16, columns, total: rows * (each * 9 / 16 + GAP) };
+    const each = Math.floor(Math.min(width / columns - gap, (height / rows - gap) * 16 / 9));
+    if (each > best.width) best = { width: each, height: each * 9 / 16, columns, total: rows * (each * 9 / 16 + gap) };
   }
   return best;
 }
@@ -90,7 +104,11 @@ function drawTile(figure, tile, view, togglePin) {
   figure.classList.toggle("warns", Boolean(tile.warns));
   figure.classList.toggle("mirrored", tile.key === "own");
   figure.classList.toggle("talking", !tile.screen && !tile.warns && view.speakers.includes(tile.name));
-  setText(figure, ".initial", [...tile.name][0]?.toUpperCase());
+  const place = tile.screen ? 0 : view.meeting.hands.indexOf(tile.name) + 1;
+  const hand = find(figure, ".raised", HTMLElement);
+  say(hand, place ? String(place) : "");
+  hand.ariaLabel = `Raised hand, number ${place}`;
+  setInitial(figure, tile.name);
   setText(figure, ".name", tile.name);
   setText(figure, ".note", tile.note);
   setButton(figure, ".pin", { shown: Boolean(tile.pinnable), label: `Pin ${tile.name}`,
@@ -100,20 +118,66 @@ function drawTile(figure, tile, view, togglePin) {
   video.onpause = () => video.isConnected && video.play().catch(() => {}); // as by a media key
 }
 
+/** @param {View} view */
+function layOutStage(view) {
+  byId("pager").hidden = true;
+  const share = element.clientHeight * (byScreen ? SMALL_SHARE_BY_SCREEN : SMALL_SHARE);
+  const smallHeight = Math.min(Math.max(share, LEAST_SMALL_HEIGHT), element.clientHeight / 2);
+  const room = capacity(smallHeight);
+  const { tiles, hidden } = stageTiles(view, room);
+  size(tiles, smallHeight);
+  return { tiles, hidden, room, sharp: tiles.filter((tile) => tile.large || view.pins.includes(tile.name)) };
+}
+
+/** @param {View} view */
+function layOutGrid(view) {
+  byId("more").hidden = true;
+  byId("pager").hidden = view.members.length <= pageSize(); // which may leave less room
+  pages = Math.max(Math.ceil(view.members.length / pageSize()), 1);
+  page = Math.min(page ?? 0, pages - 1);
+  say(byId("page-number"), `Page ${page + 1} of ${pages}`);
+  const tiles = gridTiles(view, pageSize(), page);
+  size(tiles, element.clientHeight);
+  const { width } = fit(tiles.length, innerWidth(), element.clientHeight);
+  return { tiles, hidden: 0, room: tiles.length, sharp: width > SHARP_UP_TO ? tiles : [] };
+}
+
+/** @param {Tile[]} tiles */
+const camerasIn = (tiles) => [...new Set(tiles.filter(({ pinnable }) => pinnable).map(({ name }) => name))];
+
 /**
- * Returns what to ask of the call: how many cameras, and whose are large.
+ * Returns what to ask of the call: how many cameras, whose at their best, and whose are on this page.
  * @param {View} view
  * @param {(name: string) => void} togglePin
  */
 export function drawGallery(view, togglePin) {
-  const byScreen = view.showing.some(({ screen }) => screen);
-  const share = element.clientHeight * (byScreen ? SMALL_SHARE_BY_SCREEN : SMALL_SHARE);
-  const smallHeight = Math.min(Math.max(share, LEAST_SMALL_HEIGHT), element.clientHeight / 2);
-  const room = capacity(smallHeight);
-  const { tiles, hidden } = chooseTiles(view, room);
-  size(tiles, smallHeight);
-  reconcile(element, "tile", tiles, (figure, tile) => drawTile(figure, tile, view, togglePin));
-  Object.assign(byId("more"), { hidden: hidden === 0, textContent: `+${hidden} not shown` });
-  const wanted = tiles.filter((tile) => tile.pinnable && (tile.large || view.pins.includes(tile.name)));
-  return { tiles: room, best: wanted.map(({ name }) => name) };
+  // The grid shows no screens, so nobody should miss that one has begun.
+  if (byScreen !== (byScreen = view.showing.some(({ screen }) => screen)) && byScreen) page = null;
+  const { tiles, hidden, room, sharp } = page === null ? layOutStage(view) : layOutGrid(view);
+  /** @param {string} name */
+  const onPin = (name) => {
+    if (!view.pins.includes(name)) page = null;
+    togglePin(name);
+  };
+  reconcile(element, "tile", tiles, (figure, tile) => drawTile(figure, tile, view, onPin), { ordered: page !== null });
+  say(byId("more"), hidden ? `+${hidden} not shown` : "");
+  byId("grid").ariaPressed = String(page !== null);
+  const recorded = view.records ? tilesToRecord(view) : [];
+  if (document.hidden) return { tiles: recorded.length, best: camerasIn(recorded), page: [] };
+  const best = camerasIn([...sharp, ...recorded]);
+  return page === null ? { tiles: room, best, page: [] } : { tiles: room + recorded.length, best, page: camerasIn(tiles) };
+}
+
+/** @param {() => void} redraw */
+export function followGallery(redraw) {
+  /** @type {(id: string, next: () => number | null) => void} */
+  const turnBy = (id, next) => byId(id).addEventListener("click", () => {
+    page = next();
+    redraw();
+  });
+  turnBy("grid", () => (page === null ? 0 : null));
+  turnBy("more", () => 0);
+  turnBy("page-before", () => ((page ?? 0) + pages - 1) % pages);
+  turnBy("page-after", () => ((page ?? 0) + 1) % pages);
+  new ResizeObserver(redraw).observe(element);
 }

@@ -1,19 +1,44 @@
 // What a moderator can do to the meeting as a whole.
 import { backend } from "./backend.js";
-import { addLine, complain } from "./chat.js";
-import { byId } from "./elements.js";
-import { act } from "./requests.js";
+import { addLine, request } from "./chat.js";
+import { byId, find } from "./elements.js";
 
 const KEEP_IT = "Keep it to yourself: whoever opens it joins as you, with your rights.";
 
+/** @param {string} selector */
+const box = (selector) => find(document, selector, HTMLInputElement);
 let link = "";
+let rulesShown = "";
+let showRules = () => {};
 
 /** @param {import("./types.js").View} view */
 export function drawModerating(view) {
   link = view.moderator_link && backend.invitationIn({ ...view, invite: view.moderator_link });
-  byId("moderating").hidden = !link;
+  byId("open-moderating").hidden = !view.may.keep_order;
+  if (!view.may.keep_order) find(document, "#moderating", HTMLDialogElement).close();
+  for (const id of ["door", "limits", "delete-chat", "end"]) byId(id).hidden = !view.may.chair;
+  byId("copy-moderator-link").hidden = !link;
   byId("lost").hidden = !view.needs_reopening;
+  const { door, only_moderators_chat, only_moderators_share } = view.meeting;
+  showRules = () => {
+    box(`#door [value=${door}]`).checked = true;
+    box("#limit-chat").checked = only_moderators_chat;
+    box("#limit-share").checked = only_moderators_share;
+  };
+  // A choice that is on its way stays as the user made it, unless it is refused.
+  const changed = rulesShown !== (rulesShown = String([door, only_moderators_chat, only_moderators_share]));
+  if (changed || view.lines.some(({ kind }) => kind === "refused")) showRules();
 }
+
+byId("open-moderating").onclick = () => showRules();
+byId("door").onchange = () => request({ do: "door", to: box("#door :checked").value });
+for (const what of ["chat", "share"]) {
+  const limit = box(`#limit-${what}`);
+  limit.onchange = () => request({ do: `who_may_${what}`, to: limit.checked ? "moderators" : "everyone" });
+}
+// Enter on a choice would press the form's first button, which mutes everyone.
+byId("moderating").onkeydown = ({ key, target }) => !(key === "Enter" && target instanceof HTMLInputElement);
+byId("mute-all").onclick = () => request({ do: "mute_all" });
 
 // It is shown only if it cannot be copied, since the screen may be shared.
 byId("copy-moderator-link").onclick = async () => {
@@ -21,8 +46,8 @@ byId("copy-moderator-link").onclick = async () => {
   addLine({ kind: "invite", text: copied ? `Copied your moderator's link. ${KEEP_IT}` : `${KEEP_IT} ${link}` });
 };
 
-byId("delete-chat").onclick = () => {
-  if (confirm("Delete all chat so far, for everyone? This cannot be undone.")) act({ do: "delete_chat" }).catch(complain);
-};
-
-byId("reopen").onclick = () => act({ do: "reopen" }).catch(complain);
+byId("delete-chat").onclick = () =>
+  confirm("Delete all chat so far, for everyone? This cannot be undone.") && request({ do: "delete_chat" });
+byId("end").onclick = () =>
+  confirm(`End the meeting for everyone? The ${backend.invitation} will work again next time.`) && request({ do: "end" });
+byId("reopen").onclick = () => request({ do: "reopen" });

@@ -1,21 +1,27 @@
 // Takes the user from the preview into the meeting, follows the room's view of it, and joins the page's parts.
 
 import { backend } from "./backend.js";
-import { addLine, complain } from "./chat.js";
+import { addLine, request } from "./chat.js";
 import { closeComposer, followComposer, giveBack, giveBackDoubtful, post } from "./composer.js";
 import { Devices } from "./devices.js";
-import { byId, find } from "./elements.js";
+import { closeDialogs } from "./dialogs.js";
+import { byId } from "./elements.js";
 import { Gone, messageOf, Replaced } from "./errors.js";
-import { drawGallery } from "./gallery.js";
+import { drawFloor } from "./floor.js";
+import { drawGallery, followGallery } from "./gallery.js";
 import "./keys.js";
 import { media } from "./media/media.js";
 import { drawModerating } from "./moderating.js";
 import { askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
-import { act, forgetUnanswered, takeLeftovers } from "./requests.js";
+import { drawQuality } from "./quality.js";
+import { followReactions } from "./reactions.js";
+import { drawRecording, stopRecording } from "./recording/recording.js";
+import { forgetUnanswered, takeLeftovers } from "./requests.js";
 import { drawRoster } from "./roster.js";
+import { keepFiles } from "./saving.js";
 import { drawEnding, drawMuted, drawStatus } from "./status.js";
 
-/** @import { RoomRequest, View } from "./types.js" */
+/** @import { View } from "./types.js" */
 
 const MOST_PINS = 48;
 
@@ -29,9 +35,6 @@ let overdue = ""; // what to say while the room does not answer
 let pins = [];
 let watched = "";
 
-/** @param {RoomRequest} body */
-const request = (body) => act(body).catch(complain);
-
 function draw() {
   if (ended) return;
   devices.draw();
@@ -39,8 +42,11 @@ function draw() {
   view.pins = pins;
   drawStatus(view, overdue);
   drawModerating(view);
+  drawFloor(view);
+  drawQuality(view);
+  drawRecording(view);
   const watch = { do: "watch", pins, ...drawGallery(view, togglePin) };
-  drawRoster(view, request, togglePin);
+  drawRoster(view, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);
   byId("sound").hidden = !media.isHeld();
 }
@@ -69,6 +75,7 @@ function leave() {
  */
 function resume(first) {
   pins = first.pins;
+  request({ do: "clock", unix_ms: Date.now(), utc_offset_minutes: -new Date().getTimezoneOffset() });
   for (const { request: body, doubtful } of takeLeftovers()) {
     if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
     else if (!doubtful) request(body);
@@ -92,6 +99,7 @@ async function follow() {
     devices.follow(view);
     if (first) resume(view);
     followComposer(view);
+    followReactions(view);
     draw();
   }
 }
@@ -111,6 +119,7 @@ async function attend() {
 /** @param {unknown} error */
 function endingFor(error) {
   if (error instanceof Replaced) return "replaced";
+  if (view?.ended && view.closed) return "closed";
   if (view?.state === "kicked" || (view?.state === "left" && !view.why)) return view.state;
   return error instanceof Gone || (error && view) ? "stopped" : "refused";
 }
@@ -123,24 +132,25 @@ function end(error) {
     closeComposer();
     forgetUnanswered();
   }
+  stopRecording();
+  keepFiles(view?.files);
   devices.release();
   media.close();
   backend.close();
-  find(document, "#settings", HTMLDialogElement).close();
+  closeDialogs();
   for (const id of ["gallery", "roster"]) byId(id).replaceChildren();
-  for (const button of document.querySelectorAll("button")) button.disabled = button.id !== "again";
+  for (const button of document.querySelectorAll("button")) button.disabled = !button.closest("#ending, #kept");
   document.body.classList.toggle("never-joined", !view);
   showScreen("meeting");
-  drawEnding(endingFor(error), (error ? messageOf(error) : view?.why) ?? "");
+  if (error) drawEnding(endingFor(error), messageOf(error));
+  else drawEnding(endingFor(error), view?.why ?? "", view?.notice);
 }
 
 byId("sound").onclick = media.wake;
 byId("leave").onclick = leave;
 byId("copy").onclick = copyInvitation;
 byId("again").onclick = () => location.reload();
-byId("open-settings").onclick = () => find(document, "#settings", HTMLDialogElement).showModal();
-byId("more").onclick = () => byId("everyone").toggleAttribute("open", true);
-new ResizeObserver(draw).observe(byId("gallery"));
+followGallery(draw);
 document.addEventListener("visibilitychange", draw);
 addEventListener("pagehide", () => devices.release());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

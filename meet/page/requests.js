@@ -8,8 +8,9 @@ import { keep, recall } from "./storage.js";
 /** @typedef {{ meeting: string, run: string, page: string, number: number, request: RoomRequest }} Entry */
 
 // Requests that the user would miss are written down until they are answered, for a reload to take up.
-const LASTING = ["chat", "mute", "unmute", "kick", "unban"];
+const LASTING = ["chat", "mute", "unmute", "kick", "unban", "promote", "mute_microphone", "mute_all", "door"];
 
+/** @type {Promise<unknown>} */
 let last = Promise.resolve();
 let requests = 0;
 let unanswered = recall("sessionStorage", "unanswered", /** @type {Entry[]} */ ([]));
@@ -27,17 +28,18 @@ function writeDown(entries) {
 export function act(request) {
   const number = ++requests;
   const send = async () => {
-    const { error } = await backend.send(JSON.stringify({ number, request }));
-    if (error) throw new Error(error);
+    const answer = await backend.send(JSON.stringify({ number, request }));
+    if (answer.error) throw new Error(answer.error);
+    return answer;
   };
-  last = last.then(send, send);
+  const answered = (last = last.then(send, send));
   if (LASTING.includes(request.do)) {
     const entry = { ...backend.identity(), number, request };
     writeDown([...unanswered, entry]);
     const strikeOut = () => writeDown(unanswered.filter((other) => other !== entry));
     last.then(strikeOut, (error) => error instanceof Gone || strikeOut());
   }
-  return Object.assign(last, { number });
+  return Object.assign(answered, { number });
 }
 
 /**

@@ -1,10 +1,10 @@
 // Who is in the call, and a moderator's orders. Names are only ever set as text.
 
-import { backend } from "./backend.js";
-import { byId, reconcile, setButton, setText } from "./elements.js";
-import { absenceOf, ownOf } from "./members.js";
+import { request } from "./chat.js";
+import { all, byId, find, reconcile, setButton, setInitial, setText } from "./elements.js";
+import { absenceOf } from "./members.js";
 
-/** @import { Member, RoomRequest, View } from "./types.js" */
+/** @import { Member, View } from "./types.js" */
 
 /**
  * @param {Member} member
@@ -14,37 +14,49 @@ function notesOn(member, view) {
   const absence = absenceOf(member);
   const devices = [!member.microphone && "microphone off", !member.camera && "camera off"];
   return [member.name === view.name && "you", member.moderator && (member.stand_in ? "stand-in moderator" : "moderator"),
-    member.name === view.host && "host", member.muted && "muted",
+    member.muted && "muted",
     ...(absence ? [absence] : devices)].filter(Boolean).join(", ");
+}
+
+/** @param {HTMLElement} row */
+function toggleOrders(row) {
+  const own = find(row, ".manage", HTMLElement);
+  const opens = own.ariaExpanded === "false";
+  for (const button of all("#roster .manage")) button.ariaExpanded = String(opens && button === own);
+  row.scrollIntoView({ block: "nearest" });
 }
 
 /**
  * @param {View} view
- * @param {(request: RoomRequest) => void} request
  * @param {(name: string) => void} togglePin
  */
-export function drawRoster(view, request, togglePin) {
-  const self = ownOf(view);
+export function drawRoster(view, togglePin) {
   byId("people").textContent = `People (${view.members.length})`;
   // A name may pass to someone else during a click or a question, or while an order waits.
   const members = view.members.map((member) => ({ ...member, key: member.id }));
   reconcile(byId("roster"), "member", members, (row, member) => {
     const { id, name, muted } = member;
     const own = name === view.name;
-    const moderates = Boolean(self?.moderator) && !own && !(self?.stand_in && member.moderator);
+    const moderates = !own && (member.moderator ? view.may.chair : view.may.keep_order);
     row.classList.toggle("absent", Boolean(absenceOf(member)));
+    setInitial(row, name);
     setText(row, ".name", name);
     setText(row, ".note", notesOn(member, view));
     setButton(row, ".pin", { shown: !own, pressed: view.pins.includes(name),
       label: `Pin ${name}`, onPress: () => togglePin(name) });
+    /** @type {(verb: string, question?: string) => () => unknown} */
+    const order = (verb, question) => () => (!question || confirm(question)) && request({ do: verb, target: name, id });
+    setButton(row, ".quieten", { shown: moderates && member.microphone && !muted,
+      label: `Switch off ${name}'s microphone`, onPress: order("mute_microphone") });
+    setButton(row, ".manage", { shown: moderates, label: `More for ${name}`, onPress: () => toggleOrders(row) });
     const text = muted ? "Unmute" : "Mute";
-    setButton(row, ".mute", { shown: moderates, text, label: `${text} ${name}`,
-      onPress: () => request({ do: muted ? "unmute" : "mute", target: name, id }) });
-    const question = `Remove ${name}? The ${backend.invitation} will change. Give the new one only to those who should come.`;
+    setButton(row, ".mute", { shown: moderates, text, label: `${text} ${name}`, onPress: order(text.toLowerCase()) });
+    setButton(row, ".promote", { shown: view.may.chair && (!member.moderator || member.stand_in), label: `Make moderator: ${name}`,
+      onPress: order("promote", `Make ${name} a moderator, with all your rights, in later meetings too?`) });
     setButton(row, ".kick", { shown: moderates, label: `Remove ${name}`,
-      onPress: () => confirm(question) && request({ do: "kick", target: name, id }) });
+      onPress: order("kick", `Remove ${name}? They stay out until you allow them back, and new people then wait to be admitted.`) });
   });
-  const banned = self?.moderator && !self.stand_in ? [...new Set(view.banned)] : [];
+  const banned = view.may.chair ? [...new Set(view.banned)] : [];
   byId("banned").hidden = banned.length === 0;
   reconcile(byId("banned"), "removed", banned.map((key) => ({ key })), (row, { key: name }) => {
     setText(row, ".name", name);

@@ -11,16 +11,16 @@ import { ownOf } from "./members.js";
 /** @type {Record<string, string>} */
 const STATES = {
   joining: "Joining…", connected: "Connected", recovering: "Reconnecting…", disconnected: "Disconnected",
-  unanswered: "Not connected",
+  unanswered: "Not connected", waiting: "In the lobby",
 };
 /** @type {Record<string, Ending>} */
 const ENDINGS = {
   left: { title: "You have left" },
+  closed: { title: "The meeting has ended" },
   kicked: { title: "A moderator removed you", advice: "You can close this tab." },
   refused: { title: "You are not in the meeting" },
   replaced: { title: "This meeting is now open in another tab" },
 };
-const CUT_OFF = "The meeting cannot be reached just now, and this page keeps trying.";
 const MUTED = "A moderator has muted you, so your microphone, camera and screen stay off.";
 
 /** @type {(state: string, text: string) => void} */
@@ -46,7 +46,7 @@ export function noRoomNotice({ stopped, name: self }) {
   if (!video) return "";
   const what = video.screen ? "screen" : "camera";
   const who = own ? `Others may not see your ${what}` : `You cannot see ${video.name}'s ${what}`;
-  return `${who}: ${shortLink(video, self)} is too slow for it. Sound goes first.`;
+  return `${who}: ${shortLink(video, self)} is too slow for it.`;
 }
 
 /** @param {boolean} muted */
@@ -61,27 +61,34 @@ export function drawStatus(view, overdue) {
   const state = overdue ? "unanswered" : view.state === "connected" && cutOff ? "recovering" : view.state;
   if (!(state in STATES)) return; // the ending follows
   showState(state, STATES[state]);
+  const outside = view.state === "waiting";
+  if (document.body.classList.contains("outside") !== document.body.classList.toggle("outside", outside) && outside) {
+    byId("outside-title").focus();
+  }
   // The call's own account is for whoever helps the user.
   const cause = overdue ? "" : sentence(view.why);
-  say(byId("why"), overdue || (cause && CUT_OFF));
+  say(byId("why"), overdue || (outside ? "" : view.notice));
   say(byId("cause"), cause);
   drawMuted(view.muted);
   say(byId("no-room"), media.failure() || (state === "connected" ? noRoomNotice(view) : ""));
-  say(byId("sharing"), media.sent("screen") && !view.muted ? "You are sharing your screen." : "");
+  say(byId("sharing"), media.sent("screen") && !view.muted ? `You are sharing your screen${media.sharesSound() ? " and its sound" : ""}.` : "");
 }
 
 /**
  * @param {string} ending
  * @param {string} why
+ * @param {string} notice the same in plain words
  */
-export function drawEnding(ending, why) {
-  const { title = "", advice = sentence(why), again } = { ...ENDINGS[ending], ...backend.endings[ending] };
+export function drawEnding(ending, why, notice = sentence(why)) {
+  const { title = "", advice = notice, again } = { ...ENDINGS[ending], ...backend.endings[ending] };
   showState("ended", title);
-  for (const id of ["why", "cause", "muted", "no-room", "sharing"]) say(byId(id), "");
+  for (const id of ["why", "cause", "muted", "no-room", "sharing", "recorded"]) say(byId(id), "");
   say(byId("ending-title"), title);
   say(byId("ending-advice"), advice);
+  say(byId("ending-cause"), advice === notice && notice !== sentence(why) ? sentence(why) : "");
   byId("again").hidden = !again;
   document.title = `${title} - Lanternhall`;
+  document.body.classList.remove("outside");
   document.body.classList.add("ended");
   byId("ending-title").focus();
 }

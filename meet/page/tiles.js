@@ -48,38 +48,72 @@ const ownTiles = (view, large) => {
   return screen.track ? [screen, camera] : [camera];
 };
 
+/** @type {(view: View, member: Member, screen: boolean) => boolean} */
+const isShown = (view, member, screen) =>
+  !absenceOf(member) && view.showing.some((one) => one.name === member.name && one.screen === screen);
+
+/** @param {View} view */
+const othersIn = (view) => view.members.filter(({ name }) => name !== view.name);
+
+/** @type {(view: View) => Tile[]} */
+const screenTiles = (view) => othersIn(view).filter((member) => isShown(view, member, true)).map(({ name }) =>
+  ({ key: `screen ${name}`, name, note: "screen", canvas: canvasOf(name, "screen"), screen: true, large: true }));
+
+/** @type {(view: View, member: Member, large: boolean) => Tile} */
+const cameraTile = (view, member, large) => ({
+  key: `camera ${member.name}`, name: member.name, note: noteOn(member), pinnable: true, warns: member.silent, large,
+  canvas: isShown(view, member, false) && member.camera && !member.muted ? canvasOf(member.name, "camera") : null,
+});
+
 /**
- * A shared screen has the stage to itself.
+ * The talker and the pins are large, but a shared screen has the stage to itself.
  * @param {View} view
  * @param {number} room for that many of the others' cameras
  * @returns {{ tiles: Tile[], hidden: number }}
  */
-export function chooseTiles(view, room) {
+export function stageTiles(view, room) {
   noteTalkers(view);
-  /** @type {(member: Member, screen: boolean) => boolean} */
-  const shown = (member, screen) => !absenceOf(member) &&
-    view.showing.some((one) => one.name === member.name && one.screen === screen);
-  const others = view.members.filter(({ name }) => name !== view.name);
+  const others = othersIn(view);
   const present = others.filter((member) => !absenceOf(member));
   const talker = latestTalkers.find((name) => present.some((member) => member.name === name));
   /** @param {Member} member */
   const rank = (member) => {
     const latest = latestTalkers.includes(member.name) ? latestTalkers.indexOf(member.name) : others.length;
-    const kinds = [member.name === talker, view.pins.includes(member.name), shown(member, false), true];
+    const kinds = [member.name === talker, view.pins.includes(member.name), isShown(view, member, false), true];
     return (absenceOf(member) ? kinds.length : kinds.indexOf(true)) * (others.length + 1) + latest;
   };
-  const screens = others.filter((member) => shown(member, true)).map((member) => ({
-    key: `screen ${member.name}`, name: member.name, note: "screen", canvas: canvasOf(member.name, "screen"),
-    screen: true, large: true,
-  }));
-  const cameras = others.sort((a, b) => rank(a) - rank(b)).slice(0, Math.max(room, 1)).map((member, at) => ({
-    key: `camera ${member.name}`, name: member.name, note: noteOn(member), pinnable: true, warns: member.silent,
-    canvas: shown(member, false) && member.camera && !member.muted ? canvasOf(member.name, "camera") : null,
-    large: screens.length === 0 && !absenceOf(member) &&
-      (at === 0 || member.name === talker || view.pins.includes(member.name)),
-  }));
+  const screens = screenTiles(view);
+  const cameras = others.sort((a, b) => rank(a) - rank(b)).slice(0, Math.max(room, 1)).map((member, at) =>
+    cameraTile(view, member, screens.length === 0 && !absenceOf(member) &&
+      (at === 0 || member.name === talker || view.pins.includes(member.name))));
   return {
     tiles: [...screens, ...cameras, ...ownTiles(view, present.length === 0)],
     hidden: others.length - cameras.length,
   };
+}
+
+/**
+ * One page of everyone at one size. They are in the order of the list of people, so nobody moves by talking.
+ * @param {View} view
+ * @param {number} size of a page
+ * @param {number} page from 0
+ */
+export function gridTiles(view, size, page) {
+  const others = othersIn(view).slice(Math.max(page * size - 1, 0), (page + 1) * size - 1);
+  return [...(page === 0 ? ownTiles(view, false) : []), ...others.map((member) => cameraTile(view, member, false))];
+}
+
+let talkedLast = false; // the user did, and nobody else
+
+/**
+ * The stage as another member would have it, whatever the user is looking at.
+ * @param {View} view
+ */
+export function tilesToRecord(view) {
+  const MOST_CAMERAS = 4;
+  const { tiles } = stageTiles(view, MOST_CAMERAS);
+  if (view.speakers.length > 0) talkedLast = view.speakers.every((name) => name === view.name);
+  const screens = tiles.filter(({ screen }) => screen);
+  if (screens.length > 0) return screens;
+  return tiles.filter(({ key, name, large }) => (talkedLast ? key === "own" || view.pins.includes(name) : large));
 }

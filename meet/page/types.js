@@ -15,8 +15,30 @@
  * @property {boolean} silent
  */
 
-/** @typedef {{ kind: string, from?: string, target?: string, text?: string, why?: string }} Line */
+/** @typedef {{ kind: string, from?: string, words?: string, text?: string, why?: string, time_ms?: number }} Line */
+/** @typedef {{ name: string, text: string }} SavedFile */
 /** @typedef {{ name: string, screen: boolean, link: string, of: string }} StoppedVideo */
+
+/**
+ * @typedef {object} Meeting
+ * @property {"open" | "lobby" | "locked"} door
+ * @property {{ name: string, id: string }[]} lobby
+ * @property {string[]} hands the first raised first
+ * @property {string[]} recording
+ * @property {boolean} only_moderators_chat
+ * @property {boolean} only_moderators_share
+ */
+
+/**
+ * src/room/quality has the meanings.
+ * @typedef {object} Quality
+ * @property {string} verdict
+ * @property {string} link
+ * @property {string} of
+ * @property {{ root: string, parent: string, hops: number, direct: boolean, round_trip_ms: number,
+ *   loss_in_percent: number, loss_out_percent: number, freezes: number, frozen_s: number } | null} now
+ * @property {{ time: string, seconds: number, verdict: string }[]} troubles the latest first
+ */
 
 /**
  * All that the room knows of the call.
@@ -28,8 +50,17 @@
  * @property {boolean} needs_reopening the server has lost the meeting
  * @property {string} state
  * @property {string} why
+ * @property {string} notice `why`, as one plain sentence
  * @property {boolean} ended
+ * @property {boolean} closed by a moderator, for all
+ * @property {Record<string, SavedFile[]>} [files] all that could be saved, once the room has ended
  * @property {string} host
+ * @property {Meeting} meeting
+ * @property {Record<"chat" | "share" | "keep_order" | "chair", boolean>} may
+ * @property {{ number: number, name: string, reaction: string }[]} reactions the last few
+ * @property {boolean} records the user wants to, and the call has not refused
+ * @property {boolean} poor the connection is
+ * @property {Quality | null} quality while the page asks for it
  * @property {Member[]} members
  * @property {string[]} banned
  * @property {string[]} speakers
@@ -40,6 +71,7 @@
  * @property {boolean} camera
  * @property {boolean} muted
  * @property {number} mutes how often one has switched the devices off
+ * @property {number} quietings how often a moderator has switched only the microphone off
  * @property {number} taken the number of the last request that this view reflects
  * @property {Line[]} lines those since the last view
  * @property {number} next_line
@@ -48,11 +80,11 @@
  */
 
 /** @typedef {{ do: string, text?: string, [field: string]: unknown }} RoomRequest */
-/** @typedef {{ answer: number, error: string }} Answer */
+/** @typedef {{ answer: number, error: string, files?: SavedFile[] }} Answer */
 
 /**
  * What is known before the user joins.
- * @typedef {Pick<View, "name" | "microphone" | "camera" | "muted" | "mutes">} Preview
+ * @typedef {Pick<View, "name" | "microphone" | "camera" | "muted" | "mutes" | "quietings">} Preview
  */
 
 /**

@@ -22,11 +22,9 @@ class LibraryParticipant final : public lanternhall::room::Participant {
   std::string invite() const override { return call_.invite(); }
   std::string moderator_link() const override { return call_.moderator_link(); }
   std::vector<lanternhall::CallMember> members() const override { return call_.members(); }
-  std::vector<std::string> banned() const override { return call_.stats().banned; }
+  lanternhall::CallMeeting meeting() const override { return call_.meeting(); }
+  lanternhall::CallStats stats() const override { return call_.stats(); }
   std::vector<lanternhall::ShownTrack> showing() const override { return call_.showing(); }
-  std::vector<lanternhall::StoppedTrack> stopped_video() const override {
-    return call_.stats().stopped_video;
-  }
   std::vector<uint32_t> layers_kbps(Track track) const override { return call_.layers_kbps(track); }
   bool microphone_on() const override { return call_.microphone_on(); }
   bool camera_on() const override { return call_.camera_on(); }

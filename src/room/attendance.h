@@ -21,6 +21,7 @@ class Attendance {
   std::string watch(const WatchOptions& options);
 
   bool is_attended() const { return pages_ > 0; }
+  bool is_away() const { return pages_ == 0 && away_at_ == kNever; }
 
  private:
   void go_away();

@@ -1,8 +1,9 @@
 #include "room/chat_book.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
+
+#include "room/wording.h"
 
 namespace lanternhall::room {
 namespace {
@@ -12,7 +13,8 @@ using Type = CallEvent::Type;
 
 constexpr size_t kMaxLines = 1000;
 constexpr size_t kMaxWaiting = 100;
-constexpr std::array kLogKinds{"join", "leave", "mute", "unmute", "kick", "chat"};
+constexpr std::string_view kRefused = "That cannot be done just now.";
+constexpr std::string_view kWarned = "Something is not as it should be, but the meeting goes on.";
 
 // The page's buttons say how the switches stand. A line would go on saying how they once stood.
 bool tells_of_a_switch(const CallEvent& warning) {
@@ -32,29 +34,35 @@ bool ChatBook::on_event(const CallEvent& event) {
     if (unsaved_.size() > kMaxLines) unsaved_.erase(unsaved_.begin());
   } else if (event.type == Type::kSaved || event.type == Type::kNeverSaved) {
     unsaved_.erase(event.index);
-    if (event.type == Type::kNeverSaved) add("never_saved", event);
+    if (event.type == Type::kNeverSaved)
+      add("never_saved", {{"from", event.name}, {"text", event.text}});
   } else if (event.type == Type::kForgotten) {
-    add("forgotten", {});
-  } else if (event.type == Type::kChatDeleted) {
-    lines_dropped_ += std::exchange(lines_, {}).size();
-    unsaved_.clear();
-    add("chat_deleted", event);
-  } else if (event.type <= Type::kChat) {
-    add(kLogKinds.at(static_cast<size_t>(event.type)), event);
+    add("forgotten");
+  } else if (const std::optional<Narration> what = narration_of(event)) {
+    if (event.type == Type::kHandRaised) return false;  // the queue of hands shows it
+    if (event.type == Type::kChatDeleted) {
+      lines_dropped_ += std::exchange(lines_, {}).size();
+      unsaved_.clear();
+    }
+    add(what->kind, {{"from", event.name},
+                     {"words", what->words},
+                     {"text", what->object},
+                     {"time_ms", event.time_ms}});
   } else if (event.type == Type::kRefused && waiting_.contains(event.request)) {
-    add("unsent", {.text = waiting_.extract(event.request).mapped()});
-    lines_.back()["why"] = event.text;
-  } else if (event.type == Type::kRefused || event.type == Type::kWarning) {
-    add(event.type == Type::kRefused ? "refused" : "warning", event);
+    add("unsent", {{"text", waiting_.extract(event.request).mapped()},
+                   {"why", plain_sentence(event.text, kRefused)}});
+  } else if (event.type == Type::kRefused) {
+    add("refused", {{"text", plain_sentence(event.text, kRefused)}, {"why", event.text}});
+  } else if (event.type == Type::kWarning) {
+    add("warning", {{"text", plain_sentence(event.text, kWarned)}, {"why", event.text}});
   } else {
     return false;
   }
   return true;
 }
 
-void ChatBook::add(const char* kind, const CallEvent& event) {
-  lines_.push_back(
-      {{"kind", kind}, {"from", event.name}, {"target", event.target}, {"text", event.text}});
+void ChatBook::add(std::string_view kind, json fields) {
+  lines_.emplace_back(std::move(fields))["kind"] = kind;
   if (lines_.size() > kMaxLines) {
     lines_.pop_front();
     ++lines_dropped_;

@@ -14,7 +14,8 @@ class ChatBook {
   void await(uint64_t request, const std::string& text) { waiting_.emplace(request, text); }
   // True if that changed what the page shows.
   bool on_event(const CallEvent& event);
-  void add(const char* kind, const CallEvent& event);
+  // meet/page/types.js lists a line's fields.
+  void add(std::string_view kind, nlohmann::json fields = {{"text", ""}});
 
   uint64_t next_line() const { return lines_dropped_ + lines_.size(); }
   // Sets `lines`, from that number on, `next_line`, `waiting` and `unsaved`.

@@ -9,11 +9,28 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array<std::pair<std::string_view, Action>, 4> kOrders{
+constexpr std::array<std::pair<std::string_view, Action>, 7> kOrders{
     {{"mute", Action::kMute},
      {"unmute", Action::kUnmute},
      {"kick", Action::kKick},
-     {"promote", Action::kPromote}}};
+     {"promote", Action::kPromote},
+     {"mute_microphone", Action::kMuteMicrophone},
+     {"admit", Action::kAdmit},
+     {"turn_away", Action::kTurnAway}}};
+// Each with the field that holds its argument, if it takes one.
+constexpr std::array<std::tuple<std::string_view, Action, const char*>, 11> kByName{
+    {{"transfer_host", Action::kTransferHost, "target"},
+     {"unban", Action::kUnban, "target"},
+     {"lower_hand", Action::kLowerHand, "target"},
+     {"door", Action::kDoor, "to"},
+     {"who_may_chat", Action::kWhoMayChat, "to"},
+     {"who_may_share", Action::kWhoMayShare, "to"},
+     {"raise_hand", Action::kRaiseHand, nullptr},
+     {"mute_all", Action::kMuteAll, nullptr},
+     {"end", Action::kEnd, nullptr},
+     {"reopen", Action::kReopen, nullptr},
+     {"delete_chat", Action::kDeleteChat, nullptr}}};
+constexpr int kMinutesADay = 24 * 60;
 constexpr std::array<std::pair<std::string_view, Track>, 3> kSwitches{
     {{"microphone", Track::kAudio}, {"camera", Track::kVideo}, {"screen", Track::kScreen}}};
 
@@ -24,6 +41,7 @@ class Fields {
   explicit Fields(const json& object) : object_(object) {}
 
   bool good() const { return good_; }
+  bool has(const char* key) const { return object_.contains(key); }
 
   std::string text(const char* key) { return read<std::string>(key, &json::is_string); }
   bool flag(const char* key) { return read<bool>(key, &json::is_boolean); }
@@ -31,6 +49,11 @@ class Fields {
     const auto value = read<uint64_t>(key, &json::is_number_unsigned);
     good_ &= value <= most;
     return value;
+  }
+  int within(const char* key, int bound) {
+    const auto value = read<int64_t>(key, &json::is_number_integer);
+    good_ &= -bound <= value && value <= bound;
+    return static_cast<int>(value);
   }
   std::vector<std::string> texts(const char* key) {
     const auto list = object_.find(key);
@@ -40,7 +63,7 @@ class Fields {
   }
   // As text, since JavaScript's numbers cannot hold 64 bits. 0 if there is none.
   uint64_t id(const char* key) {
-    if (!object_.contains(key)) return 0;
+    if (!has(key)) return 0;
     const std::string digits = text(key);
     uint64_t value = 0;
     const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
@@ -66,17 +89,25 @@ std::optional<PageRequest> request_in(Fields& fields) {
     if (verb == word) return Order{action, {.name = fields.text("target"), .id = fields.id("id")}};
   }
   for (const auto& [word, track] : kSwitches) {
-    if (verb == word) return Switch{track, fields.flag("on")};
+    if (verb == word)
+      return Switch{track, fields.flag("on"), fields.has("sound") && fields.flag("sound")};
+  }
+  for (const auto& [word, action, field] : kByName) {
+    if (verb == word) return ByName{action, field != nullptr ? fields.text(field) : ""};
   }
   if (verb == "chat") return Chat{fields.text("text")};
-  if (verb == "transfer_host") return ByName{Action::kTransferHost, fields.text("target")};
-  if (verb == "unban") return ByName{Action::kUnban, fields.text("target")};
-  if (verb == "reopen") return ByName{Action::kReopen};
-  if (verb == "delete_chat") return ByName{Action::kDeleteChat};
+  if (verb == "react") return React{fields.text("with")};
+  if (verb == "record") return Record{fields.flag("on")};
+  if (verb == "quality") return ShowQuality{fields.flag("on")};
+  if (verb == "save") return Save{fields.text("what")};
+  if (verb == "clock")
+    return SetClock{fields.number("unix_ms"), fields.within("utc_offset_minutes", kMinutesADay)};
   if (verb == "leave") return Leave{};
   if (verb != "watch") return std::nullopt;
   const auto tiles = static_cast<uint32_t>(fields.number("tiles", UINT32_MAX));
-  return Watch{{.tiles = tiles, .pins = fields.texts("best")}, fields.texts("pins")};
+  Watch watch{{.tiles = tiles, .pins = fields.texts("best")}, fields.texts("pins")};
+  if (fields.has("page")) watch.options.page = fields.texts("page");
+  return watch;
 }
 
 }  // namespace

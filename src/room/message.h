@@ -16,7 +16,7 @@ struct Order {
   Action action = Action::kMute;
   CallMember target;
 };
-// An action that knows its target only by name, or has none.
+// An action that takes a name, a word or nothing.
 struct ByName {
   Action action = Action::kUnban;
   std::string target;
@@ -28,10 +28,30 @@ struct Watch {
 struct Switch {
   Track track = Track::kAudio;
   bool on = false;
+  bool with_sound = false;  // of a screen
 };
 struct Leave {};
+struct React {
+  std::string reaction;
+};
+struct Record {
+  bool on = false;
+};
+// Whether the page shows the panel, which changes every second.
+struct ShowQuality {
+  bool on = false;
+};
+struct SetClock {
+  uint64_t unix_ms = 0;
+  int utc_offset_minutes = 0;
+};
+// The answer has the files.
+struct Save {
+  std::string what;
+};
 
-using PageRequest = std::variant<Chat, Order, ByName, Watch, Switch, Leave>;
+using PageRequest = std::variant<Chat, Order, ByName, Watch, Switch, Leave, React, Record,
+                                 ShowQuality, SetClock, Save>;
 
 struct PageMessage {
   uint64_t number = 0;                 // 0 if it has none that can be read

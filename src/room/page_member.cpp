@@ -16,7 +16,10 @@ PageMember::PageMember(Membership membership, Platform& platform, Time now, Obse
 }
 
 Room& PageMember::room() {
-  if (!room_) room_.emplace(static_cast<Participant&>(*this)).attendance().arrive();
+  if (!room_) {
+    room_.emplace(static_cast<Participant&>(*this)).attendance().arrive();
+    room_->tick(now());
+  }
   return *room_;
 }
 
@@ -64,9 +67,9 @@ std::vector<CallMember> PageMember::members() const {
   return translated(session_.peer().stats().members);
 }
 
-std::vector<StoppedTrack> PageMember::stopped_video() const {
-  return translated(session_.peer().stats().stopped_video);
-}
+CallMeeting PageMember::meeting() const { return translated(session_.peer().meeting()); }
+
+CallStats PageMember::stats() const { return stats_of(session_); }
 
 std::vector<uint32_t> PageMember::layers_kbps(Track track) const {
   return session_.outgoing().advice(track == Track::kScreen ? VideoTrack::kScreen
@@ -88,7 +91,7 @@ uint64_t PageMember::submit(Request request) {
 }
 
 std::string PageMember::watch(const WatchOptions& options) {
-  return session_.watch(now(), {options.tiles, options.pins, options.max_kbps});
+  return session_.watch(now(), {options.tiles, options.pins, options.max_kbps, options.page});
 }
 
 void PageMember::set_switch(Track track, bool on) {

@@ -37,9 +37,9 @@ class PageMember final : private CallSession::Listener, private Participant {
   std::string invite() const override { return link_fragment(session_.invite()); }
   std::string moderator_link() const override { return session_.moderator_link(); }
   std::vector<CallMember> members() const override;
-  std::vector<std::string> banned() const override { return session_.peer().stats().banned; }
+  CallMeeting meeting() const override;
+  CallStats stats() const override;
   std::vector<ShownTrack> showing() const override { return showing_; }
-  std::vector<StoppedTrack> stopped_video() const override;
   std::vector<uint32_t> layers_kbps(Track track) const override;
   bool microphone_on() const override { return session_.devices().microphone; }
   bool camera_on() const override { return session_.devices().camera; }

@@ -14,9 +14,9 @@ class Participant {
   virtual std::string invite() const = 0;
   virtual std::string moderator_link() const = 0;
   virtual std::vector<CallMember> members() const = 0;
-  virtual std::vector<std::string> banned() const = 0;
+  virtual CallMeeting meeting() const = 0;
+  virtual CallStats stats() const = 0;
   virtual std::vector<ShownTrack> showing() const = 0;
-  virtual std::vector<StoppedTrack> stopped_video() const = 0;
   virtual std::vector<uint32_t> layers_kbps(Track track) const = 0;
   virtual bool microphone_on() const = 0;
   virtual bool camera_on() const = 0;

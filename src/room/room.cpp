@@ -10,7 +10,7 @@ namespace {
 using nlohmann::json;
 using Type = CallEvent::Type;
 
-// No event says that a picture has stopped for want of room, or that a ban was lifted.
+// No event says how good the paths are, that a picture lacks room, or that a ban was lifted.
 constexpr Duration kLookEvery = 1s;
 
 json json_of(const CallMember& member) {
@@ -49,45 +49,72 @@ std::string to_text(const json& message) {
   return message.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-const char* word_for(CallState state) {
-  return std::array{"joining", "connected", "recovering", "disconnected",
-                    "left",    "kicked",    "waiting"}
-      .at(static_cast<size_t>(state));
-}
-
-Room::Room(Participant& participant) : participant_(participant), attendance_(participant) {
+Room::Room(Participant& participant)
+    : participant_(participant),
+      attendance_(participant),
+      quality_(participant.name()),
+      recording_(participant) {
   view_ = {{"name", participant.name()},
            {"invite", participant.invite()},
            {"moderator_link", ""},
            {"needs_reopening", false},
            {"state", "joining"},
            {"why", ""},
+           {"notice", ""},
+           {"closed", false},
+           {"poor", false},
+           {"quality", nullptr},
            {"ended", false},
            {"host", ""},
            {"microphone", participant.microphone_on()},
            {"camera", participant.camera_on()}};
-  for (const char* list : {"members", "banned", "speakers", "showing", "stopped", "pins"})
+  for (const char* list :
+       {"members", "banned", "speakers", "showing", "stopped", "pins", "reactions"})
     view_[list] = json::array();
+  follow_meeting();
 }
 
 void Room::on_event(const CallEvent& event) {
   if (view_["ended"] == true) return;
   if (chat_.on_event(event)) ++version_;
+  minutes_.on_event(event);
+  quality_.on_event(now_, event);
+  recording_.on_event(event);
+  if (event.is_logged() && event.type != Type::kLeave) show("closed", event.type == Type::kEnd);
   switch (event.type) {
     case Type::kState:
       show("state", word_for(event.state));
       show("needs_reopening", event.target == "reopen");
       show("why", event.text);
+      show("notice", plain_sentence(event.text, kCutOff));
       break;
     case Type::kEnded:
       show("ended", true);
       show("why", event.text);
+      show("notice", plain_sentence(event.text, "Something went wrong, so try to join again."));
+      // The page can ask for nothing more.
+      if (!own_.name.empty())
+        show("files", {{"minutes", files("minutes")}, {"quality", files("quality")}});
+      break;
+    case Type::kPost:
+      // Those from before this member came are history.
+      if (view_["state"] == "connected" && reactions_.take(event))
+        show("reactions", reactions_.latest());
+      break;
+    case Type::kMeeting:
+      follow_meeting();
+      break;
+    case Type::kMicrophoneOff:
+      shares_sound_ = false;
+      perform(Switch{Track::kAudio});
+      ++quietings_;
+      ++version_;
       break;
     case Type::kHost:
       show("host", event.name);
       break;
     case Type::kInvite:
-      if (show("invite", participant_.invite())) chat_.add("invite_changed", {});
+      if (show("invite", participant_.invite())) chat_.add("invite_changed");
       show("moderator_link", participant_.moderator_link());
       break;
     case Type::kSpeakers:
@@ -116,9 +143,40 @@ void Room::follow_members(bool mute_since_switched_on) {
   const bool was_muted = muted_ || mute_since_switched_on;
   const bool is_muted = own == members.end() ? was_muted : own->muted;
   if (!muted_ && (was_muted || is_muted)) switch_off();
-  if (was_muted && !is_muted) chat_.add("unmuted", {});
+  if (was_muted && !is_muted) chat_.add("unmuted");
   if (was_muted != is_muted) ++version_;
   muted_ = is_muted;
+  if (own != members.end()) own_ = *own;
+  follow_rights();
+}
+
+void Room::follow_meeting() {
+  meeting_ = participant_.meeting();
+  show("meeting",
+       {{"door", std::array{"open", "lobby", "locked"}.at(static_cast<size_t>(meeting_.door))},
+        {"lobby", json_of(meeting_.waiting)},
+        {"hands", meeting_.hands},
+        {"recording", meeting_.recording},
+        {"only_moderators_chat", meeting_.only_moderators_chat},
+        {"only_moderators_share", meeting_.only_moderators_share}});
+  follow_rights();
+  follow_recording();
+}
+
+// The call enforces these. The page only offers nothing that would be refused.
+void Room::follow_rights() {
+  const bool chairs = own_.moderator && !own_.stand_in;
+  show("may", {{"chat", own_.moderator || !meeting_.only_moderators_chat},
+               {"share", own_.moderator || !meeting_.only_moderators_share},
+               {"keep_order", own_.moderator},
+               {"chair", chairs}});
+}
+
+void Room::follow_recording() {
+  if (view_["state"] == "connected")
+    recording_.review(std::ranges::count(meeting_.recording, own_.name) > 0,
+                      !attendance_.is_away());
+  show("records", recording_.is_wanted());
 }
 
 // The user takes a mute to mean silence. So it switches everything off, whatever the page is doing,
@@ -130,11 +188,17 @@ void Room::switch_off() {
 }
 
 void Room::tick(Time now) {
+  now_ = now;
   attendance_.tick(now);
-  if (now < look_at_ || !attendance_.is_attended()) return;
+  if (now < look_at_ || view_["ended"] == true) return;
   look_at_ = now + kLookEvery;
-  show("stopped", json_of(participant_.stopped_video()));
-  show("banned", participant_.banned());
+  const CallStats stats = participant_.stats();
+  quality_.read(now, stats);
+  show("stopped", json_of(stats.stopped_video));
+  show("banned", stats.banned);
+  show("poor", !quality_.is_fine());
+  if (!view_["quality"].is_null()) perform(ShowQuality{true});
+  follow_recording();
 }
 
 bool Room::show(const char* key, json value) {
@@ -150,6 +214,7 @@ json Room::view(uint64_t line) const {
   result["taken"] = taken_;
   result["muted"] = muted_;
   result["mutes"] = mutes_;
+  result["quietings"] = quietings_;
   chat_.write(line, result);
   return result;
 }
@@ -161,6 +226,8 @@ std::optional<std::string> Room::next_view() {
 
 uint64_t Room::change_page() {
   perform(Switch{Track::kScreen});  // a page shares only after its user has chosen what
+  perform(Record{false});
+  perform(ShowQuality{false});
   ++version_;
   return std::exchange(taken_, 0);
 }
@@ -177,7 +244,25 @@ std::string Room::receive(std::string_view message) {
       ++version_;
     }
   }
-  return to_text({{"answer", number}, {"error", error}});
+  json answer{{"answer", number}, {"error", error}};
+  const Save* save = request && error.empty() ? std::get_if<Save>(&*request) : nullptr;
+  if (save != nullptr) answer["files"] = files(save->what);
+  return to_text(answer);
+}
+
+json Room::files(std::string_view what) const {
+  std::string date = clock_.local(clock_.unix_ms(now_));
+  std::ranges::replace_if(
+      date, [](char letter) { return letter == ' ' || letter == ':'; }, '-');
+  const auto file = [&](const std::string& title, const char* ending, const std::string& text) {
+    return json{{"name", title + "-" + date + ending}, {"text", text}};
+  };
+  if (what == "quality")
+    return json::array({file("connection", ".json", to_text(quality_.record(clock_)))});
+  Minutes minutes = minutes_;
+  for (const json& member : view_["members"]) minutes.note_present(member["name"]);
+  return json::array({file("minutes", ".txt", minutes.text(clock_)),
+                      file("minutes", ".csv", minutes.csv(clock_))});
 }
 
 std::string Room::perform(const Chat& chat) {
@@ -204,15 +289,48 @@ std::string Room::perform(const Watch& watch) {
 
 std::string Room::perform(const Switch& change) {
   const bool on = change.on && !muted_;
-  participant_.set_switch(change.track, on);
   if (change.track == Track::kAudio) show("microphone", on);
   if (change.track == Track::kVideo) show("camera", on);
+  const bool shared_sound = shares_sound_;
+  if (change.track == Track::kScreen) shares_sound_ = on && change.with_sound;
+  if (change.track != Track::kAudio) participant_.set_switch(change.track, on);
+  // A member has one stream of sound, in which the page mixes the microphone and a shared tab.
+  if (change.track == Track::kAudio || shares_sound_ != shared_sound)
+    participant_.set_switch(Track::kAudio, shares_sound_ || view_["microphone"] == true);
   return {};
 }
 
 std::string Room::perform(const Leave& /*leave*/) {
+  if (shares_sound_) perform(Switch{Track::kScreen});  // or the microphone would be stored as on
   participant_.leave();
   return {};
+}
+
+std::string Room::perform(const React& react) {
+  const std::optional<std::string> body = Reactions::body_of(react.reaction);
+  if (!body) return "there is no such reaction";
+  participant_.request(Action::kPost, *body);
+  return {};
+}
+
+std::string Room::perform(const Record& record) {
+  recording_.want(record.on);
+  follow_recording();
+  return {};
+}
+
+std::string Room::perform(const ShowQuality& panel) {
+  show("quality", panel.on ? quality_.summary(clock_) : json());
+  return {};
+}
+
+std::string Room::perform(const SetClock& clock) {
+  clock_ = WallClock(now_, clock.unix_ms, clock.utc_offset_minutes);
+  return {};
+}
+
+std::string Room::perform(const Save& save) {
+  return save.what == "minutes" || save.what == "quality" ? "" : "there is no such file";
 }
 
 }  // namespace lanternhall::room

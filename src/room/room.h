@@ -5,6 +5,10 @@
 #include "room/attendance.h"
 #include "room/chat_book.h"
 #include "room/message.h"
+#include "room/minutes.h"
+#include "room/quality/quality_log.h"
+#include "room/reactions.h"
+#include "room/recording_notice.h"
 
 namespace lanternhall::room {
 
@@ -41,20 +45,39 @@ class Room {
   std::string perform(const Watch& watch);
   std::string perform(const Switch& change);
   std::string perform(const Leave& leave);
+  std::string perform(const React& react);
+  std::string perform(const Record& record);
+  std::string perform(const ShowQuality& panel);
+  std::string perform(const SetClock& clock);
+  static std::string perform(const Save& save);
 
   void follow_members(bool mute_since_switched_on);
+  void follow_meeting();
+  void follow_rights();
+  void follow_recording();
   void switch_off();
+  nlohmann::json files(std::string_view what) const;
   // True if that is a change.
   bool show(const char* key, nlohmann::json value);
 
   Participant& participant_;
   Attendance attendance_;
   ChatBook chat_;
+  Minutes minutes_;
+  QualityLog quality_;
+  Reactions reactions_;
+  RecordingNotice recording_;
+  WallClock clock_;
+  CallMeeting meeting_;
+  CallMember own_;  // as it was last listed
   nlohmann::json view_;
   uint64_t version_ = 1;
-  uint64_t taken_ = 0;  // the number of the page's last request
-  uint64_t mutes_ = 0;  // how often one has switched the devices off
+  uint64_t taken_ = 0;      // the number of the page's last request
+  uint64_t mutes_ = 0;      // how often one has switched the devices off
+  uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;
+  bool shares_sound_ = false;
+  Time now_{};  // of the last tick
   Time look_at_ = kLongAgo;
   uint64_t version_sent_ = 0;
   uint64_t lines_sent_ = 0;
@@ -62,6 +85,5 @@ class Room {
 
 // As the page gets it. Bytes that are no UTF-8 are replaced.
 std::string to_text(const nlohmann::json& message);
-const char* word_for(CallState state);
 
 }  // namespace lanternhall::room

@@ -152,6 +152,19 @@ std::vector<ShownTrack> translated(const Showing& showing) {
   return outer;
 }
 
+std::vector<CallPath> translated(const std::vector<PathSummary>& paths) {
+  std::vector<CallPath> outer;
+  outer.reserve(paths.size());
+  const auto way = [](const PathSummary::Way& one) {
+    return CallPath::Way{one.arrived, one.lost, static_cast<uint32_t>(one.queue / 1ms)};
+  };
+  for (const PathSummary& path : paths) {
+    outer.push_back({path.name, path.direct, static_cast<uint32_t>(path.round_trip / 1ms),
+                     way(path.in), way(path.out)});
+  }
+  return outer;
+}
+
 CallStats stats_of(const CallSession& session) {
   const PeerStats inner = session.peer().stats();
   CallStats stats{.state = static_cast<CallState>(session.peer().state()),
@@ -162,13 +175,7 @@ CallStats stats_of(const CallSession& session) {
                   .banned = inner.banned};
   for (const MemberSummary& member : inner.members) stats.members.push_back(member.name);
   for (const Figure& figure : session.figures()) stats.figures.emplace(figure.name, figure.value);
-  const auto way = [](const PathSummary::Way& one) {
-    return CallPath::Way{one.arrived, one.lost, static_cast<uint32_t>(one.queue / 1ms)};
-  };
-  for (const PathSummary& path : session.peer().paths()) {
-    stats.paths.push_back({path.name, path.direct, static_cast<uint32_t>(path.round_trip / 1ms),
-                           way(path.in), way(path.out)});
-  }
+  stats.paths = translated(session.peer().paths());
   return stats;
 }
 

@@ -11,6 +11,7 @@ std::vector<CallMember> translated(const std::vector<MemberSummary>& members);
 CallMeeting translated(const MeetingState& meeting);
 std::vector<ShownTrack> translated(const Showing& showing);
 std::vector<StoppedTrack> translated(const std::vector<StoppedVideo>& stopped);
+std::vector<CallPath> translated(const std::vector<PathSummary>& paths);
 CallStats stats_of(const CallSession& session);
 
 // Whether the list of members may differ after it.

@@ -11,13 +11,20 @@ namespace {
 using namespace lanternhall;
 using nlohmann::json;
 
-constexpr std::array<std::string_view, 7> kRequests{
+constexpr std::array<std::string_view, 14> kRequests{
     R"({"do":"chat","text":"hello"})",
     R"({"do":"kick","target":"bo","id":"7"})",
     R"({"do":"transfer_host","target":"bo"})",
     R"({"do":"watch","tiles":4,"best":["bo"],"pins":["bo"]})",
     R"({"do":"microphone","on":true})",
     R"({"do":"screen","on":true})",
+    R"({"do":"screen","on":true,"sound":true})",
+    R"({"do":"door","to":"lobby"})",
+    R"({"do":"react","with":"agree"})",
+    R"({"do":"quality","on":true})",
+    R"({"do":"clock","unix_ms":1798761600000,"utc_offset_minutes":-210})",
+    R"({"do":"save","what":"minutes"})",
+    R"({"do":"save","what":"quality"})",
     R"({"do":"leave"})"};
 
 }  // namespace

@@ -163,6 +163,7 @@ def test_a_line_waits_in_sight_and_is_given_back_if_it_fails(call: Call) -> None
 def test_orders_are_plain_to_those_whom_they_concern(call: Call) -> None:
     ada, user = sit_down(call)
     bo, cy = guest(call, "bo"), guest(call, "cy")
+    user.click("[aria-label='More for cy']")
     user.click("[aria-label='Mute cy']")
     ada.wait_for("#roster .mute", "Unmute")
     user.click("[aria-label='Unmute cy']", count=2)
@@ -225,12 +226,19 @@ def test_large_tiles_are_sharp_and_a_screen_keeps_its_room(call: Call) -> None:
     user.wait_to_see("#more", "+2 not shown")
     assert len(ada.browser.texts(".tile .pin:not([hidden])")) == 3
 
+    user.click("#more")
+    user.wait_to_see("#page-number", "Page 1 of")
+    on_pages = []
+    for _ in range(int(ada.browser.texts("#page-number")[0].split()[-1])):
+        on_pages += ada.browser.texts(".tile .name")
+        user.click("#page-after")
+    assert sorted(on_pages) == ["ada", "bo", "cy", "di", "ed", "flo"]
+
 
 def test_a_picture_that_has_no_room_is_explained(call: Call) -> None:
     ada, _ = sit_down(call)
     call.speak(guest(call, "bo", uplink_kbps=400), Profile(video_kbps=900))
-    ada.wait_for("#no-room", "You cannot see bo's camera: their upload is too slow for it. "
-                 "Sound goes first.")
+    ada.wait_for("#no-room", "You cannot see bo's camera: their upload is too slow for it.")
     as_bo = ada.browser.evaluate("""Promise.all([import("./page.js"), import("./status.js")])
       .then(([{ currentView }, { noRoomNotice }]) =>
         noRoomNotice({ ...currentView(), name: "bo" }))""")
@@ -285,6 +293,7 @@ def test_the_user_is_heard_again_after_the_browsers_stop(call: Call) -> None:
 def test_remove_falls_only_on_the_person_that_it_asked_about(call: Call, namesake: bool) -> None:
     ada, user = sit_down(call)
     cy, sam = guest(call, "cy"), guest(call, "sam")
+    user.click("[aria-label='More for sam']")
     user.wait_to_see("[aria-label='Remove sam']")
     ada.browser.command("Page.enable")
     ada.browser.evaluate(
@@ -315,8 +324,14 @@ def test_the_page_has_no_barriers_whatever_it_has_to_say(call: Call) -> None:
     bo.request("promote", target="ada").acked()
     bo.request("mute", target="ada").acked()
     user.wait_to_see("#muted")
+    user.click("[aria-label='More for bo']")
     assert {"Copy link", "Leave", "Remove bo"} < set(user.controls())
     assert user.barriers() == []
+    for dialog in "moderating", "quality", "react", "menu":
+        user.click(f"#open-{dialog}")
+        assert user.barriers() == []
+        user.click(f"#{dialog} .close")
+    user.click("#open-menu")
     user.click("#open-settings")
     assert (user.controls(), user.barriers()) == (["Camera", "Done", "Microphone"], [])
 
@@ -343,6 +358,7 @@ def test_a_moderator_allows_back_someone_who_was_removed(call: Call) -> None:
     ada, user = sit_down(call)
     bo = guest(call, "bo")
     ada.browser.evaluate("window.confirm = () => true")
+    user.click("[aria-label='More for bo']")
     user.click("[aria-label='Remove bo']")
     bo.run.process.wait(PATIENCE_S)
     user.wait_to_see("#banned .name", "bo")

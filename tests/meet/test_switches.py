@@ -12,6 +12,9 @@ from harness.sitting import CAPTURING, guest, sit_down, wait_for_entry, wait_to_
 from harness.user import User
 
 pytestmark = pytest.mark.usefixtures("network")
+TONE = """<script>const sound = new AudioContext(), tone = sound.createOscillator();
+          tone.connect(sound.destination); tone.start()</script>"""
+LEVEL_AT = 17  # in an RTP packet, as decibels below the loudest
 # A browser without a screen answers its own prompts, so this holds them open until allow().
 PROMPTS = """{
   const answered = new Promise((resolve) => (window.allow = resolve));
@@ -21,7 +24,7 @@ PROMPTS = """{
     navigator.mediaDevices[name] = async (wish) => {
       await answered;
       const stream = await real(wish);
-      for (const track of stream.getTracks()) given[track.kind] = track;
+      if (name === "getUserMedia") for (const one of stream.getTracks()) given[one.kind] = one;
       return stream;
     };
   }
@@ -183,17 +186,21 @@ def test_nothing_is_said_to_be_on_while_the_browser_is_asking(call: Call) -> Non
     user.wait_until("given.audio?.readyState === 'ended'")
 
 
-def test_a_share_that_the_browser_ends_is_over_for_everyone(call: Call) -> None:
-    ada = Attendee(call, "ada", SHARES_SLIDE)
-    bo = guest(call, "bo")
+def test_a_shared_tab_is_seen_and_heard_until_the_browser_ends_it(call: Call) -> None:
+    ada = Attendee(call, "ada", SHARES_SLIDE, "autoplay-policy=no-user-gesture-required")
+    player = call.network.open_socket()
+    player.bind((call.rendezvous.machine.local_ip, 6002))
+    player.settimeout(PATIENCE_S)
+    bo = guest(call, "bo", audio_out="%s:%d" % player.getsockname())
     bo.request("watch", tiles=1).acked()
     slide = ada.browser.command("Target.createTarget", background=True,
-                                url="data:text/html,<title>Slide</title><h1>One")
+                                url="data:text/html,<title>Slide</title><h1>One" + TONE)
     wait_until(lambda: "'Slide'" in str(ada.browser.command("Target.getTargetInfo", **slide)),
                "the slide's title", PATIENCE_S)
     User(ada.browser).click("#screen")
     wait_for_labels(ada, "Mic off", "Camera off", "Stop sharing")
     wait_until(lambda: gets_screen(bo), "the screen", PATIENCE_S)
+    wait_until(lambda: player.recv(1500)[LEVEL_AT] & 127 < 40, "the tab's sound", PATIENCE_S)
     ada.browser.command("Target.closeTarget", **slide)
     wait_for_labels(ada, "Mic off", "Camera off", "Share screen")
     wait_until(lambda: not gets_screen(bo), "the share to end", PATIENCE_S)

@@ -56,9 +56,14 @@ def test_each_screen_has_only_controls_that_work_and_no_barriers(call: TabCall) 
     user.wait_to_see("#log .invite", ada.link)
     user.type("hello\n")
     user.wait_to_see("#log .chat", "hello")
+    ada.press("#text", "(www.example.org/a_(b)), javascript:go() https://a.example@b.example "
+              "and HTTP://example.org/?q=1.")
+    user.wait_to_see("#log .chat", "javascript")
+    assert ada.evaluate("[...document.links].map(({ href }) => href)") == [
+        "https://www.example.org/a_(b)", "http://example.org/?q=1"]
     assert user.controls() == [
-        "Camera off", "Copy link", "Copy moderator's link", "Delete the chat", "Devices", "Leave",
-        "Message", "Mic off", "Send", "Share screen"]
+        "Camera off", "Chair", "Connection", "Copy link", "Grid", "Leave", "Message", "Mic off",
+        "More", "People and chat", "Raise hand", "React", "Send", "Share screen"]
     assert user.barriers() == []
 
     user.click("#leave")

@@ -188,7 +188,7 @@ TEST_F(PageMembers, AMuteThatWaitsForTheServerIsShownAndSwitchesOffOnlyOnce) {
 
   ask(bo, {{"do", "microphone"}, {"on", true}});
   set_server_up(true);
-  ASSERT_THAT(bo.lines(), Contains("unmute "));
+  ASSERT_THAT(bo.lines(), Contains("unmute bo"));
   EXPECT_TRUE(bo.session().devices().microphone);
   EXPECT_THAT(bo.lines(), Contains("unmuted ").Times(1));
 }
@@ -221,6 +221,19 @@ TEST_F(PageMembers, ABanIsListedUntilItIsLifted) {
   EXPECT_EQ(ada.view()["banned"], json{"bo"});
   ask(ada, {{"do", "unban"}, {"target", "bo"}});
   EXPECT_EQ(ada.view()["banned"], json::array());
+}
+
+TEST_F(PageMembers, ANewcomerSeesTheHandsAndTheRecordingButNoOldReaction) {
+  Page& ada = join("ada");
+  Page& bo = join("bo");
+  for (Page* page : {&bo, &ada}) ask(*page, {{"do", "raise_hand"}});
+  ask(bo, {{"do", "record"}, {"on", true}});
+  ask(bo, {{"do", "react"}, {"with", "agree"}});
+  EXPECT_EQ(ada.view()["reactions"].size(), 1);
+  const json view = join("cy").view();
+  EXPECT_EQ(view["meeting"]["hands"], (json{"bo", "ada"}));
+  EXPECT_EQ(view["meeting"]["recording"], json{"bo"});
+  EXPECT_EQ(view["reactions"], json::array());
 }
 
 TEST_F(PageMembers, OneWhoIsRefusedKeepsTheReason) {

@@ -12,9 +12,9 @@ struct RecordingParticipant final : Participant {
   std::string invite() const override { return invitation; }
   std::string moderator_link() const override { return {}; }
   std::vector<CallMember> members() const override { return listed; }
-  std::vector<std::string> banned() const override { return {}; }
+  CallMeeting meeting() const override { return rules; }
+  CallStats stats() const override { return {.stopped_video = stopped}; }
   std::vector<ShownTrack> showing() const override { return {}; }
-  std::vector<StoppedTrack> stopped_video() const override { return stopped; }
   std::vector<uint32_t> layers_kbps(Track /*track*/) const override { return {}; }
   bool microphone_on() const override { return on.contains(Track::kAudio); }
   bool camera_on() const override { return on.contains(Track::kVideo); }
@@ -45,6 +45,7 @@ struct RecordingParticipant final : Participant {
 
   std::string invitation = "first";
   std::vector<CallMember> listed;
+  CallMeeting rules;
   std::vector<StoppedTrack> stopped;
   std::vector<std::tuple<Action, std::string, uint64_t>> requests;
   std::vector<std::pair<Track, int>> sent;

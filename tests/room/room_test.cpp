@@ -99,7 +99,7 @@ TEST_F(RoomTest, ALineWaitsUntilItsFateIsKnownAndComesBackIfRefused) {
   EXPECT_THAT(view()["waiting"], IsEmpty());
   EXPECT_THAT(kinds_of_lines(), ElementsAre("unsent"));
   EXPECT_EQ(view()["lines"][0]["text"], "two");
-  EXPECT_EQ(view()["lines"][0]["why"], "too long");
+  EXPECT_EQ(view()["lines"][0]["why"], "Too long.");
 }
 
 TEST_F(RoomTest, AHundredLinesMayWait) {
@@ -182,6 +182,70 @@ TEST_F(RoomTest, TheFirstEndingSaysWhy) {
   room.on_event({Type::kEnded});
   EXPECT_EQ(view()["ended"], true);
   EXPECT_EQ(view()["why"], "the name is taken");
+}
+
+TEST_F(RoomTest, ANoticeIsOnePlainSentenceAndKeepsTheCallsOwnReason) {
+  for (const auto& [why, notice] : std::map<std::string, std::string_view>{
+           {"a majority of the call's voters cannot be reached", kCutOff},
+           {"it broke. Use `reopen`", kCutOff},
+           {"the rendezvous is full, so wait",
+            "The meeting's server is full, so nobody can join just now."},
+           {"the call is full", "The call is full."},
+           {"", ""}}) {
+    room.on_event({.type = Type::kState, .text = why});
+    EXPECT_EQ(view()["notice"], std::string(notice));
+    EXPECT_EQ(view()["why"], why);
+  }
+}
+
+TEST_F(RoomTest, ASharedTabIsHeardWithoutTheMicrophoneUntilItEndsOrIsMuted) {
+  const json share{{"do", "screen"}, {"on", true}, {"sound", true}};
+  ask({{"do", "microphone"}, {"on", false}});
+  for (const auto& stop : std::vector<std::function<void()>>{
+           [&] {
+             ask({{"do", "screen"}, {"on", false}});
+           },
+           [&] { room.change_page(); }, [&] { room.on_event({Type::kMicrophoneOff}); },
+           [&] {
+             ask({{"do", "leave"}});
+           }}) {
+    ask(share);
+    EXPECT_TRUE(ada.microphone_on());
+    EXPECT_EQ(view()["microphone"], false);
+    stop();
+    EXPECT_FALSE(ada.microphone_on());
+  }
+}
+
+TEST_F(RoomTest, ARecordingIsAnnouncedAgainAfterADropAndWithdrawnWithItsPage) {
+  Time now{};
+  uint64_t index = 0;
+  const auto announce = [&](std::vector<std::string> names) {
+    room.on_event({.type = Type::kAcked, .index = ++index, .request = ada.requests.size()});
+    room.tick(now += 2s);
+    room.on_event({.type = Type::kRecording, .index = index});
+    ada.rules.recording = std::move(names);
+    room.on_event({Type::kMeeting});
+  };
+  room.attendance().arrive();
+  list({{.name = "ada"}});
+  room.on_event({.type = Type::kState, .state = CallState::kConnected});
+  ask({{"do", "record"}, {"on", true}});
+  announce({"ada"});
+  announce({});
+  announce({"ada"});
+  room.attendance().depart(now);
+  room.tick(now += 2s);
+  const auto on = FieldsAre(Action::kRecording, "on", 0);
+  EXPECT_THAT(ada.requests, ElementsAre(on, on, FieldsAre(Action::kRecording, "off", 0)));
+}
+
+TEST_F(RoomTest, OtherApplicationsPostsAreNoReactions) {
+  room.on_event({.type = Type::kState, .state = CallState::kConnected});
+  for (const char* body : {"", "\xff", "[1]", R"({"reaction":1})", R"({"reaction":"a]"})"})
+    room.on_event({.type = Type::kPost, .text = body});
+  EXPECT_THAT(view()["reactions"], IsEmpty());
+  EXPECT_THAT(kinds_of_lines(), IsEmpty());
 }
 
 TEST_F(RoomTest, AStoppedPictureIsSeenWithinASecond) {

@@ -13,7 +13,7 @@ from .clock import PATIENCE_S, wait_until
 from .network import Network
 
 _FLAGS = """headless disable-gpu disable-quic no-first-run disable-background-networking
-    disable-component-update disable-sync disable-dev-shm-usage hide-scrollbars mute-audio
+    disable-component-update disable-sync disable-dev-shm-usage hide-scrollbars
     remote-debugging-pipe use-fake-device-for-media-stream""".split()
 # With this flag it refuses the devices, and a share is of a real tab with that title.
 SHARES_SLIDE = "auto-select-tab-capture-source-by-title=Slide"
@@ -25,6 +25,8 @@ class Browser:
         # In a user namespace of its own the browser is root, and refuses its sandbox there.
         sandbox = ["no-sandbox"] * (network.isolated or os.geteuid() == 0)
         usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (permits and SHARES_SLIDE not in flags)
+        # A muted tab would be shared as silence.
+        usual.append("disable-audio-output" if SHARES_SLIDE in flags else "mute-audio")
         words = [f"--{flag}" for flag in (*usual, *sandbox, *flags, f"user-data-dir={folder}")]
         command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", shutil.which("chromium")]
         self.process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)

@@ -113,6 +113,7 @@ class Tab(Peer, Viewer):
         self._turn = threading.RLock()  # with the browser
         self._requests_in_run = 0
         self.preview_s = 0.0  # before it presses Join
+        self.downloads = self.state_dir / "Downloads"
         self.start_browser()
 
     def start_browser(self) -> None:
@@ -131,6 +132,8 @@ class Tab(Peer, Viewer):
                                    "disable-features=AsyncDns",
                                    self._camera or "deny-permission-prompts",
                                    permits=bool(self._camera))
+            self.browser.command("Browser.setDownloadBehavior", behavior="allow",
+                                 downloadPath=str(self.downloads))
 
     def evaluate(self, expression: str) -> Any:
         with self._turn:
@@ -279,10 +282,10 @@ class TabCall(Call):
             tab.stop() if tab.runs else tab.signal(signal.SIGKILL)
         super().__exit__()
 
-    def open_browser(self, kind: str, network: Network | None = None) -> Tab:
+    def open_browser(self, kind: str, network: Network | None = None, name: str = "") -> Tab:
         """`kind` is "chromium" or "firefox". It joins nothing yet."""
-        tab = Tab(NAMES[len(self.tabs)], kind, self.folder, network or self.network, self._pump,
-                  self._ledger, self.server.url, self.camera)
+        tab = Tab(name or NAMES[len(self.tabs)], kind, self.folder, network or self.network,
+                  self._pump, self._ledger, self.server.url, self.camera)
         self.tabs.append(tab)
         return tab
 

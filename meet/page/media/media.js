@@ -24,6 +24,8 @@ const tracks = { microphone: null, camera: null, screen: null };
 const grabbers = new Map();
 /** @type {((rows: Row[]) => void)[]} */
 const awaitingRows = [];
+/** @type {MediaStreamTrack | null} */
+let sharedSound = null;
 let down = false;
 let failed = false;
 /** @type {{ onChange(): void, onTrouble(text: string): void }} */
@@ -68,6 +70,12 @@ function framesOf(number, track) {
   return undefined;
 }
 
+function sendSound() {
+  const inputs = [tracks.microphone, sharedSound].flatMap((track) => (track?.readyState === "live" ? [track] : []));
+  sound.setInputs(inputs);
+  tell({ kind: "sending", track: TRACKS.indexOf("microphone"), on: inputs.length > 0 });
+}
+
 export const media = {
   /** Call this inside the user's click. */
   wake() {
@@ -90,20 +98,25 @@ export const media = {
    * With null the device is released, so that its light goes out.
    * @param {Device} device
    * @param {MediaStreamTrack | null} track
+   * @param {MediaStreamTrack | null} itsSound a screen's, which goes out mixed with the microphone's
    */
-  async send(device, track) {
+  async send(device, track, itsSound = null) {
     const number = TRACKS.indexOf(device);
     tracks[device]?.stop();
     tracks[device] = track;
     grabbers.get(number)?.close();
     grabbers.delete(number);
-    if (device === "microphone") sound.setMicrophone(track);
-    const frames = track && device !== "microphone" ? framesOf(number, track) : undefined;
+    if (device === "microphone") return sendSound();
+    if (device === "screen" && sharedSound !== (sharedSound = itsSound)) sendSound();
+    const frames = track ? framesOf(number, track) : undefined;
     tell({ kind: "sending", track: number, on: Boolean(track), frames }, frames ? [frames] : []);
   },
 
   /** @param {Device} device */
   sent: (device) => tracks[device],
+  sharesSound: () => sharedSound?.readyState === "live",
+  /** @type {Sound["tap"]} */
+  tap: (onStream) => sound.tap(onStream),
   /** Whether the browser waits for a click before it plays or records. */
   isHeld: () => sound.isHeld,
   /** Whether the way to the member is lost. */

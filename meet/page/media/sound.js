@@ -9,10 +9,14 @@ export class Sound {
   #context;
   /** @type {AudioWorkletNode | undefined} */
   #card;
-  /** @type {MediaStreamTrack | null} */
-  #microphone = null;
-  /** @type {MediaStreamAudioSourceNode | undefined} */
-  #source;
+  /** @type {MediaStreamTrack[]} */
+  #inputs = [];
+  /** @type {MediaStreamAudioSourceNode[]} */
+  #sources = [];
+  /** @type {MediaStreamAudioDestinationNode | undefined} */
+  #tap;
+  /** @type {((sound: MediaStream) => void) | null} */
+  #onTap = null;
   #timer = 0;
   #lastTime = 0;
   #stillLooks = 0;
@@ -39,14 +43,30 @@ export class Sound {
     if (!["running", "closed"].includes(this.#context.state)) this.#context.resume().catch(() => {});
   }
 
-  /** @param {MediaStreamTrack | null} track */
-  setMicrophone(track) {
-    this.#microphone = track;
-    this.#source?.disconnect();
-    this.#source = undefined;
-    if (!track || !this.#card) return;
-    this.#source = this.#context?.createMediaStreamSource(new MediaStream([track]));
-    this.#source?.connect(this.#card);
+  /** @param {MediaStreamTrack[]} tracks which the others hear as one */
+  setInputs(tracks) {
+    this.#inputs = tracks;
+    for (const source of this.#sources.splice(0)) source.disconnect();
+    if (!this.#context || !this.#card) return;
+    for (const track of tracks) {
+      const source = this.#context.createMediaStreamSource(new MediaStream([track]));
+      source.connect(this.#card);
+      if (this.#tap) source.connect(this.#tap);
+      this.#sources.push(source);
+    }
+  }
+
+  /** @param {((sound: MediaStream) => void) | null} onStream gets all that is played and sent, anew with each AudioContext */
+  tap(onStream) {
+    this.#onTap = onStream;
+    if (this.#tap) this.#card?.disconnect(this.#tap);
+    this.#tap = undefined;
+    if (onStream && this.#context && this.#card) {
+      this.#tap = this.#context.createMediaStreamDestination();
+      this.#card.connect(this.#tap);
+      onStream(this.#tap.stream);
+    }
+    this.setInputs(this.#inputs);
   }
 
   close() {
@@ -66,7 +86,7 @@ export class Sound {
       const { port1, port2 } = new MessageChannel();
       this.#card.port.postMessage(null, [port1]);
       this.#listener.onCard(port2, context.sampleRate);
-      this.setMicrophone(this.#microphone);
+      this.tap(this.#onTap);
     }).catch(() => isCurrent() && this.#listener.onFailure());
     return context;
   }
@@ -79,7 +99,7 @@ export class Sound {
     this.#lastTime = currentTime;
     if (state === "running" && this.#stillLooks >= STALLED_AFTER_LOOKS) {
       this.#context.close();
-      this.#context = this.#card = undefined;
+      this.#context = this.#card = this.#tap = undefined;
       this.#stillLooks = 0;
     }
     this.wake();

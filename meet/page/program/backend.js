@@ -33,6 +33,7 @@ export const backend = {
   invitationIn: ({ invite }) => invite,
   endings: {
     left: { advice: AGAIN },
+    closed: { advice: AGAIN },
     replaced: { again: true },
     stopped: { title: "lanternhall-meet has stopped", advice: AGAIN },
   },

@@ -1,0 +1,71 @@
+// One recording: everyone's sound and the stage, coded by the browser into one file.
+
+import { media } from "../media/media.js";
+import { shelf } from "./shelf.js";
+import { Stage } from "./stage.js";
+
+const PART_MS = 2000;
+const RATES = { videoBitsPerSecond: 1_200_000, audioBitsPerSecond: 64_000, videoKeyFrameIntervalDuration: 5000 };
+
+export const mimeType = ["video/webm;codecs=vp8,opus", "video/mp4"].find((type) => window.MediaRecorder?.isTypeSupported(type));
+
+export class Recorder {
+  began = Date.now();
+  /** @type {Blob[]} the last parts, if the browser would not store them. That ends the recording */
+  unstored = [];
+  /** Settles once every part is stored, however the recording has ended. */
+  finished;
+  // The page may replace its own AudioContext, and a recording cannot change its tracks.
+  #mixer = new AudioContext();
+  #stage;
+  #coder;
+  #parts = 0;
+  #storing = Promise.resolve();
+  #onStop = () => {};
+  #stopped = false;
+
+  /** @param {() => import("../tiles.js").Tile[]} tiles */
+  constructor(tiles) {
+    this.#stage = new Stage(tiles);
+    const mix = this.#mixer.createMediaStreamDestination();
+    media.tap((sound) => this.#mixer.createMediaStreamSource(sound).connect(mix));
+    this.#coder = new MediaRecorder(new MediaStream([this.#stage.track, ...mix.stream.getTracks()]), { mimeType, ...RATES });
+    this.#coder.ondataavailable = ({ data }) => (this.#storing = this.#storing.then(() => this.#store(data)));
+    const stopped = new Promise((resolve) => (this.#coder.onstop = this.#onStop = () => resolve(null)));
+    const closed = stopped.then(() => this.#close());
+    this.finished = shelf.hide(this.began, closed).catch(() => closed);
+  }
+
+  /** @param {boolean} announced Nothing is recorded unless the others are being told so. */
+  follow(announced) {
+    const { state } = this.#coder;
+    if (this.#stopped) return;
+    if (announced && state === "inactive") this.#coder.start(PART_MS);
+    if (announced && state === "paused") this.#coder.resume();
+    if (!announced && state === "recording") this.#coder.pause();
+  }
+
+  stop() {
+    if (this.#stopped) return;
+    this.#stopped = true;
+    if (this.#coder.state === "inactive") this.#onStop();
+    else this.#coder.stop();
+  }
+
+  /** @param {Blob} part */
+  async #store(part) {
+    if (part.size === 0) return;
+    const stored = this.unstored.length === 0 && await shelf.add(this.began, this.#parts++, part).then(() => true, () => false);
+    if (stored) return;
+    this.unstored.push(part);
+    this.stop();
+  }
+
+  #close() {
+    this.#stopped = true;
+    media.tap(null);
+    this.#mixer.close();
+    this.#stage.close();
+    return this.#storing;
+  }
+}

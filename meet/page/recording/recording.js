@@ -1,0 +1,72 @@
+// The Record button, the notice that everyone gets, and the recordings that this browser keeps.
+
+import { addLine, complain, request } from "../chat.js";
+import { byId, reconcile, say, setButton, setText } from "../elements.js";
+import { act } from "../requests.js";
+import { download } from "../saving.js";
+import { tilesToRecord } from "../tiles.js";
+import { mimeType, Recorder } from "./recorder.js";
+import { shelf } from "./shelf.js";
+
+/** @type {Recorder | null} */
+let recorder = null;
+let asked = 0; // the number of the request that announces it
+/** @type {import("../tiles.js").Tile[]} */
+let tiles = [];
+
+/**
+ * @param {number} began
+ * @param {Blob[]} unstored
+ */
+async function save(began, unstored = []) {
+  const parts = [...await shelf.read(began).catch(() => []), ...unstored];
+  const type = mimeType?.split(";")[0] ?? "";
+  const date = new Date(began).toLocaleString("sv").replace(/\D/g, "-"); // Sweden's order sorts
+  if (parts.length > 0) download(`recording-${date}.${type.split("/")[1]}`, new Blob(parts, { type }));
+}
+
+// A page cannot tell whether a download has succeeded, so only the user deletes the browser's copy.
+async function drawKept() {
+  const kept = await shelf.list().catch(() => []);
+  reconcile(byId("kept"), "recording", kept.map((began) => ({ key: String(began), began })), (row, { began }) => {
+    const which = `recording of ${new Date(began).toLocaleString([], { dateStyle: "medium", timeStyle: "short" })}`;
+    setText(row, "span", `This browser keeps a copy of your ${which}.`);
+    setButton(row, ".save", { label: `Save the ${which}`, onPress: () => save(began) });
+    setButton(row, ".discard", { label: `Delete the ${which}`,
+      onPress: () => confirm("Delete this browser's copy? A file that you have saved stays.") && shelf.discard(began).then(drawKept) });
+  });
+}
+
+async function record() {
+  const own = (recorder = new Recorder(() => tiles));
+  const announcing = act({ do: "record", on: true });
+  asked = announcing.number;
+  announcing.catch(complain);
+  onbeforeunload = (event) => event.preventDefault();
+  await own.finished;
+  onbeforeunload = null;
+  recorder = null;
+  request({ do: "record", on: false });
+  if (own.unstored.length > 0) addLine({ kind: "notice", text: "The recording has stopped, because this browser will store no more of it." });
+  await save(own.began, own.unstored);
+  await drawKept();
+}
+
+/** @param {import("../types.js").View} view */
+export function drawRecording(view) {
+  const { recording } = view.meeting;
+  const announced = recording.includes(view.name);
+  const who = new Intl.ListFormat("en").format(recording.map((name) => (name === view.name ? "you" : `\u2068${name}\u2069`)));
+  const waiting = recorder && !announced ? "Your recording waits until the others have been told of it." : "";
+  say(byId("recorded"), who ? `This meeting is being recorded by ${who}.` : waiting);
+  say(byId("record"), !mimeType ? "" : recorder ? "Stop recording and save" : "Record the meeting");
+  if (!recorder || view.taken < asked) return;
+  tiles = tilesToRecord(view);
+  if (view.records) recorder.follow(announced);
+  else recorder.stop();
+}
+
+export const stopRecording = () => recorder?.stop();
+
+byId("record").onclick = () => (recorder ? recorder.stop() : record().catch(complain));
+drawKept();

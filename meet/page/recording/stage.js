@@ -1,0 +1,79 @@
+// The picture of a recording: the gallery's large tiles, each with its name.
+
+import { fit } from "../gallery.js";
+
+/** @import { Tile } from "../tiles.js" */
+
+const WIDTH = 1280;
+const HEIGHT = 720;
+
+export class Stage {
+  #canvas = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
+  #pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d", { alpha: false }));
+  // A hidden page's own timers run once a second.
+  #clock = new Worker(new URL("worker/clock.js", import.meta.url), { type: "module" });
+  #own = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
+  #tiles;
+  track = this.#canvas.captureStream().getVideoTracks()[0];
+
+  /** @param {() => Tile[]} tiles */
+  constructor(tiles) {
+    this.#tiles = tiles;
+    this.#clock.onmessage = () => {
+      this.#clock.postMessage(null);
+      this.#draw();
+    };
+    this.#clock.postMessage(null);
+  }
+
+  close() {
+    this.#clock.terminate();
+    this.track.stop();
+    this.#own.srcObject = null;
+  }
+
+  /** @param {MediaStreamTrack} track the user's own camera or screen. The stage never has both */
+  #play(track) {
+    if (/** @type {MediaStream | null} */ (this.#own.srcObject)?.getTracks()[0] !== track) {
+      this.#own.srcObject = new MediaStream([track]);
+      this.#own.play().catch(() => {});
+    }
+    return this.#own;
+  }
+
+  #draw() {
+    const tiles = this.#tiles();
+    const { width, height, columns } = fit(tiles.length, WIDTH, HEIGHT, 0);
+    const top = (HEIGHT - height * Math.ceil(tiles.length / columns)) / 2;
+    const left = (WIDTH - width * columns) / 2;
+    this.#pen.fillStyle = "#14161b";
+    this.#pen.fillRect(0, 0, WIDTH, HEIGHT);
+    tiles.forEach((tile, at) => {
+      this.#pen.translate(left + width * (at % columns), top + height * Math.floor(at / columns));
+      this.#drawTile(tile, width, height);
+      this.#pen.resetTransform();
+    });
+  }
+
+  /**
+   * @param {Tile} tile
+   * @param {number} width
+   * @param {number} height
+   */
+  #drawTile({ name, track, canvas }, width, height) {
+    const pen = this.#pen;
+    const video = track && this.#play(track);
+    const picture = video || canvas;
+    const [across, down] = video ? [video.videoWidth, video.videoHeight] : [canvas?.width, canvas?.height];
+    if (!picture || !across || !down) {
+      Object.assign(pen, { fillStyle: "#eceef2", font: `${height / 8}px system-ui`, textAlign: "center" });
+      return pen.fillText(name, width / 2, height / 2, 0.9 * width);
+    }
+    const scale = Math.min(width / across, height / down);
+    pen.drawImage(picture, (width - across * scale) / 2, (height - down * scale) / 2, across * scale, down * scale);
+    Object.assign(pen, { fillStyle: "#000d", font: "20px system-ui", textAlign: "left" });
+    pen.fillRect(0, height - 32, Math.min(pen.measureText(name).width + 20, width), 32);
+    pen.fillStyle = "#eceef2";
+    return pen.fillText(name, 10, height - 9, width - 20);
+  }
+}

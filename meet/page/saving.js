@@ -1,0 +1,33 @@
+// Puts the room's files in the user's downloads.
+
+import { complain } from "./chat.js";
+import { all, byId } from "./elements.js";
+import { act } from "./requests.js";
+
+/** @type {import("./types.js").View["files"]} what the room left when it ended */
+let left;
+
+/**
+ * @param {string} name
+ * @param {Blob} content
+ */
+export function download(name, content) {
+  const STARTS_WITHIN_MS = 60_000;
+  const href = URL.createObjectURL(content);
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(URL.revokeObjectURL, STARTS_WITHIN_MS, href);
+}
+
+/** @param {import("./types.js").View["files"]} files */
+export function keepFiles(files) {
+  left = files;
+  byId("keepsakes").hidden = !files;
+}
+
+/** @param {string} what */
+async function save(what) {
+  const files = left?.[what] ?? (await act({ do: "save", what })).files ?? [];
+  for (const { name, text } of files) download(name, new Blob([text], { type: "application/octet-stream" }));
+}
+
+for (const button of all("[data-saves]")) button.onclick = () => save(button.dataset.saves ?? "").catch(complain);

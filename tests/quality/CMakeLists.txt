@@ -1,0 +1,1 @@
+lanternhall_test(quality_tests lanternhall_room lanternhall_story)
