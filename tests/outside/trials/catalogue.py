@@ -4,7 +4,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from tests.outside.trials import (duties, figures, histories, inputs, invites, kicks, limits,
-                                  lives, meetings, moderators, outages, paths, senders, wire)
+                                  lives, meetings, moderators, order, outages, paths, senders,
+                                  wire)
 from tests.outside.trials.fault import (Fault, clear_text, forgotten, hasty_sleep, lax_invite,
                                         leaked_invite, lost_identity, option, printed, read_as,
                                         without_field)
@@ -39,6 +40,10 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(moderators.stand_in, read_as("di was let promote", b'"promote"', b'"unmute"')),
     Trial(moderators.stand_in_for_the_dead, printed("too soon", "bo", 0, kind="leave"), False),
     Trial(moderators.leaving_escapes_nothing, read_as("troll got in", b'"kick"', b'"mute"')),
+    Trial(order.one_queue_of_hands, printed("another queue", "late", 0, event="meeting"), False),
+    Trial(order.missed_mute_of_all, read_as("escaped the mute", b'"mute_all"', b'"hand"'), False),
+    Trial(order.limits_outlast_hosts, read_as("let chat", b'"moderators"', b'"everyone"'), False),
+    Trial(order.end_for_all, printed("di was not told", "di", 0, kind="end"), False),
     Trial(limits.held_requests, read_as("once and in order", b'"#7"', b'"#6"')),
     Trial(limits.slow_reader, printed("skipped index", "ada", 0, text="behind the flood")),
     Trial(limits.absent_reader, printed("skipped index", "ada", 0, text="behind the flood"), False),
@@ -81,6 +86,7 @@ OF_MEMBERS = {
 OF_BOTH = {
     histories.right_disk, histories.old_disk_in_company, histories.old_disk_alone,
     histories.forked_call, meetings.next_meeting, meetings.kick_by_the_last_leaver,
+    order.one_queue_of_hands, order.end_for_all,
 }
 
 
