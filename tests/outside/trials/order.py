@@ -9,6 +9,8 @@ from tests.outside.trials.stage import (Stage, assert_heard, assert_one_log, ass
                                         assert_whole)
 
 GUESTS = ("bo", "cy", "di", "eve", "flo")
+FORBIDDEN: dict[str, Json] = {"chat": {"text": "heckle"}, "who_may_chat": {"to": "everyone"},
+                              "mute_all": {}, "end": {}}
 
 
 def _replace_host(stage: Stage, peers: dict[str, Peer], victim: str) -> None:
@@ -83,8 +85,7 @@ def limits_outlast_hosts(stage: Stage) -> None:
     _replace_host(stage, peers, "bo")
     for name in GUESTS[:3]:
         guest = peers[name]
-        for do, fields in (("chat", {"text": "heckle"}), ("who_may_chat", {"to": "everyone"}),
-                           ("mute_all", {}), ("end", {})):
+        for do, fields in FORBIDDEN.items():
             answer = guest.answer(guest.request(do, **fields))
             assert answer["event"] == "refused", f"{name} was let {do}"
     stage.children[0].kill()
