@@ -51,7 +51,8 @@ void Reporter::on_event(const CallEvent& event) {
 void Reporter::tell_state(const CallEvent& event) {
   const std::string state = word_for(event.state);
   const bool connected = event.state == CallState::kConnected;
-  const bool waits = !event.text.empty() && event.state < CallState::kLeft;
+  const bool waits =
+      event.state == CallState::kWaiting || (!event.text.empty() && event.state < CallState::kLeft);
   print_line(event.text.empty() ? state : state + ": " + event.text);
   if ((connected || waits) && !std::exchange(url_told_, true)) print_line("Open " + url_);
   if (connected && !std::exchange(invite_told_, true)) {

@@ -6,6 +6,7 @@
 
 #include "check/meters/paths.h"
 #include "check/meters/strike_meter.h"
+#include "check/rules/chair_rules.h"
 #include "check/rules/hostless_rules.h"
 #include "check/rules/liveness_rules.h"
 #include "check/rules/log_rules.h"
@@ -39,7 +40,8 @@ class CallObserver::Parts {
       member.*flag = value;
     }
     // Those who have yet to hear of its kick still have such a host.
-    call.network.set_awake(seat, member.awake() && (!member.shunned || member.hosting != 0));
+    call.network.set_awake(
+        seat, member.awake() && !member.outside && (!member.shunned || member.hosting != 0));
     if (is_live && !was_live) liveness.on_live(seat);
     media.update(seat);
     review_hosts();
@@ -58,6 +60,16 @@ class CallObserver::Parts {
       if (shunned && call.members[seat].local)
         ++call.results.excused["owed no media or host, since its kick waits to be saved"];
       set(seat, &Member::shunned, shunned);
+    }
+  }
+
+  void review_door() {
+    for (Seat seat = 0; seat < call.seats(); ++seat) {
+      const bool outside = chair.is_outside(seat);
+      if (outside == call.members[seat].outside) continue;
+      if (outside && call.members[seat].local)
+        ++call.results.excused["owed no media or host, since the door keeps it out"];
+      set(seat, &Member::outside, outside);
     }
   }
 
@@ -113,6 +125,7 @@ class CallObserver::Parts {
   SourceRules sources{call};
   RoleRules roles{call};
   LogRules log{call};
+  ChairRules chair{call};
   LivenessRules liveness{call, log};
   HostlessRules hostless{call, log};
   MediaMeter media{call};
@@ -141,6 +154,7 @@ void CallObserver::add_member(Seat seat, const MemberTruth& member) {
     parts.sources.add_seat();
     parts.hostless.add_seat();
     parts.log.add_seat();
+    parts.chair.add_seat();
     parts.liveness.add_seat();
     parts.media.add_seat();
     parts.strikes.add_seat();
@@ -158,6 +172,7 @@ void CallObserver::started(Time now, Seat seat, Disk disk) {
   member.lost_disk |= disk != Disk::kIntact;
   parts.call.network.on_started(seat);
   parts.log.on_started(seat, disk);
+  parts.chair.on_started(seat);
   parts.media.on_started(seat);
   parts.set(seat, &Member::running, true);
 }
@@ -263,6 +278,7 @@ void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
 
 void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   Parts& parts = parts_->at(now);
+  parts.chair.on_event(seat, event);
   if (const auto* changed = std::get_if<StateChanged>(&event)) parts.on_state(seat, changed->state);
   if (const auto* host = std::get_if<HostChanged>(&event)) {
     parts.call.members[seat].named_host = parts.call.seat_named(host->name);
@@ -289,6 +305,7 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
 void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
   Parts& parts = parts_->at(now);
   CallState& call = parts.call;
+  parts.chair.on_received(seat, "media");
   const std::optional<Stamp>& stamp = delivery.stamp;
   if (!stamp || stamp->speaker >= call.seats() ||
       (stamp->floor >= call.truth.floors && stamp->floor != kNoFloor) ||
@@ -324,6 +341,7 @@ void CallObserver::overhear(Time now, Seat seat, const Sealed& fact) {
   Parts& parts = parts_->at(now);
   const Seat receiver = parts.sources.receiver_of(fact.link);
   if (receiver == kNoSeat) return;
+  parts.chair.on_received(receiver, "media");
   if (parts.log.has_kicked(seat, receiver)) [[unlikely]] {
     parts.call.violated(Violation::kWrongMedia, seat,
                         "sent {}'s media to {} after applying its kick",
@@ -352,12 +370,15 @@ void CallObserver::on_uplink_load(Time now, Seat seat, uint64_t total_bytes, uin
 void CallObserver::on_control_received(Time now, Seat seat, Seat from) {
   Parts& parts = parts_->at(now);
   parts.strikes.on_control(seat);
+  parts.chair.on_datagram(seat, from);
   parts.call.network.on_arrival(from, seat, now);
 }
 
 void CallObserver::tick(Time now) {
   Parts& parts = parts_->at(now);
   parts.review_unsaved_kicks();
+  parts.chair.tick();
+  parts.review_door();
   parts.call.network.tick(now);
   parts.roles.tick();
   parts.uplinks.tick();

@@ -168,6 +168,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   }
 
   void on_rejected(const Rejection& rejection) override { log.on_rejected(rejection); }
+  void on_welcomed() override { log.on_welcomed(); }
+  void on_visitor(const control::Seat& run, std::string_view name) override {
+    log.on_visitor(run, name);
+  }
 
   bool write_early_message(MemberId stranger, bool is_listed, Message& message) override {
     return log.knock_ahead(stranger, is_listed, message);

@@ -23,6 +23,12 @@ void Status::begin() {
 }
 
 void Status::review() {
+  if (call_.waits && links_.reaches_rendezvous()) {
+    started_ = in_touch_at_ = context_.now;
+    return announce(PeerState::kWaiting);
+  }
+  if (state_ == PeerState::kWaiting)
+    announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);
   note_arrivals();
   note_host();
   announce(derive());

@@ -44,7 +44,7 @@ class Status {
   const HostTrouble& trouble_;
   const tree::Upstream& upstream_;
 
-  const Time started_ = context_.now;
+  Time started_ = context_.now;  // or it last waited in the lobby
   Time fresh_at_ = kLongAgo;     // the last fresh packet came
   Time fresh_since_ = kLongAgo;  // without a break
   Time fed_at_ = kLongAgo;       // the root sent the last packet of a steady flow

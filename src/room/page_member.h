@@ -34,7 +34,7 @@ class PageMember final : private CallSession::Listener, private Participant {
   void on_media(std::string_view speaker, const rtp::Delivery& delivery) override;
 
   std::string name() const override { return session_.name(); }
-  std::string invite() const override { return link_fragment(session_.invite()); }
+  std::string invite() const override { return meeting_fragment(session_.invite()); }
   std::string moderator_link() const override { return session_.moderator_link(); }
   std::vector<CallMember> members() const override;
   CallMeeting meeting() const override;

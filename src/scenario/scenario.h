@@ -92,6 +92,8 @@ struct CallGroup {
   uint32_t max_children = 8;
   double chat_per_min = 2;
   double orders_per_min = 0.5;
+  double chairing_per_min = 0;
+  bool first_invite = false;  // newcomers have the link that was published, whoever is kicked since
   double joins_per_min = 0;
   double leaves_per_min = 0;
   double crashes_per_min = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/crypto/members_code.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -207,12 +208,18 @@ void CallSession::request_keyframe(Time now, uint32_t ssrc) {
     peer_.request_keyframe(advance(now), speaker);
 }
 
+Invite CallSession::invite() const {
+  Invite shown = invite_;
+  if (is_members_code(shown.code)) shown.code.reset();
+  return shown;
+}
+
 std::string CallSession::moderator_link() const {
   const bool moderates =
       std::ranges::any_of(peer_.stats().members, [this](const MemberSummary& member) {
         return member.id == peer_.id() && member.moderator && !member.stand_in;
       });
-  return moderates ? moderators_fragment(invite_, identity_) : "";
+  return moderates ? moderators_fragment(invite(), identity_) : "";
 }
 
 std::string CallSession::id_of(const HistoryBegan& history) const {
@@ -274,9 +281,11 @@ void CallSession::announce(const Event& event) {
     switched_on_since_foretold_ = false;
   if (const auto* advice = std::get_if<SendAdvice>(&event)) outgoing_.follow(*advice);
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
+    const Invite shown = invite();
     invite_.secret = replaced->call_secret;
     invite_.code = replaced->code;
     invite_.version = kInviteVersion;
+    if (invite() == shown) return;
   }
   if (ends_session(event) && !std::exchange(ended_, true)) end(event);
   listener_.on_event(event);

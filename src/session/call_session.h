@@ -92,8 +92,8 @@ class CallSession final : private Driver {
   void accept_extensions(rtp::ExtensionIds ids) { incoming_.accept_extensions(std::move(ids)); }
 
   const std::string& name() const { return name_; }
-  // See to_string() and link_fragment().
-  const Invite& invite() const { return invite_; }
+  // What may be passed on. See to_string() and meeting_fragment().
+  Invite invite() const;
   // See moderators_fragment(). Empty unless this member is a moderator, and no stand-in.
   std::string moderator_link() const;
   // Differs from call to call.

@@ -194,6 +194,11 @@ std::string to_string(const Invite& invite) { return text_of(invite, kBase64); }
 
 std::string link_fragment(const Invite& invite) { return text_of(invite, kBase32); }
 
+std::string meeting_fragment(Invite invite) {
+  invite.code.reset();
+  return link_fragment(invite);
+}
+
 std::string moderators_fragment(Invite invite, const Secret& identity) {
   invite.version = kInviteVersion;
   std::array<uint8_t, sizeof(Secret) + sizeof(uint32_t)> bytes{};

@@ -21,7 +21,7 @@ struct Invite {
   Secret secret{};
   std::vector<HostPort> rendezvous;
   unsigned version = kInviteVersion;
-  // Changed by each kick. Strangers need it, and those who have been members do not.
+  // Changed by each kick. A stranger without it waits in the lobby.
   std::optional<Secret> code;
   friend bool operator==(const Invite&, const Invite&) = default;
 };
@@ -34,6 +34,8 @@ std::string to_string(const Invite& invite);
 // has only small letters and digits, since other programs change or cut a link at anything else:
 // "lh", the version and a 'b', then the same bytes in base32.
 std::string link_fragment(const Invite& invite);
+// The one to publish. It has no code, so no kick changes it.
+std::string meeting_fragment(Invite invite);
 
 // A moderator's link lets its holder be that member anywhere. It is a link's fragment, and then
 // "0key0b" and the seed of the identity with a checksum, in base32.

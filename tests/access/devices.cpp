@@ -79,6 +79,10 @@ bool Device::connects(Duration within) {
   return world_.run_until([&] { return connected() || !running(); }, within) && connected();
 }
 
+bool Device::waits(Duration within) {
+  return world_.run_until([this] { return state() == PeerState::kWaiting; }, within);
+}
+
 bool Device::stops(Duration within) {
   return world_.run_until([this] { return !running(); }, within);
 }

@@ -48,6 +48,7 @@ class Device final : private Driver {
   // Empty unless it is refused.
   std::string refusal(RequestId id, Duration within = 10s);
   [[nodiscard]] bool connects(Duration within = 10s);
+  [[nodiscard]] bool waits(Duration within = 10s);
   [[nodiscard]] bool stops(Duration within = 10s);
 
   bool running() const { return peer_ && state() != PeerState::kLeft && !kicked(); }

@@ -214,9 +214,9 @@ TEST_F(AfterAKick, AKickAloneGivesItsTargetNoAddress) {
   kick("m2");
   Device& stranger = stranger_with(first);
   count_addresses_given_to(stranger);
-  EXPECT_TRUE(stranger.stops(3s));
-  EXPECT_THAT(stranger.turned_away, HasSubstr("when someone was kicked"));
-  call.run_for(5s);
+  EXPECT_TRUE(stranger.waits(3s));
+  call.run_for(1min);
+  EXPECT_EQ(stranger.state(), PeerState::kWaiting);
   EXPECT_EQ(leaks, 0);
 }
 
@@ -234,6 +234,93 @@ TEST_F(AfterAKick, ItsTargetIsToldSoWithNoAddressWhetherOrNotItHasItsFolder) {
     pest.disk = {};
   }
   EXPECT_EQ(leaks, 0);
+}
+
+class ClosedDoor : public ReplacedInvite {
+ protected:
+  void order(RequestKind kind, const std::string& target) {
+    ASSERT_TRUE(call[0].is_acked(call[0].request(kind, target)));
+    call.run_for(500ms);
+  }
+};
+
+TEST_F(ClosedDoor, ShowsNoAddressForAnyInviteThatWasEverPassedOn) {
+  gather(4, true);
+  kick("m3");
+  order(RequestKind::kDoor, "lobby");
+  for (const Invite& invite : {first, current}) {
+    Device& stranger = stranger_with(invite);
+    count_addresses_given_to(stranger);
+    call.run_for(20s);
+    EXPECT_EQ(stranger.state(), PeerState::kWaiting);
+    EXPECT_THAT(stranger.disk.records, IsEmpty());
+  }
+  EXPECT_EQ(leaks, 0);
+}
+
+TEST_F(ClosedDoor, IsNotOpenedByTheMembersOwnCode) {
+  gather(3);
+  order(RequestKind::kDoor, "lobby");
+  Device& stranger = stranger_with(call[1].invite);
+  call.run_for(30s);
+  EXPECT_EQ(stranger.state(), PeerState::kWaiting);
+  EXPECT_THAT(stranger.disk.records, IsEmpty());
+  order(RequestKind::kAdmit, stranger.name);
+  EXPECT_TRUE(stranger.connects());
+}
+
+TEST_F(ClosedDoor, HidesThoseWhoComeWithTheBareLinkFromOneWhoWaits) {
+  gather(3, true);
+  call[2].leave();
+  order(RequestKind::kDoor, "lobby");
+  Device& stranger = stranger_with(first);
+  count_addresses_given_to(stranger);
+  Device& guest = call.add("guest");
+  guest.invite = first;
+  guest.behind_nat = true;
+  guest.start();
+  call[2].start();
+  EXPECT_TRUE(call[2].connects(2s));
+  call.run_for(3s);
+  order(RequestKind::kAdmit, "guest");
+  EXPECT_TRUE(guest.connects(2s));
+  call.run_for(30s);
+  EXPECT_EQ(leaks, 0);
+}
+
+TEST_F(ClosedDoor, PartsTwoStrangersWhoMetBeforeAnyMemberCame) {
+  gather(1);
+  order(RequestKind::kDoor, "lobby");
+  call[0].leave();
+  call.run_for(1min);
+  Device& stranger = stranger_with(first);
+  Device& guest = call.add("guest");
+  guest.invite = first;
+  guest.start();
+  call.run_for(3s);
+  count_addresses_given_to(stranger);
+  call[0].start();
+  call.run_for(6s);
+  order(RequestKind::kAdmit, "guest");
+  EXPECT_TRUE(guest.connects(2s));
+  call.run_for(30s);
+  EXPECT_EQ(leaks, 0);
+}
+
+TEST_F(ClosedDoor, ForgetsAnAdmissionThatWasNotUsedInItsMeeting) {
+  gather(1);
+  order(RequestKind::kDoor, "lobby");
+  Device& stranger = stranger_with(first);
+  call.run_for(3s);
+  stranger.kill();
+  order(RequestKind::kAdmit, stranger.name);
+  call[0].leave();
+  call.run_for(1min);
+  call[0].start();
+  ASSERT_TRUE(call[0].connects());
+  stranger.start();
+  EXPECT_FALSE(stranger.connects());
+  EXPECT_EQ(stranger.state(), PeerState::kWaiting);
 }
 
 class InviteAmongVoters : public ReplacedInvite {
@@ -254,7 +341,9 @@ TEST_F(InviteAmongVoters, AMeetingThatWaitsForItsHostGivesNoAddressAndRefusesNob
   call.run_for(20s);
   EXPECT_TRUE(stranger.running());
   call[0].start();
-  EXPECT_TRUE(stranger.stops(20s));
+  EXPECT_TRUE(stranger.waits(20s));
+  call.run_for(20s);
+  EXPECT_EQ(stranger.state(), PeerState::kWaiting);
   EXPECT_EQ(leaks, 0);
 }
 

@@ -63,8 +63,11 @@ void play(FuzzedDataProvider& input) {
       room.post({Room::address(any_seat()), to, some_bytes(input, 2047)});
     } else if (step == Step::kRequest) {
       const auto kind = static_cast<RequestKind>(
-          input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kUnban)));
-      room.peer(seat)->submit(room.now(), {id, kind, Room::name(any_seat()), "hello"});
+          input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kTurnAway)));
+      const std::string word =
+          input.PickValueInArray({"open", "lobby", "locked", "moderators", "on"});
+      const std::string target = input.ConsumeBool() ? Room::name(any_seat()) : word;
+      room.peer(seat)->submit(room.now(), {id, kind, target, "hello"});
     } else if (step == Step::kRestart) {
       // An edited entry may have reached the disk.
       room.disk(seat) = {};

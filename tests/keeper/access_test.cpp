@@ -74,10 +74,10 @@ TEST_P(Access, AKickedGuestGetsNothingMoreEvenOverAnOpenConnection) {
 
 TEST_P(Access, AfterAKickStrangersNeedTheNewCodeAndMembersDoNot) {
   ASSERT_TRUE(ada.say("kick", {Change::ban(id_of(kPest))}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kShutOut);
+  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
   ASSERT_TRUE(ada.say("code", {Change::code(bed.suite, kCode)}));
   ada.client.resign();
-  expect_kept_out(bed.add(kStranger), Standing::kShutOut);
+  expect_kept_out(bed.add(kStranger), Standing::kMustWait);
   expect_kept_out(with_invite(kPest, kFirstSecret, kCode), Standing::kBanned);
   EXPECT_EQ(standing_of(kBo), Standing::kAdmitted);
   EXPECT_TRUE(with_invite(kStranger, kFirstSecret, kCode).host());
@@ -86,7 +86,7 @@ TEST_P(Access, AfterAKickStrangersNeedTheNewCodeAndMembersDoNot) {
 TEST_P(Access, ANewInviteLetsInAClientThatWasShutOut) {
   ASSERT_TRUE(ada.say("code", {Change::code(bed.suite, kCode)}));
   Member& stranger = bed.add(kStranger);
-  ASSERT_EQ(standing_of(stranger), Standing::kShutOut);
+  ASSERT_EQ(standing_of(stranger), Standing::kMustWait);
   stranger.client.set_invite(kFirstSecret, kCode);
   EXPECT_EQ(standing_of(stranger), Standing::kAdmitted);
 }
@@ -106,15 +106,24 @@ TEST_P(Access, ANewSecretShutsOutStrangersAndThoseWhoHadLeft) {
 TEST_P(Access, OnlyAnOpenDoorLetsStrangersInAndOnlyAModeratorOpensIt) {
   Member& pest = let_pest_host();
   ASSERT_TRUE(pest.say("lobby", {Change::set_door(Door::kLobby)}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kShutOut);
+  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
   ASSERT_TRUE(pest.say("open", {pest.endorsed(Change::set_door(Door::kOpen))}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kShutOut);
+  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
   const Change order = ada.endorsed(Change::set_door(Door::kOpen));
   ASSERT_TRUE(pest.say("open", {order}));
   EXPECT_EQ(standing_of(kStranger), Standing::kAdmitted);
   ASSERT_TRUE(pest.say("lock", {Change::set_door(Door::kLocked)}));
   ASSERT_TRUE(pest.say("the same order again", {order}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kShutOut);
+  EXPECT_EQ(standing_of(kStranger), Standing::kLockedOut);
+}
+
+TEST_P(Access, OnlyAModeratorOpensTheDoorAfterAKick) {
+  ASSERT_TRUE(ada.say("kick", {Change::ban(id_of(kBo)), Change::code(bed.suite, kCode)}));
+  Member& pest = let_pest_host();
+  ASSERT_TRUE(pest.say("open", {Change::set_door(Door::kOpen)}));
+  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
+  ASSERT_TRUE(pest.say("open", {ada.endorsed(Change::set_door(Door::kOpen))}));
+  EXPECT_EQ(standing_of(kStranger), Standing::kAdmitted);
 }
 
 TEST_P(Access, AHostThatIsAGuestCannotTakeTheCallOver) {

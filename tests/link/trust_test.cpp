@@ -173,7 +173,7 @@ TEST_F(Trust, ABanThatTheTableDropsIsLifted) {
   EXPECT_FALSE(mesh.reaches(bo, ada, 1s));
   EXPECT_EQ(bo.banned_join, 7);
   ada.set_row({.member = bo.id(), .last_join = 7});
-  EXPECT_FALSE(ada.links().has_bans());
+  EXPECT_FALSE(ada.links().has_unlogged_bans());
   EXPECT_TRUE(mesh.reaches(ada, bo));
 }
 
@@ -187,7 +187,7 @@ TEST_F(Trust, AMemberWhoseLogIsBehindSpreadsNoBanThatWasLifted) {
   for (Node* other : {&bo, &newcomer}) {
     EXPECT_TRUE(mesh.reaches(ada, *other));
     mesh.run_for(1s);
-    EXPECT_FALSE(other->links().has_bans());
+    EXPECT_FALSE(other->links().has_unlogged_bans());
     EXPECT_TRUE(mesh.reaches(guest, *other));
   }
 }

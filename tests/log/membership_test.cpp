@@ -126,8 +126,9 @@ TEST_F(Membership, AModeratorWhoCrashesIsSucceededOnceItIsDropped) {
 TEST_F(Membership, AKickKeepsStrangersOutUntilTheyHaveTheNewInvite) {
   ASSERT_TRUE(carried_out(call[0], RequestKind::kKick, "m6"));
   const std::optional<Secret> code = call[3].told.invites.at(0).code;
-  EXPECT_THAT(refusal_of("again"), HasSubstr("invite was replaced"));
+  EXPECT_EQ(refusal_of("again"), "");
   Node& stranger = call[7];
+  EXPECT_TRUE(stranger.log().view().waits);
   EXPECT_THAT(stranger.told.events, testing::IsEmpty());
   EXPECT_TRUE(call[3].log().shuts_out(stranger.id()));
 
@@ -140,7 +141,7 @@ TEST_F(Membership, AKickKeepsStrangersOutUntilTheyHaveTheNewInvite) {
   third.invite_code = code;
   third.start();
   call.run_for(2s);
-  EXPECT_THAT(third.told.join_refusal, HasSubstr("invite was replaced"));
+  EXPECT_TRUE(third.log().view().waits && third.told.events.empty());
 }
 
 TEST_F(Membership, KicksLockOutNobodyWhoWasAway) {
@@ -171,7 +172,7 @@ TEST_F(Membership, AKickWhoseHostDiesAtAnyMomentNeverLeavesTheOldInviteWorking) 
     const Node& stranger = trial.add();
     trial.run_for(3s);
 
-    EXPECT_THAT(stranger.told.join_refusal, HasSubstr("invite was replaced"));
+    EXPECT_TRUE(stranger.log().view().waits && stranger.told.events.empty());
     EXPECT_TRUE(trial[3].told.invites.back().code);
   }
 }

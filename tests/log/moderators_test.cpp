@@ -247,7 +247,7 @@ TEST_F(Orders, SomeoneWhoLeftFirstIsStillBanned) {
 
   EXPECT_FALSE(call[0].log().roster().find("m6"));
   EXPECT_THAT(call[3].told.banned, ElementsAre(call[6].id()));
-  EXPECT_THAT(disguised.told.join_refusal, HasSubstr("invite was replaced"));
+  EXPECT_TRUE(disguised.log().view().waits && disguised.told.events.empty());
 }
 
 TEST_F(Orders, AMemberHeedsNoBanFromBeforeItsJoin) {
@@ -342,7 +342,7 @@ TEST_F(Orders, AMemberThatOnlyReceivesAppliesOneThatFollowsAChangeOfCouncil) {
   EXPECT_EQ(unheard.told.events.back().kind, EventKind::kMute);
 }
 
-TEST_F(Orders, AStrangerWhoDoesNotReachTheHostIsRefusedThroughAMember) {
+TEST_F(Orders, AStrangerWhoDoesNotReachTheHostIsToldToWaitThroughAMember) {
   ASSERT_EQ(order(call[0], RequestKind::kKick, "m6"), "acked");
   call.lose([&](const Datagram& sent) {
     return (&sent.from == &call[0] && sent.to.name() == "far") ||
@@ -351,7 +351,7 @@ TEST_F(Orders, AStrangerWhoDoesNotReachTheHostIsRefusedThroughAMember) {
   const Node& stranger = call.add("far");
   call.run_for(4s);
 
-  EXPECT_THAT(stranger.told.join_refusal, HasSubstr("invite was replaced"));
+  EXPECT_TRUE(stranger.log().view().waits && stranger.told.events.empty());
   EXPECT_EQ(call[3].log().trust_in(stranger.id()), Trust::kStranger);
 }
 

@@ -112,7 +112,7 @@ class Node final : private Driver, private Transport {
       if (row.banned) told.banned.push_back(row.member);
     }
   }
-  bool has_bans() const override { return !told.banned.empty(); }
+  bool has_unlogged_bans() const override { return !told.banned.empty(); }
   void replace_secret(const Secret&) override {}
   Signature sign(ByteView bytes) const override;
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;

@@ -62,7 +62,7 @@ class Recorder final : public Driver, public Transport {
   void make_way_until(Time) override {}
   void forget(MemberId) override {}
   void admit(const GuestTable& /*guests*/) override {}
-  bool has_bans() const override { return false; }
+  bool has_unlogged_bans() const override { return false; }
   void replace_secret(const Secret&) override {}
   Signature sign(ByteView) const override { return {}; }
   bool verify(const PublicKey&, ByteView, const Signature&) const override { return false; }

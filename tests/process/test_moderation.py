@@ -81,15 +81,55 @@ def test_a_kick_keeps_the_person_out_and_nobody_else(call: Call) -> None:
     new_invite = moderator.wait_for("invite")["invite"]
 
     disguised = call.add("disguised")
-    assert disguised.run.process.wait(10) == 1
-    disguised.run.stopped_at = kicked.run.stopped_at = disguised.run.started_at
-    assert "invite was replaced" in disguised.log.read_text()
+    kicked.run.stopped_at = disguised.run.started_at
+    disguised.wait_for("state", state="waiting")
+    moderator.wait_for("meeting", waiting=["disguised"])
+    moderator.request("turn_away", target="disguised").acked()
+    assert disguised.run.process.wait(60) == 1
+    disguised.run.stopped_at = disguised.run.started_at
+    assert "did not let you in" in disguised.log.read_text()
     assert not disguised.events("applied") and not disguised.arrivals(meeting.floor)
 
     call.restart(away)
     assert away.wait_for("invite")["invite"] == new_invite
     call.invite = new_invite
     call.wait_for_media(meeting.floor, [away, call.add("guest")])
+
+
+def test_a_chair_runs_a_meeting_from_its_lobby_to_its_end(call: Call) -> None:
+    ada, bo = call.gather(2)
+    assert "`lobby`" in ada.request("door", to="ajar").answer()["why"]
+    ada.request("door", to="lobby").acked()
+    cy = call.add("cy")
+    cy.wait_for("state", state="waiting")
+    ada.wait_for("meeting", door="lobby", waiting=["cy"])
+    ada.request("admit", target="cy").acked()
+    cy.wait_for("state", state="connected")
+    assert not ada.events("invite") and not cy.events("invite")
+
+    for peer in cy, bo:
+        peer.request("hand").acked()
+    ada.wait_for("meeting", hands=["cy", "bo"])
+    ada.request("hand", raised=False, target="cy").acked()
+    cy.wait_for("meeting", hands=["bo"])
+    cy.request("post", body="aye").acked()
+    bo.wait_for("applied", kind="post", body="aye")
+    ada.request("mute", target="cy", tracks=["microphone"]).acked()
+    ada.wait_for("devices", name="cy", microphone=False, camera=True)
+
+    ada.request("mute_all").acked()
+    bo.wait_for("microphone_off", by="ada")
+    bo.request("devices", microphone=True).acked()
+    bo.stop()
+    bo.run.process.wait()
+    call.restart(bo)
+    bo.chat().acked()
+    assert len(bo.events("microphone_off")) == 1
+
+    ada.request("end").acked()
+    for peer in ada, bo, cy:
+        assert peer.run.process.wait(60) == 0
+        peer.run.stopped_at = now()
 
 
 def test_someone_succeeds_the_last_moderator(call: Call) -> None:

@@ -145,8 +145,8 @@ def test_a_kick_after_the_organiser_left_holds_at_the_next_meeting(call: Call) -
     call.restart(ada)
     disguised = call.add("disguised")
     ada.chat().acked()
-    disguised.run.process.wait(timeout=30)
-    assert "invite was replaced" in disguised.log.read_text()
+    ada.wait_for("meeting", waiting=["disguised"])
+    assert not disguised.events("applied")
 
     call.invite = newest_invite
     call.add("guest").chat().acked()

@@ -193,14 +193,17 @@ TEST_F(PageMembers, AMuteThatWaitsForTheServerIsShownAndSwitchesOffOnlyOnce) {
   EXPECT_THAT(bo.lines(), Contains("unmuted ").Times(1));
 }
 
-TEST_F(PageMembers, AKickChangesTheLinkToOneThatWorks) {
+TEST_F(PageMembers, TheLinkOutlastsAKickAndLeadsToTheLobby) {
   Page& ada = join("ada");
   Page& bo = join("bo");
   const std::string before = link_fragment_shown();
   ask(ada, {{"do", "kick"}, {"target", "bo"}});
   EXPECT_EQ(bo.view()["state"], "kicked");
-  EXPECT_NE(link_fragment_shown(), before);
-  EXPECT_EQ(join("cy").view()["state"], "connected");
+  EXPECT_EQ(link_fragment_shown(), before);
+  const Page& cy = join("cy");
+  EXPECT_EQ(cy.view()["state"], "waiting");
+  submit(ada, {.kind = RequestKind::kAdmit, .target = "cy"});
+  EXPECT_EQ(cy.view()["state"], "connected");
 }
 
 TEST_F(PageMembers, MutingAllSwitchesOffOnlyMicrophonesAndTheirOwnersMayUndoIt) {

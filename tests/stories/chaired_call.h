@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdlib>
+
 #include "support/story.h"
 
 namespace lanternhall::story {
@@ -7,6 +9,10 @@ namespace lanternhall::story {
 // A call with no video under either council, in which Ada is the chair.
 class ChairedCall : public testing::TestWithParam<CouncilPolicy> {
  protected:
+  static uint64_t seed() {
+    const char* given = std::getenv("FIRST_SEED");
+    return given ? std::stoull(given) : 1;
+  }
   void ask(const std::string& who, RequestKind kind, const std::string& target = {}) {
     EXPECT_EQ(call.await(call.order(who, kind, target)), Answer::kAcked) << who << " " << target;
   }
@@ -36,7 +42,11 @@ class ChairedCall : public testing::TestWithParam<CouncilPolicy> {
     call.run_for(40s);
   }
 
-  Story call{{.video_kbps = 0, .council = GetParam(), .has_pages = true}};
+  Story call{{.seed = seed(),
+              .video_kbps = 0,
+              .council = GetParam(),
+              .has_pages = true,
+              .first_invite = true}};
 };
 
 inline const auto kBothCouncils = testing::Values(CouncilPolicy::kServers, CouncilPolicy::kMembers);

@@ -49,7 +49,8 @@ scenario::Scenario scenario_of(const Setting& setting) {
                       .cameras = {1. * setting.cameras, 1. * setting.cameras},
                       .layers_kbps = setting.layers_kbps,
                       .pages = setting.has_pages ? 1. : 0.,
-                      .max_children = kMaxMembers}}};
+                      .max_children = kMaxMembers,
+                      .first_invite = setting.first_invite}}};
 }
 
 std::string_view live_trace() {

@@ -49,6 +49,7 @@ struct Setting {
   uint32_t servers = 3;
   bool has_pages = false;
   bool turn = false;
+  bool first_invite = false;  // newcomers have the link that was published, whoever is kicked since
 };
 
 // For a story about members' seats, or one that needs events acknowledged with every server down.

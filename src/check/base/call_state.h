@@ -36,6 +36,7 @@ struct Member : MemberTruth {
   bool kicked = false;
   bool shunned = false;  // its kick waits, and was given by someone who has no working host
   Time shunned_until = kLongAgo;
+  bool outside = false;    // a stranger whom the door keeps out
   bool lost = false;       // with its machine
   bool lost_disk = false;  // it has ever started from an old or empty one
   bool may_vote = false;
@@ -53,7 +54,7 @@ struct Member : MemberTruth {
   Time originated_at = kLongAgo;
 
   bool awake() const { return running && !paused; }
-  bool live() const { return awake() && !departed && !shunned; }
+  bool live() const { return awake() && !departed && !shunned && !outside; }
 };
 
 // What every rule and meter knows of the call: the truth, and the shape that the trace shows.

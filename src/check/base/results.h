@@ -26,11 +26,14 @@ enum class Violation : uint8_t {
   kGap,
   kDuplicate,
   kWrongMedia,
+  kOutsider,
+  kHands,
 };
 
-inline constexpr std::array<std::string_view, 13> kViolationNames = {
-    "two_parents",    "stale_forward", "loop",  "overbooked", "revived",   "two_hosts",  "orphaned",
-    "silent_failure", "acked_lost",    "order", "gap",        "duplicate", "wrong_media"};
+inline constexpr std::array<std::string_view, 15> kViolationNames = {
+    "two_parents", "stale_forward", "loop",           "overbooked", "revived",
+    "two_hosts",   "orphaned",      "silent_failure", "acked_lost", "order",
+    "gap",         "duplicate",     "wrong_media",    "outsider",   "hands"};
 
 struct Example {
   uint64_t call = 0;

@@ -92,6 +92,9 @@ Run read_partial(const std::filesystem::path& file) {
     // Releases up to 0.3 wrote neither, and nothing tells a file of 0.2 from one of 0.3.
     document.at("run").at("plan").emplace("release", version == 1 ? "0.1.0" : "");
     document.at("run").at("plan").emplace("inputs", 0);
+    auto& tallies = document.at("run").at("results").at("violations");
+    while (tallies.is_array() && tallies.size() < kViolationNames.size())
+      tallies.push_back(ViolationTally{});
     Run run = document.at("run").get<Run>();
     // In that release the host was always the root.
     if (version == 1) run.results.root_changes = run.results.host_changes;

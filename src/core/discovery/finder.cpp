@@ -68,8 +68,9 @@ void Finder::on_timer() {
     std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
     Writer note(storage);
     identity_.write_note(note);
+    if (only_looks_) outgoing->request.warrant = rendezvous::Warrant{};
     const Bytes sealed_identity =
-        outgoing->needs_identity
+        outgoing->needs_identity && !only_looks_
             ? letters_.sealed_identity(identity_.invite(), outgoing->request.token)
             : Bytes{};
     outgoing->request.note = note.written();
@@ -78,7 +79,10 @@ void Finder::on_timer() {
   }
 }
 
-void Finder::on_left() { send_withdrawals(client_.withdrawals()); }
+void Finder::on_left() {
+  knocker_.on_left();
+  send_withdrawals(client_.withdrawals());
+}
 
 void Finder::move_room() {
   send_withdrawals(client_.move_to(identity_.call(), identity_.invite().listing_key(code_)));
@@ -149,8 +153,16 @@ void Finder::follow_code() {
   move_room();
 }
 
+void Finder::follow_door() {
+  if (std::exchange(only_looks_, knocker_.is_outside()) == knocker_.is_outside()) return;
+  if (only_looks_) send_withdrawals(client_.withdrawals());
+  follow_code();  // or it would take a place in the bare link's room
+  client_.hurry();
+}
+
 void Finder::review_role(bool alone, bool settled) {
   follow_code();
+  follow_door();
   role_.seeking = alone || context_.now - sought_at_ < kSoughtFor;
   // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
   const bool only_door =
@@ -194,16 +206,20 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
   }
   const Address at = context_.config.rendezvous[*server];
   shows_nobody_[*server] = reply->count == 0;
-  for (const auto& entry : std::span(reply->entries).first(reply->count)) {
+  const auto entries = std::span(reply->entries).first(reply->count);
+  for (const auto& entry : entries) {
+    if (!is_known(entry.address))
+      hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note}, true);
+  }
+  knocker_.on_reply(role_.seeking);
+  follow_door();
+  for (const auto& entry : entries) {
+    if (!is_known(entry.address) || only_looks_) continue;
     // Then this server is asked in that family too.
-    const bool other_family = is_known(entry.address) && is_ipv4(entry.address) != is_ipv4(at);
+    const bool other_family = is_ipv4(entry.address) != is_ipv4(at);
     if (other_family && client_.is_spare(*server)) continue;
     const Address address = as_seen_from_here(entry.address, at, reply->seen_at);
-    if (is_known(address)) {
-      meet(identity_.read_note(entry.note), {address, false, opened_in});
-    } else {
-      hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note});
-    }
+    meet(identity_.read_note(entry.note), {address, false, opened_in});
   }
   return link::Sighting{at, reply->seen_at, std::exchange(seen_at_[*server], reply->seen_at)};
 }
@@ -214,7 +230,7 @@ void Finder::on_introduction(ByteView datagram) {
     ++context_.counters.malformed_dropped;
   } else if (const auto server = client_.server_of(introduction->token); !server) {
     ++context_.counters.foreign_dropped;
-  } else {
+  } else if (!only_looks_) {
     const Address address = as_seen_from_here(
         introduction->entry.address, context_.config.rendezvous[*server], seen_at_[*server]);
     meet(identity_.read_note(introduction->entry.note), {address, true});
@@ -223,13 +239,13 @@ void Finder::on_introduction(ByteView datagram) {
 
 void Finder::on_delivery(const rendezvous::Delivery& delivery) {
   if (const std::optional<size_t> server = client_.server_of(delivery.token)) {
-    hear(*server, delivery);
+    hear(*server, delivery, false);
   } else {
     ++context_.counters.foreign_dropped;
   }
 }
 
-void Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
+void Finder::hear(size_t server, const rendezvous::Delivery& delivery, bool is_listed) {
   const Letters::Envelope envelope{identity_.invite(), context_.config.rendezvous[server],
                                    delivery.token, delivery.cookie, delivery.origin};
   const std::optional<LetterBody> letter = letters_.open(envelope, delivery.body);
@@ -239,6 +255,12 @@ void Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
     return;
   }
   if (letter->key == identity_.contact().key) return hear_duplicate(*letter);
+  is_listed ? knocker_.on_listed(envelope, *letter) : knocker_.on_answer(*letter);
+  // Whoever holds the same code as this peer is outside too.
+  if (knocker_.is_outside() && !letter->is_inside && !letters_.is_from_member(*letter) &&
+      letters_.holds_own_code(*letter)) {
+    return;
+  }
   if (letters_.on_letter(envelope, *letter) && letter->card && is_known(delivery.address)) {
     Meeting meeting{as_seen_from_here(delivery.address, envelope.server, seen_at_[server]), true};
     if (letter->kind == LetterBody::Kind::kAnswer) meeting.opened_in = 0ms;
@@ -334,7 +356,7 @@ std::string_view Finder::why_alone(bool had_company, std::string_view carriers_t
              "there, or this one takes its place once someone else joins";
     }
     if (!had_company && context_.now - found_other_code_at_ <= kFindingHoldsFor) {
-      return "someone was kicked between this invite and the one that the call's members hold: "
+      return "someone was kicked or the door was closed since this invite was made: "
              "wait until the call has a host, or ask for its newest invite";
     }
     return had_company

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/discovery/knocker.h"
 #include "core/discovery/letters.h"
 #include "core/discovery/obstacles.h"
 #include "core/link/paths.h"
@@ -28,6 +29,11 @@ class Finder {
   bool is_anchor() const { return role_.anchor; }
   // It is one of the first two anchors, or hears nobody who could be.
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
+  bool reaches_rendezvous() const { return client_.any_server_answers(); }
+  // Its room, or whether it has a place there, is not what the log now asks for.
+  bool is_misplaced() const {
+    return code_ != context_.config.invite_code || only_looks_ != knocker_.is_outside();
+  }
   // What the servers hold of this peer is out of date.
   void on_moved() { client_.hurry(); }
   void on_server_moved(size_t server);
@@ -58,12 +64,13 @@ class Finder {
   void send_withdrawals(std::span<const RendezvousClient::Outgoing> batch);
   void move_room();
   void follow_code();
+  void follow_door();
   bool is_better_anchor(const Contact& contact) const;
   size_t anchor_place() const;
   void check_on_open_anchors();
   void meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
   // The same, for one that holds another code.
-  void hear(size_t server, const rendezvous::Delivery& delivery);
+  void hear(size_t server, const rendezvous::Delivery& delivery, bool is_listed);
   bool knows_of_member() const;
   void note_version(uint8_t version, const PublicKey& key);
 
@@ -74,6 +81,8 @@ class Finder {
   link::Paths& paths_;
   Letters& letters_;
   std::optional<Secret> code_;  // that it is listed under
+  Knocker knocker_{context_, directory_, letters_};
+  bool only_looks_ = false;
   RendezvousClient client_;
   RendezvousClient::Role role_;
   std::vector<Address> seen_at_;    // by each server

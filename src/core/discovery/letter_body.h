@@ -13,7 +13,13 @@ struct LetterBody {
     kOffer,     // "you have been a member, so this is my card"
     kAnswer,    // "and this is mine"
     kKicked,
-    kOldInvite,
+    kKnock,    // "I am here, under this name", from one that the rendezvous does not list
+    kGoodbye,  // "I no longer wait"
+    // What a stranger is told at the door.
+    kMustWait,
+    kLocked,
+    kLobbyFull,
+    kTurnedAway,
   };
 
   Kind kind = Kind::kIdentity;
@@ -21,15 +27,27 @@ struct LetterBody {
   BootId boot{};
   uint64_t pass = 0;  // shows which code it holds to those who hold the same
   bool lacks_log = false;
-  uint64_t to = 0;  // a handle, unless it is a sealed identity
+  bool is_inside = false;  // its sender is in the call, and can answer a knock
+  uint64_t to = 0;         // a handle, unless it is a sealed identity
   control::Position kicked_join = 0;
   std::optional<link::Card> card;
+  std::string name;
   uint8_t version = kWireVersion;  // of another, no more is known than of its note
 
+  static void name_field(const LetterBody& self, Encoder& out) { out(std::string_view(self.name)); }
+  static void name_field(LetterBody& self, Decoder& in) {
+    std::string_view name;
+    in(name);
+    in.require(!name.empty() && name.size() <= kMaxNameBytes);
+    self.name = name;
+  }
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.kind, self.key, self.boot, self.pass, self.to);
-    codec(self.lacks_log, self.card);
+    codec.flags(self.lacks_log, self.is_inside);
+    codec(self.card);
+    if (self.kind == Kind::kKnock) name_field(self, codec);
     if (self.kind == Kind::kKicked) codec(self.kicked_join);
+    codec.require(self.kind <= Kind::kTurnedAway);
     codec.require(!self.card || self.card->credentials.key == self.key);
   }
 };

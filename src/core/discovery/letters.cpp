@@ -1,9 +1,32 @@
 #include "core/discovery/letters.h"
 
+#include <utility>
+
+#include "core/crypto/members_code.h"
+
 namespace lanternhall::discovery {
 namespace {
 
+using Kind = LetterBody::Kind;
+
 constexpr Duration kUpToDateFor = 5s;
+
+std::optional<Rejection::Why> rejection_in(Kind kind) {
+  switch (kind) {
+    case Kind::kKicked:
+      return Rejection::Why::kKicked;
+    case Kind::kMustWait:
+      return Rejection::Why::kMustWait;
+    case Kind::kLocked:
+      return Rejection::Why::kLocked;
+    case Kind::kLobbyFull:
+      return Rejection::Why::kLobbyFull;
+    case Kind::kTurnedAway:
+      return Rejection::Why::kTurnedAway;
+    default:
+      return std::nullopt;
+  }
+}
 
 }  // namespace
 
@@ -17,6 +40,7 @@ Bytes Letters::write(const InviteKey& invite, uint64_t token, LetterBody letter)
   letter.boot = identity_.contact().boot;
   letter.pass = pass_for(letter.key);
   letter.lacks_log = !context_.holds_log;
+  letter.is_inside = directory_.guests().reception == Reception::kInside;
   return seal_letter(*context_.config.suite, identity_, invite, token, letter);
 }
 
@@ -26,7 +50,7 @@ Bytes Letters::sealed_identity(const InviteKey& invite, uint64_t token) {
 
 void Letters::send(const Envelope& envelope, LetterBody letter) {
   letter.to = envelope.origin.handle;
-  if (letter.kind == LetterBody::Kind::kOffer || letter.kind == LetterBody::Kind::kAnswer)
+  if (letter.kind == Kind::kOffer || letter.kind == Kind::kAnswer)
     letter.card = identity_.card_under(envelope.invite);
   const Bytes sealed = write(envelope.invite, envelope.token, letter);
   std::array<uint8_t, rendezvous::kMaxBytes> buffer;
@@ -40,7 +64,7 @@ std::optional<LetterBody> Letters::open(const Envelope& envelope, ByteView seale
   const CipherSuite& suite = *context_.config.suite;
   std::optional<LetterBody> letter =
       open_letter(suite, envelope.invite, envelope.origin.handle, sealed);
-  if (!letter || letter->kind == LetterBody::Kind::kIdentity) return letter;
+  if (!letter || letter->kind == Kind::kIdentity) return letter;
   if (letter->to != rendezvous::handle_of(suite, envelope.token)) letter.reset();
   return letter;
 }
@@ -55,15 +79,27 @@ bool Letters::is_kicked(const PublicKey& key) const {
          directory_.guests().of(member).acquaintance == Acquaintance::kKicked;
 }
 
-// As at the host's door: it has been a member, or holds the code, or the call has none.
+bool Letters::is_from_member(const LetterBody& letter) const {
+  return directory_.guests().of(sender_of(letter)).acquaintance == Acquaintance::kMember;
+}
+
+// As at the host's door: it has been a member or is admitted, or holds the code, or the call has
+// none.
 bool Letters::is_welcome(const LetterBody& letter) const {
   const Acquaintance known = directory_.guests().of(sender_of(letter)).acquaintance;
-  return known == Acquaintance::kMember || letter.pass == pass_for(letter.key) ||
+  if (known == Acquaintance::kMember) return true;
+  // The door has just been closed, and its code is on its way.
+  if (directory_.guests().door.state != DoorState::kOpen && !context_.config.invite_code)
+    return false;
+  // The host has sent it to the lobby, as it does a former member whom the log has forgotten.
+  if (letter.kind == Kind::kKnock && is_members_code(context_.config.invite_code)) return false;
+  return holds_own_code(letter) ||
          (known == Acquaintance::kStranger && !context_.config.invite_code && is_up_to_date());
 }
 
 void Letters::offer(const Envelope& envelope, const LetterBody& sealed_identity) {
-  if (!is_kicked(sealed_identity.key)) send(envelope, {.kind = LetterBody::Kind::kOffer});
+  if (directory_.guests().reception == Reception::kWaiting) return;
+  if (!is_kicked(sealed_identity.key)) send(envelope, {.kind = Kind::kOffer});
 }
 
 Time Letters::calling_since(const Envelope& envelope) {
@@ -76,31 +112,74 @@ void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_ide
     if (ban->ground == link::Ban::Ground::kLog &&
         directory_.guests().is_sure_of_ban(ban->member, sealed_identity.boot,
                                            calling_since(envelope)))
-      send(envelope, {.kind = LetterBody::Kind::kKicked, .kicked_join = ban->join});
+      send(envelope, {.kind = Kind::kKicked, .kicked_join = ban->join});
   } else if (is_welcome(sealed_identity)) {
     offer(envelope, sealed_identity);
   } else if (directory_.guests().of(sender_of(sealed_identity)).acquaintance ==
              Acquaintance::kStranger) {
-    // A refusal is final, and the code that it holds may be one that this peer has yet to learn.
-    const Time since = calling_since(envelope);
-    if (context_.config.invite_code && directory_.guests().kicks_known_at >= since)
-      send(envelope, {.kind = LetterBody::Kind::kOldInvite});
+    const uint64_t handle = envelope.origin.handle;
+    callers_.erase(handle);
+    Caller caller{envelope, sealed_identity, context_.now};
+    attend_to(caller);
+    if (callers_.size() < kMaxMembers) callers_.emplace(handle, std::move(caller));
   }
 }
 
+Kind Letters::answer_for(const control::Seat& run) const {
+  const DoorTable& door = directory_.guests().door;
+  if (std::ranges::count(door.turned_away, run) > 0) return Kind::kTurnedAway;
+  if (door.state == DoorState::kLocked) return Kind::kLocked;
+  const bool has_place = !door.lobby_is_full || std::ranges::count(door.waiting, run.member) > 0;
+  return has_place ? Kind::kMustWait : Kind::kLobbyFull;
+}
+
+void Letters::attend_to(Caller& caller) {
+  const GuestTable& guests = directory_.guests();
+  if (is_welcome(caller.letter)) {
+    if (std::exchange(caller.told, Kind::kOffer) != Kind::kOffer)
+      offer(caller.envelope, caller.letter);
+    return;
+  }
+  // A refusal is final, and the code that it holds may be one that this peer has yet to learn.
+  const Time since = calling_since(caller.envelope);
+  if (guests.door.state == DoorState::kOpen || guests.kicks_known_at < since) return;
+  const control::Seat run{sender_of(caller.letter), caller.letter.boot};
+  const Kind answer = answer_for(run);
+  if (std::exchange(caller.told, answer) == answer) return;
+  send(caller.envelope, {.kind = answer});
+  if (answer == Kind::kMustWait && caller.letter.kind == Kind::kKnock)
+    listener_.on_visitor(run, caller.letter.name);
+}
+
+void Letters::review() {
+  std::erase_if(callers_, [this](const auto& each) {
+    return context_.now - each.second.at >= rendezvous::kSeekerLifetime;
+  });
+  for (auto& [handle, caller] : callers_) attend_to(caller);
+}
+
+void Letters::knock(const Envelope& envelope) {
+  send(envelope, {.kind = Kind::kKnock, .name = context_.config.name.substr(0, kMaxNameBytes)});
+}
+
+void Letters::say_goodbye(const Envelope& envelope) { send(envelope, {.kind = Kind::kGoodbye}); }
+
 bool Letters::on_letter(const Envelope& envelope, const LetterBody& letter) {
-  if (letter.kind == LetterBody::Kind::kIdentity) {
+  if (letter.kind == Kind::kIdentity || letter.kind == Kind::kKnock) {
     on_identity(envelope, letter);
+    return false;
+  }
+  if (letter.kind == Kind::kGoodbye) {
+    std::erase_if(callers_, [&](const auto& each) { return each.second.letter.key == letter.key; });
+    listener_.on_visitor({sender_of(letter), letter.boot}, {});
     return false;
   }
   // One that is behind must trust those who have joined since.
   if (is_kicked(letter.key) || (is_up_to_date() && !is_welcome(letter))) return false;
-  if (letter.kind == LetterBody::Kind::kKicked)
-    listener_.on_rejected({Rejection::Why::kKicked, letter.kicked_join});
-  if (letter.kind == LetterBody::Kind::kOldInvite)
-    listener_.on_rejected({Rejection::Why::kOldInvite});
-  if (letter.kind == LetterBody::Kind::kOffer && letter.card)
-    send(envelope, {.kind = LetterBody::Kind::kAnswer});
+  if (const auto why = rejection_in(letter.kind)) listener_.on_rejected({*why, letter.kicked_join});
+  if (letter.card && letter.is_inside) listener_.on_welcomed();
+  if (directory_.guests().reception == Reception::kWaiting) return false;
+  if (letter.kind == Kind::kOffer && letter.card) send(envelope, {.kind = Kind::kAnswer});
   return letter.card.has_value();
 }
 

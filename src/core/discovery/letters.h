@@ -9,7 +9,7 @@
 namespace lanternhall::discovery {
 
 // Decides what a peer that holds another invite to the call is told. The rendezvous shows neither
-// the other's address, so a stranger can be refused without learning any.
+// the other's address, so a stranger can wait or be refused without learning any.
 class Letters {
  public:
   // How a letter came, and so how to answer it.
@@ -32,6 +32,16 @@ class Letters {
   Bytes sealed_identity(const InviteKey& invite, uint64_t token);
   // Nothing if it is forged, or meant for someone else.
   std::optional<LetterBody> open(const Envelope& envelope, ByteView sealed) const;
+  // To a member, from a peer that the rendezvous does not list.
+  void knock(const Envelope& envelope);
+  void say_goodbye(const Envelope& envelope);
+  // Tells the strangers who have just called of any new answer, so that none has to ask again.
+  void review();
+  bool has_callers() const { return !callers_.empty(); }
+  bool holds_own_code(const LetterBody& letter) const {
+    return letter.pass == pass_for(letter.key);
+  }
+  bool is_from_member(const LetterBody& letter) const;
   // Under this peer's own invite. True if the letter has a card, and its sender is to be called.
   bool on_letter(const Envelope& envelope, const LetterBody& letter);
   // Shows this peer's address, unless the sender of that sealed identity has been kicked.
@@ -39,6 +49,14 @@ class Letters {
   bool is_kicked(const PublicKey& key) const;
 
  private:
+  // A stranger, for as long as the rendezvous would pass it a letter.
+  struct Caller {
+    Envelope envelope;
+    LetterBody letter;
+    Time at;
+    std::optional<LetterBody::Kind> told;
+  };
+
   MemberId sender_of(const LetterBody& letter) const {
     return context_.config.suite->member_id(letter.key);
   }
@@ -48,6 +66,8 @@ class Letters {
   bool is_up_to_date() const;
   bool is_welcome(const LetterBody& letter) const;
   Time calling_since(const Envelope& envelope);
+  LetterBody::Kind answer_for(const control::Seat& run) const;
+  void attend_to(Caller& caller);
   void on_identity(const Envelope& envelope, const LetterBody& sealed_identity);
 
   Context& context_;
@@ -56,6 +76,7 @@ class Letters {
   link::Sender& sender_;
   LinkListener& listener_;
   std::map<uint64_t, Time> calling_since_;  // strangers and the kicked, by their handles
+  std::map<uint64_t, Caller> callers_;      // likewise
 };
 
 }  // namespace lanternhall::discovery

@@ -129,12 +129,13 @@ void Directory::forget(MemberId member) {
 
 Trust Directory::trust_in(MemberId member) const {
   const GuestTable::Row& row = guests_->of(member);
-  return row.trust != row.trust_after_a_ban && has_bans() ? row.trust_after_a_ban : row.trust;
+  return row.trust != row.trust_after_a_ban && has_unlogged_bans() ? row.trust_after_a_ban
+                                                                   : row.trust;
 }
 
-bool Directory::has_bans() const {
+bool Directory::has_unlogged_bans() const {
   return std::ranges::any_of(bans_,
-                             [](const Ban& ban) { return ban.ground != Ban::Ground::kNone; });
+                             [](const Ban& ban) { return ban.ground == Ban::Ground::kHearsay; });
 }
 
 const Ban* Directory::ban_of(MemberId member) const {

@@ -53,7 +53,7 @@ class Directory {
   void lift_hearsay(Time heard_before);
   // The one in force, or null.
   const Ban* ban_of(MemberId member) const;
-  bool has_bans() const;
+  bool has_unlogged_bans() const;
   // In the order in which they were learned. Lifted ones keep their places.
   std::span<const Ban> bans() const { return bans_; }
   void drop(Link& link) { set_stage(link, Stage::kGone); }

@@ -6,6 +6,7 @@
 #include "core/base/ids.h"
 #include "core/base/log_ids.h"
 #include "core/base/time.h"
+#include "core/boundary/meeting.h"
 
 namespace lanternhall {
 
@@ -27,6 +28,22 @@ struct OtherSecrets {
   std::vector<Secret> retired;   // members who are away may still hold them
   bool own_is_retired = false;   // and not, say, newer than its log
   friend bool operator==(const OtherSecrets&, const OtherSecrets&) = default;
+};
+
+// How far this run has come at the call's door.
+enum class Reception : uint8_t {
+  kUnasked,   // nobody has told it to wait
+  kWaiting,   // in the lobby, where it has no links
+  kAdmitted,  // a member has offered it a link
+  kInside,    // it has applied its own join
+};
+
+// What strangers who hold no code are told. Those who are admitted have rows, as members do.
+struct DoorTable {
+  DoorState state = DoorState::kOpen;
+  bool lobby_is_full = false;
+  std::vector<MemberId> waiting;
+  std::vector<control::Seat> turned_away;
 };
 
 // Who may connect, and what each may be given. Membership writes it, and the links only read it.
@@ -52,6 +69,9 @@ struct GuestTable {
   Row anyone_else;
   std::vector<control::Seat> replaced_runs;
   OtherSecrets secrets;
+  DoorTable door;
+  Reception reception = Reception::kUnasked;
+  bool has_waited = false;  // in this run
   // Their kicks wait to be saved. Meanwhile they get no media, and nothing is taken from them.
   std::vector<MemberId> shunned;
   // Every kick that was committed by then is in the table.

@@ -8,7 +8,11 @@ namespace lanternhall {
 struct Rejection {
   enum class Why : uint8_t {
     kKicked,
-    kOldInvite,  // it is a stranger, with an invite from before a kick
+    // These are for a stranger.
+    kMustWait,
+    kLocked,
+    kLobbyFull,
+    kTurnedAway,
   };
   Why why = Why::kKicked;
   control::Position join = 0;  // that the kick ended
@@ -25,6 +29,10 @@ class LinkListener {
   // Another run of the member is the current one from now on.
   virtual void on_restart(MemberId member) = 0;
   virtual void on_rejected(const Rejection& rejection) = 0;
+  // A member that holds another code has offered a link.
+  virtual void on_welcomed() {}
+  // A stranger waits in the lobby under that name. With none, it has given up.
+  virtual void on_visitor(const control::Seat& /*run*/, std::string_view /*name*/) {}
   // A message on the log's channel may go with a greeting, and so not wait for its answer.
   // `is_listed` if the stranger is known from the rendezvous or its own call, not from a member.
   virtual bool write_early_message(MemberId /*stranger*/, bool /*is_listed*/,

@@ -179,8 +179,8 @@ class Transport {
   // The links go by this table from now on, so it must last as long as they do. Call again whenever
   // its rows change. Its bans are passed on to the other members' links.
   virtual void admit(const GuestTable& guests) = 0;
-  // In the table, or heard of from other members.
-  virtual bool has_bans() const = 0;
+  // Heard of from other members, and not in the table.
+  virtual bool has_unlogged_bans() const = 0;
   // Newcomers need this secret from now on. Links that are up stay up.
   virtual void replace_secret(const Secret& call_secret) = 0;
 

@@ -150,17 +150,6 @@ void ControlLog::on_restart(MemberId member) {
   alarm_.no_later_than(replica_.now());
 }
 
-void ControlLog::on_rejected(const Rejection& rejection) {
-  if (rejection.why == Rejection::Why::kKicked) {
-    // A member whose log is behind may not know that the ban was lifted.
-    const Position last_join =
-        std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
-    if (last_join <= rejection.join) stop(Standing::kKicked, explain(Verdict::kKicked), false);
-  } else if (!caught_up_) {
-    stop(Standing::kRefused, explain(Verdict::kOldInvite), false);
-  }
-}
-
 void ControlLog::on_write_done(WriteId write, bool durable) {
   replica_.store.on_write_done(write, durable);
   if (!stopped() && !leader()) follower_.on_write_done();
@@ -257,7 +246,8 @@ void ControlLog::run_roles() {
 
 void ControlLog::poll_roles() {
   if (leader()) follow_keeper();
-  if (!leader()) poll_elections();
+  if (!leader()) follow_keepers_door();
+  if (!leader() && !stopped()) poll_elections();
   if (stopped()) return;
   if (!leader()) {
     joiner_.poll(alarm_);

@@ -37,6 +37,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   void on_other_run(const Contact& from, Reader& body);
   void tell_if_replaced(const Contact& run);
   void on_rejected(const Rejection& rejection);
+  void on_welcomed();
+  void on_visitor(const control::Seat& run, std::string_view name);
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message) {
     return joiner_.knock_ahead(stranger, is_listed, message);
   }
@@ -140,8 +142,11 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::SignedLine& line);
   bool handle(const Contact& from, const control::LinesHeld& held);
   bool handle(const Contact& from, const control::Witness& witness);
+  bool handle(const Contact& from, const control::Visit& visit);
 
   void knock_at_own_door();
+  void on_told_to_wait();
+  void follow_keepers_door();
   void answer_knock(const Contact& from, const control::Knock& knock);
   void on_join_applied(const control::Seat& run);
   void on_newer_run(MemberId teller, const control::TurnedAway& news);

@@ -7,6 +7,7 @@ namespace lanternhall {
 using namespace control;
 
 void ControlLog::lead(const Mandate& mandate) {
+  if (guests().reception == Reception::kWaiting) guests_.on_welcomed();  // the door has been opened
   report_history();
   role_.become(Role::Leading{std::make_unique<Leader>(replica_, mandate, may_kick_)});
 }

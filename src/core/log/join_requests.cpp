@@ -78,6 +78,8 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
     replica_.post.send_to_run(*refusal.for_run, onward);
   } else if (refusal.why == Verdict::kStaleIncarnation) {
     on_newer_run(from.id, refusal);
+  } else if (refusal.why == Verdict::kMustWait) {
+    on_told_to_wait();
   } else {
     // Its own leave may be among the events that only wait for its disk.
     if (refusal.why == Verdict::kLeft && replica_.ledger().applied() < replica_.commit())

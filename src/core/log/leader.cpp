@@ -55,6 +55,10 @@ bool Leader::on_submit(const Contact& from, const Submit& submit) {
   return handing_over() || admission_.on_submit(from, submit);
 }
 
+void Leader::on_visit(const Seat& run, const Visit& visit) {
+  if (!handing_over()) admission_.on_visit(run, visit);
+}
+
 void Leader::on_restart(MemberId member) {
   if (const Contact* contact = replica_.transport.find(member)) replication_.find_run(*contact);
   voter_changes_.review_now();

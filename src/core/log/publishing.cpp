@@ -12,6 +12,7 @@ void ControlLog::write_view(CallView& view) const {
   view.may_send =
       caught_up_ || (reentry_.is_granted() &&
                      replica_.ledger().last_mute(replica_.id()) <= held_at_start_.position);
+  view.waits = guests_.waits() && !caught_up_;
   view.own_intent = replica_.attendance.own_intent();
   view.dismissed_until = replica_.attendance.dismissed_until();
   view.unmuted_at = unmuted_at();

@@ -27,6 +27,7 @@ struct CallView {
   // Or no host can admit it, and it has applied all that another member has.
   bool may_send = false;
   Generation generations_after;          // empty until this run may ask for a parent
+  bool waits = false;                    // in the lobby
   Intent own_intent = Intent::kStaying;  // whatever a kick may make of it
   Time dismissed_until = kLongAgo;       // a kick of this member waits
   Time unmuted_at = kLongAgo;            // a time by which its last mute had ended

@@ -48,8 +48,8 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kNameKept:
       return "the name is kept for a member who is away. Choose another, or use that member's "
              "state folder";
-    case Verdict::kOldInvite:
-      return "the invite was replaced when someone was kicked. Ask a member for the new one";
+    case Verdict::kMustWait:
+      return "a moderator must let you in. Try again when the meeting has begun";
     case Verdict::kReplacedInvite:
       return "the invite was replaced. Ask a member for the new one";
     case Verdict::kOtherName:
@@ -473,6 +473,7 @@ void Ledger::replace_secret(const Entry& order) {
     retired_secrets_.push_back(*retired);
   }
   secret_ = order.secret;
+  lobby_.clear();
   present_at_replacement_.clear();
   gone_since_replacement_.clear();
   for (const Member& member : roster_.members()) present_at_replacement_.insert(member.id);

@@ -32,7 +32,7 @@ enum class Verdict : uint8_t {
   kKicked,
   kLeft,
   kNameKept,
-  kOldInvite,
+  kMustWait,  // in the lobby
   kBeyondStandIn,
   kReplacedInvite,
   kNamePassedOn,

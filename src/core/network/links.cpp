@@ -86,7 +86,9 @@ void Links::on_datagram(const Address& from, std::span<uint8_t> datagram) {
 
 void Links::on_member_datagram(const Route& route, std::span<uint8_t> datagram) {
   const bool long_enough = datagram.size() >= Session::kOverheadBytes;
-  if (long_enough && DatagramKind{datagram[0]} == DatagramKind::kSealed) {
+  if (directory_.guests().reception == Reception::kWaiting) [[unlikely]] {
+    ++context_.counters.foreign_dropped;
+  } else if (long_enough && DatagramKind{datagram[0]} == DatagramKind::kSealed) {
     on_sealed(route, datagram);
   } else if (long_enough && DatagramKind{datagram[0]} == DatagramKind::kHello) {
     on_hello(route, datagram);
@@ -447,6 +449,7 @@ void Links::review() {
   const bool cut_off = alone_ || paths_.is_heard_by_none();
   finder_.review_role(cut_off, !cut_off && now - in_touch_since_ >= kSettledAfter);
   other_invites_.review(finder_.speaks_for_the_call());
+  letters_.review();
   bans_.review();
   if (directory_.is_sparse()) accept_listed();
   neighbours_.review();
@@ -454,7 +457,9 @@ void Links::review() {
   card_changes_.review();
   for (const auto& link : directory_.links()) {
     const bool idle = link->stage != Stage::kCurrent && link->probe_due == kNever;
-    if (idle && now - link->since >= kKeepIdleKeysFor) directory_.drop(*link);
+    // Another who has come with this peer may be let in, and would then pass on what it learns.
+    const bool waits = directory_.guests().reception == Reception::kWaiting;
+    if (waits || (idle && now - link->since >= kKeepIdleKeysFor)) directory_.drop(*link);
   }
   review_due_ = silence < kSoundOutAfter ? last_heard_ + kSoundOutAfter
                                          : now + (alone_ ? kSoundOutAfter : kSoundOutEvery);
@@ -568,8 +573,9 @@ void Links::forget(MemberId member) {
 void Links::admit(const GuestTable& guests) {
   directory_.follow(guests);
   for (Link* freed : directory_.lift_dropped_bans()) paths_.watch(*freed);
-  // A new code comes with a kick, and the rendezvous should hear of it at once.
-  if (bans_.follow_table()) review_due_ = context_.now;
+  // The rendezvous should hear of a new code at once, and so should those who are admitted.
+  if (bans_.follow_table() || finder_.is_misplaced() || letters_.has_callers())
+    review_due_ = context_.now;
 }
 
 void Links::replace_secret(const Secret& call_secret) {

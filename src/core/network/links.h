@@ -52,7 +52,8 @@ class Links final : public Transport {
   void seek_members() override { finder_.seek_members(); }
   void forget(MemberId member) override;
   void admit(const GuestTable& guests) override;
-  bool has_bans() const override { return directory_.has_bans(); }
+  bool reaches_rendezvous() const { return finder_.reaches_rendezvous(); }
+  bool has_unlogged_bans() const override { return directory_.has_unlogged_bans(); }
   void replace_secret(const Secret& call_secret) override;
   Signature sign(ByteView bytes) const override;
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;

@@ -38,7 +38,7 @@ bool PageFinder::on_datagram(ByteView datagram, const Invite& invite) {
 }
 
 std::string PageFinder::link_to(const Invite& invite) const {
-  return url_.empty() ? "" : url_ + "/#" + link_fragment(invite);
+  return url_.empty() ? "" : url_ + "/#" + meeting_fragment(invite);
 }
 
 }  // namespace lanternhall

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/crypto/members_code.h"
 #include "core/membership/ledger.h"
 #include "scenario/file/words.h"
 
@@ -74,12 +75,13 @@ void Cast::start(Seat seat) {
   }
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
   config.wall_clock = agenda_.now().time_since_epoch();
-  config.invite_code = config.folders_code = invite_code_;
+  config.invite_code = config.folders_code = actor.code = code_for(actor);
   config.rendezvous = Network::rendezvous_addresses();
   config.rendezvous.resize(plan_.scenario().servers);
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
   actor.has_connected = actor.turned_away = actor.moved_asleep = false;
+  actor.waits = actor.kept_out = false;
   actor.last_applied = 0;
   actor.unanswered = 0;
   ++revision_;
@@ -269,8 +271,9 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
   }
   if (const auto* acked = std::get_if<Acked>(&event)) on_answered(seat, acked->request);
   if (const auto* refused = std::get_if<Refused>(&event)) on_answered(seat, refused->request);
-  if (const auto* invite = std::get_if<InviteReplaced>(&event);
-      invite != nullptr && actors_[seat].last_applied >= invite_index_) {
+  const auto* invite = std::get_if<InviteReplaced>(&event);
+  if (invite != nullptr) actors_[seat].code = invite->code;
+  if (invite != nullptr && actors_[seat].last_applied >= invite_index_) {
     invite_index_ = actors_[seat].last_applied;
     invite_code_ = invite->code;
   }
@@ -279,6 +282,8 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* changed = std::get_if<StateChanged>(&event)) {
     ++revision_;
     actors_[seat].has_connected |= changed->state == PeerState::kConnected;
+    actors_[seat].waits = changed->state == PeerState::kWaiting;
+    if (actors_[seat].waits) on_waiting(seat, now);
     actors_[seat].kicked |= changed->state == PeerState::kKicked;
     if (changed->state == PeerState::kLeft || changed->state == PeerState::kKicked) {
       stop_later(seat, now);
@@ -286,15 +291,32 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
   }
 }
 
-// A newcomer whose invite a kick has just replaced asks for the new one, as it is told to.
 void Cast::on_turned_away(Seat seat, Time now, std::string_view why) {
-  constexpr Duration kAskingTime = 1s;
+  using enum control::Verdict;
   Actor& actor = actors_[seat];
-  if (!actor.was_member && why == control::explain(control::Verdict::kOldInvite)) {
-    return in_this_run(seat, now, [=, this] { kill(seat, DiskFate::kIntact, kAskingTime); });
-  }
+  const auto is_cause = [why](control::Verdict verdict) {
+    return control::explain(verdict) == why;
+  };
+  actor.kept_out =
+      !actor.was_member &&
+      std::ranges::any_of(std::array{kLocked, kLobbyFull, kTurnedAway, kMustWait}, is_cause);
   actor.turned_away = true;
   stop_later(seat, now);
+}
+
+// With nobody to answer the lobby, a newcomer whose invite a kick has just replaced asks for the
+// new one.
+void Cast::on_waiting(Seat seat, Time now) {
+  constexpr Duration kAskingTime = 1s;
+  if (plan_.group().chairing_per_min > 0 || plan_.group().first_invite ||
+      is_members_code(invite_code_))
+    return;
+  in_this_run(seat, now, [=, this] { kill(seat, DiskFate::kIntact, kAskingTime); });
+}
+
+std::optional<Secret> Cast::code_for(const Actor& actor) const {
+  if (!plan_.group().first_invite && !is_members_code(invite_code_)) return invite_code_;
+  return actor.disk == DiskFate::kEmpty ? std::nullopt : actor.code;
 }
 
 // An order counts from the moment that any peer applies it.

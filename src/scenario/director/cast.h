@@ -24,9 +24,12 @@ struct Actor {
   bool unwanted = false;  // it has been told to leave, or someone has asked to kick it
   RequestId last_request = 0;
   check::Access access;
+  std::optional<Secret> code;  // that it was last given
   // Of its present run.
   bool has_connected = false;
   bool turned_away = false;
+  bool waits = false;         // in the lobby
+  bool kept_out = false;      // refused at the door, as a stranger
   bool moved_asleep = false;  // it is told of its new network when it wakes
   uint64_t last_applied = 0;
   int unanswered = 0;
@@ -97,6 +100,8 @@ class Cast {
   // Also of its housemates, whose uplink is the same.
   void report_access(Seat seat);
   void on_turned_away(Seat seat, Time now, std::string_view why);
+  void on_waiting(Seat seat, Time now);
+  std::optional<Secret> code_for(const Actor& actor) const;
   void on_applied(const Applied& applied);
   // The task is dropped if the member restarts first.
   void in_this_run(Seat seat, Time when, std::function<void()> task);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kKickShare = 0.1;
 constexpr Seat kModerator = 0;
+constexpr Duration kBetweenLooksAtLobby = 1s;
+constexpr double kTurnedAwayShare = 0.15;
 
 }  // namespace
 
@@ -21,10 +23,12 @@ void Routine::schedule() {
         {group.orders_per_min, &Routine::someone_orders},
         {group.joins_per_min, &Routine::someone_joins},
         {group.leaves_per_min, &Routine::someone_leaves},
-        {group.crashes_per_min, &Routine::someone_crashes}}) {
+        {group.crashes_per_min, &Routine::someone_crashes},
+        {group.chairing_per_min, &Routine::someone_chairs}}) {
     repeat(per_minute, happening, plan_.random(Purpose::kChurn, stream++),
            plan_.scenario().measured_from());
   }
+  if (group.chairing_per_min > 0) answer_lobby(plan_.random(Purpose::kChurn, stream));
 }
 
 void Routine::repeat(double per_minute, Happening happening, Random random, Time after) {
@@ -51,9 +55,13 @@ void Routine::chat(Seat seat) {
 void Routine::someone_chats(Random draws) { chat(anyone(draws)); }
 
 // With the moderator away, another member tries, and should be refused.
-void Routine::someone_orders(Random draws) {
+Seat Routine::moderator(Random& draws) const {
   const Seat stand_in = anyone(draws);
-  const Seat from = cast_[kModerator].is_active() ? kModerator : stand_in;
+  return cast_[kModerator].is_active() ? kModerator : stand_in;
+}
+
+void Routine::someone_orders(Random draws) {
+  const Seat from = moderator(draws);
   const Seat muted = cast_.pick_one(
       draws.next(), [this](Seat seat) { return cast_[seat].is_active() && cast_[seat].muted; });
   const Seat other = cast_.pick_one(
@@ -65,6 +73,45 @@ void Routine::someone_orders(Random draws) {
   const RequestKind muting = unmute ? RequestKind::kUnmute : RequestKind::kMute;
   cast_.submit(from,
                {.kind = kick ? RequestKind::kKick : muting, .target = cast_[target].plan.name});
+}
+
+void Routine::someone_chairs(Random draws) {
+  using enum RequestKind;
+  const Seat chair = moderator(draws);
+  const Seat guest = anyone(draws);
+  if (guest == kNoSeat) return;
+  const std::string name(cast_.name(guest));
+  const auto word = [&](const auto& words) {
+    return std::string(words[draws.below(words.size())]);
+  };
+  const std::vector<std::pair<Seat, Request>> choices{
+      {guest, {.kind = kRaiseHand}},
+      {guest, {.kind = kRaiseHand}},
+      {guest, {.kind = kLowerHand}},
+      {guest, {.kind = kPost, .text = fmt::format("post {}", cast_[guest].last_request + 1)}},
+      {guest, {.kind = kRecording, .target = word(kSwitchWords)}},
+      {chair, {.kind = kLowerHand, .target = name}},
+      {chair, {.kind = kMuteMicrophone, .target = name}},
+      {chair, {.kind = kMuteAll}},
+      {chair,
+       {.kind = draws.chance(0.5) ? kWhoMayChat : kWhoMayShare, .target = word(kWhoMayWords)}},
+      {chair, {.kind = kDoor, .target = word(kDoorWords)}},
+      {chair, {.kind = kDoor, .target = "lobby"}}};
+  const auto& [from, request] = choices[draws.below(choices.size())];
+  cast_.submit(from, request);
+}
+
+// It goes on past the measured time, so that nobody is left there for good.
+void Routine::answer_lobby(Random draws) {
+  for (Seat seat = 0; seat < cast_.size(); ++seat) {
+    if (!cast_[seat].is_active() || !cast_[seat].waits) continue;
+    const Seat chair = moderator(draws);
+    const RequestKind answer =
+        draws.chance(kTurnedAwayShare) ? RequestKind::kTurnAway : RequestKind::kAdmit;
+    if (chair != kNoSeat && cast_[chair].unanswered < cast_.size())
+      cast_.submit(chair, {.kind = answer, .target = cast_[seat].plan.name});
+  }
+  agenda_.after(kBetweenLooksAtLobby, [=, this] { answer_lobby(draws); });
 }
 
 void Routine::someone_joins(Random /*draws*/) {

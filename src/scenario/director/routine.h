@@ -22,6 +22,9 @@ class Routine {
   Seat anyone(Random& draws) const;
   void someone_chats(Random draws);
   void someone_orders(Random draws);
+  void someone_chairs(Random draws);
+  void answer_lobby(Random draws);
+  Seat moderator(Random& draws) const;
   void someone_joins(Random draws);
   void someone_leaves(Random draws);
   void someone_crashes(Random draws);

@@ -220,6 +220,8 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   read_members(table, "max_children", group.max_children);
   table.read("chat_per_min", group.chat_per_min, kPerMinute);
   table.read("orders_per_min", group.orders_per_min, kPerMinute);
+  table.read("chairing_per_min", group.chairing_per_min, kPerMinute);
+  table.read("first_invite", group.first_invite);
   table.read("joins_per_min", group.joins_per_min, kPerMinute);
   table.read("leaves_per_min", group.leaves_per_min, kPerMinute);
   table.read("crashes_per_min", group.crashes_per_min, kPerMinute);

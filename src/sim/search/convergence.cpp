@@ -86,6 +86,9 @@ class Healer {
   // With a host in place, only its NAT or a lack of room can keep a peer out, and it must say so.
   std::string_view excuse_for(Seat seat, Seat host) const {
     const check::CallObserver& observer = call_.observer();
+    if (seat != 0 && cast_[seat].is_active() && cast_[seat].waits && !cast_[seat].was_member &&
+        !excuse_for(0, host).empty())
+      return "converged but for strangers, whom the moderator cannot admit from where it is";
     if (!cast_[seat].is_active() || !observer.can_acknowledge(host) ||
         call_.machine(seat).peer()->state() != PeerState::kDisconnected) {
       return {};
@@ -117,7 +120,7 @@ class Healer {
     excuse_ = {};
     Seat last = host;
     for (Seat seat = 0; seat < cast_.size(); ++seat) {
-      if (cast_[seat].kicked) continue;
+      if (cast_[seat].kicked || cast_[seat].kept_out) continue;
       Flaw found = flaw_of(seat, host);
       if (!found) {
         last = seat;
@@ -129,9 +132,9 @@ class Healer {
     if (!before_chat_) {
       before_chat_ = cast_[host].last_applied;
       call_.director().run(call_.now());
-      cast_.submit(last, {.text = "is everyone here?"});
+      cast_.submit(last, {.kind = RequestKind::kPost, .text = "is everyone here?"});
     }
-    if (cast_[host].last_applied == before_chat_) return "log stuck: the last chat is not applied";
+    if (cast_[host].last_applied == before_chat_) return "log stuck: the last post is not applied";
     return std::nullopt;
   }
 

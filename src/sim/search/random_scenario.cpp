@@ -33,6 +33,7 @@ class Author {
   Author(uint64_t seed, CouncilPolicy council, Clients clients)
       : random_(seed),
         lean_(scenario::derive(seed, {1})),
+        chair_(scenario::derive(seed, {4})),
         council_(council),
         has_pages_(clients == Clients::kWithPages) {}
 
@@ -125,7 +126,13 @@ class Author {
     key("max_children", most > 13 ? one_of({4, 8}) : one_of({2, 2, 3, 4, 8}));
     key("chat_per_min", most > 13 ? one_of({6, 60, 240, 1200}) : one_of({6, 60, 240}));
     key("orders_per_min", one_of({0, 0, 6, 30}));
-    for (const char* churn : {"joins_per_min", "leaves_per_min", "crashes_per_min"}) {
+    const bool is_chaired = chair_.chance(0.25);
+    if (is_chaired) {
+      key("chairing_per_min", chair_.chance(0.5) ? 120 : 400);
+      key("first_invite", chair_.chance(0.7));
+    }
+    key("joins_per_min", one_of({0, 0, 0, 6}) + (is_chaired ? 15 : 0));
+    for (const char* churn : {"leaves_per_min", "crashes_per_min"}) {
       key(churn, one_of({0, 0, 0, 6}));
     }
   }
@@ -337,6 +344,7 @@ class Author {
 
   Random random_;
   Random lean_;  // for thin downlinks, deep buckets and meetings
+  Random chair_;
   CouncilPolicy council_;
   bool has_pages_;
   std::string out_;

@@ -12,6 +12,12 @@ def _assert_refused(peer: Peer, cause: str) -> None:
     assert peer.exit_code() == 1 and cause in peer.stderr, f"{peer.name} was told {peer.stderr!r}"
 
 
+def _assert_waits(peer: Peer) -> None:
+    wait(f"{peer.name} is in or waits",
+         lambda: peer.printed("state", state="waiting") or peer.printed("applied"))
+    assert not peer.printed("applied") and not peer.printed("parent"), f"{peer.name} got in"
+
+
 def kick_keeps_out(stage: Stage) -> None:
     """A new identity is no way back. Members who missed two kicks get in on the first invite."""
     keys = stage.folder / "wiped.key"
@@ -28,12 +34,14 @@ def kick_keeps_out(stage: Stage) -> None:
     ada.do("kick", target="other")
     newest = ada.expect("invite", 1)["invite"]
     assert troll.exit_code() == other.exit_code() == 3, "the kicked were not told"
-    _assert_refused(stage.join("masked"), "invite")
-    _assert_refused(stage.join("disguised", second), "invite")
+    _assert_waits(stage.join("masked"))
+    _assert_waits(stage.join("disguised", second))
     ada.do("transfer_host", to="bo")  # The next host must know whom to admit too.
     back = [stage.join("left"), stage.join("crashed"), stage.join("wiped", identity=keys)]
     assert_whole([ada, bo, cy, *back, stage.join("invited", newest)])
-    _assert_refused(stage.join("persistent", second), "invite")
+    _assert_waits(stage.join("persistent", second))
+    for name in ("masked", "disguised", "persistent"):
+        assert not ada.printed("applied", **{"from": name}), f"{name} got in"
     for peer in back:
         wait(f"{peer.name} has the new invite", lambda: newest in str(peer.events))
 

@@ -26,9 +26,12 @@ std::optional<Position> AccessList::reads_after(MemberId member) const {
   return found == people_.end() ? std::nullopt : std::optional(found->reads_after);
 }
 
-bool AccessList::lets_in(const PublicKey& secret, const std::optional<PublicKey>& code) const {
-  return door_ == Door::kOpen && secret == secret_ &&
-         (!code_ || (*code_ != PublicKey{} && code == code_));
+Standing AccessList::standing_at_door(const PublicKey& secret,
+                                      const std::optional<PublicKey>& code) const {
+  if (secret != secret_) return Standing::kShutOut;
+  if (door_ == Door::kLocked) return Standing::kLockedOut;
+  const bool has_code = !code_ || (*code_ != PublicKey{} && code == code_);
+  return door_ == Door::kOpen && has_code ? Standing::kAdmitted : Standing::kMustWait;
 }
 
 std::optional<WrappedKey> AccessList::key_for(const Credentials& shown) const {
@@ -42,7 +45,7 @@ std::optional<WrappedKey> AccessList::key_for(const Credentials& shown) const {
 bool AccessList::needs_endorsement(const Change& change) const {
   using enum Change::Kind;
   if (change.kind == kBan) return role_of(change.member) == Role::kModerator;
-  if (change.kind == kDoor) return change.door < door_;
+  if (change.kind == kDoor) return change.door < door_ || change.door == Door::kOpen;
   return change.kind == kPromote || change.kind == kUnban || change.kind == kLink ||
          change.kind == kDelete;
 }
@@ -92,6 +95,7 @@ void AccessList::apply_unchecked(const Change& change) {
       return;
     case Change::Kind::kDoor:
       door_ = change.door;
+      if (door_ == Door::kOpen) code_.reset();
       return;
     case Change::Kind::kLink:
       secret_ = change.key;

@@ -15,8 +15,8 @@ class AccessList {
       19 * kMostPeople + sizeof(WrappedKey) * kMostSecrets + 8 * kMostEndorsements + 160;
 
   Role role_of(MemberId member) const;
-  // Whether these keys' owner may enter as a stranger.
-  bool lets_in(const PublicKey& secret, const std::optional<PublicKey>& code) const;
+  // Of these keys' owner, if it is a stranger.
+  Standing standing_at_door(const PublicKey& secret, const std::optional<PublicKey>& code) const;
   std::optional<WrappedKey> key_for(const Credentials& shown) const;
   // Where the meeting that first admitted that member began, if one has.
   std::optional<Position> reads_after(MemberId member) const;

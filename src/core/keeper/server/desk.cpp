@@ -55,9 +55,9 @@ Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
   if (!has_key) return Standing::kShutOut;
   if (role == Role::kStranger) {
     const auto code = shown.code ? std::optional(shown.code->key) : std::nullopt;
-    if (!access.lets_in(shown.secret.key, code) || !has_true_passes(visitor)) {
-      return Standing::kShutOut;
-    }
+    const Standing at_door = access.standing_at_door(shown.secret.key, code);
+    if (at_door == Standing::kShutOut || !has_true_passes(visitor)) return Standing::kShutOut;
+    if (at_door != Standing::kAdmitted) return at_door;
   }
   // A vote to reopen has ended the old history, even if nothing came of it.
   const bool has_seat =

@@ -34,7 +34,7 @@ struct Change {
     kBan,      // also shuts strangers out until the next kCode. Endorsed, if of a moderator
     kPromote,  // endorsed
     kUnban,    // endorsed
-    kDoor,     // endorsed, if it opens the door further
+    kDoor,     // endorsed, if it opens the door further. An open one needs no code
     kLink,     // a new secret. Endorsed
     kCode,     // a new code, which strangers need beside the secret
     kMeeting,  // whoever is first admitted from here on gets no earlier text

@@ -75,7 +75,9 @@ constexpr bool opens(Purpose purpose) { return purpose >= Purpose::kCreate; }
 enum class Standing : uint8_t {
   kUnknown,  // too few servers have answered
   kNoRecord,
-  kShutOut,  // not listed, and the link is an old one or the door is not open
+  kShutOut,    // not listed, and the link is an old one
+  kLockedOut,  // not listed, and the door is locked
+  kMustWait,   // not listed, and a moderator must admit it
   kBanned,
   kForgotten,  // it may read, but the keeper may have lost events, so the call must be reopened
   kAdmitted,

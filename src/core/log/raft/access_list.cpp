@@ -10,6 +10,8 @@ using keeper::Change;
 // Members who have missed more replacements than this need the present invite.
 constexpr size_t kMostRetiredLinks = 16;
 
+static_assert(static_cast<int>(keeper::Door::kLocked) == static_cast<int>(DoorState::kLocked));
+
 std::optional<Change> change_by_order(const Entry& order, MemberId target,
                                       const CipherSuite& suite) {
   switch (order.kind) {
@@ -21,6 +23,8 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
       return Change::promote(target);
     case EntryKind::kReplaceInvite:
       return Change::link(suite, order.secret);
+    case EntryKind::kDoor:
+      return Change::set_door(keeper::Door{order.setting});
     case EntryKind::kDeleteChat:
       return Change::deletion();
     default:
@@ -75,6 +79,7 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
   }
   list.push_back(Change::meeting(ledger.meeting_began()));
   list.push_back(Change::deletion(ledger.deleted_through()));
+  list.push_back(Change::set_door(static_cast<keeper::Door>(ledger.ordered_door())));
   if (const std::optional<Secret>& code = ledger.invite_code(); code && code != kDoorShut)
     list.push_back(Change::code(suite, *code));
   return list;

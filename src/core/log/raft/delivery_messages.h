@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/boundary/config.h"
 #include "core/boundary/requests.h"
 #include "core/log/raft/messages.h"
 
@@ -161,13 +162,23 @@ struct SnapshotPart {
   }
 };
 
-// For the host, from a member that does not reach it.
+// A stranger has knocked at a member by letter, and waits. With no name, it has given up.
+struct Visit {
+  std::string_view name;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.name);
+    codec.require(self.name.size() <= kMaxNameBytes);
+  }
+};
+
+// For the host, from a peer that does not reach it.
 struct Errand {
   static constexpr MessageType kType = MessageType::kErrand;
   Seat from;
   PublicKey key{};
   uint64_t hops = 0;
-  std::variant<Knock, Submit> body;
+  std::variant<Knock, Submit, Visit> body;
 
   static void fields(auto& self, auto& codec) { codec(self.from, self.key, self.hops, self.body); }
 };

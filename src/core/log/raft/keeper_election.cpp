@@ -29,6 +29,10 @@ bool hears_only_others(const keeper::View& view) {
   return view.other_keeper && view.standing == keeper::Standing::kUnknown;
 }
 
+bool is_at_door(keeper::Standing standing) {
+  return standing == keeper::Standing::kLockedOut || standing == keeper::Standing::kMustWait;
+}
+
 bool is_moderator(const Replica& replica) {
   const Account* own = replica.ledger().account(replica.id());
   return own && own->member.appointed();
@@ -208,6 +212,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     client.refresh();
     const Duration waited = replica_.now() - replica_.started;
     wait(forgot                               ? Obstacle::kMustReopen
+         : is_at_door(view.standing)          ? Obstacle::kDoor
          : shut_out                           ? Obstacle::kShutOut
          : has_log && hears_only_others(view) ? Obstacle::kOtherKeeper
                                               : Obstacle::kNone,
@@ -344,6 +349,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   } else if (refusal == Refusal::kMustReopen ||
              (told == keeper::Standing::kNoRecord && !creates())) {
     wait(Obstacle::kMustReopen, kBetweenVainTries);
+  } else if (is_at_door(told)) {
+    wait(Obstacle::kDoor, kBetweenVainTries);
   } else if (told == keeper::Standing::kShutOut) {
     wait(Obstacle::kShutOut, kBetweenVainTries);
   } else if (refusal >= Refusal::kServerFull) {
@@ -585,6 +592,8 @@ std::string KeeperElection::why_waiting() const {
       return "the call has a host, which this peer cannot reach";
     case Obstacle::kShutOut:
       return std::string(explain(Verdict::kReplacedInvite));
+    case Obstacle::kDoor:
+      return std::string(explain(Verdict::kMustWait));
     case Obstacle::kMustReopen:
       return std::string(kKeeperForgot);
     case Obstacle::kOtherKeeper:

@@ -79,6 +79,7 @@ class KeeperElection {
     kNone,
     kHostObjects,
     kShutOut,
+    kDoor,
     kMustReopen,
     kOtherKeeper,
     kUnreadable,

@@ -65,6 +65,8 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     if (request->kind == EntryKind::kKick &&
         replica_.ledger().judge(*request) == Verdict::kAccepted) {
       join_policy_.append_kick(*request);
+    } else if (request->kind == EntryKind::kDoor) {
+      join_policy_.append_door(*request);
     } else if (request->kind == EntryKind::kUnmute) {
       Entry unmute = *request;
       unmute.unseen = muted_namesakes(unmute.name, unmute.targets, replica_.whole_ledger());

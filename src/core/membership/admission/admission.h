@@ -27,6 +27,7 @@ class Admission {
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock) {
     return join_policy_.on_knock(from, knock);
   }
+  void on_visit(const Seat& run, const Visit& visit) { join_policy_.on_visit(run, visit); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
   void poll(Alarm& alarm) { join_policy_.poll(alarm); }

@@ -5,6 +5,8 @@
 namespace lanternhall::control {
 namespace {
 
+constexpr Duration kWelcomeHoldsFor = 5s;
+
 // For a member whose kick this peer has applied. One that has hosted since may be the only one who
 // has the rest of the log.
 bool is_let_back_in(MemberId member, const Ledger& known, const Replica& replica) {
@@ -45,17 +47,18 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
 }
 
 bool GuestList::is_unknown(MemberId member) const {
-  return is_unknown(member, replica_.transport.has_bans());
+  return is_unknown(member, replica_.transport.has_unlogged_bans());
 }
 
 Trust GuestList::trust_in(MemberId member, bool caught_up) const {
-  return trust_in(member, caught_up, replica_.transport.has_bans());
+  return trust_in(member, caught_up, replica_.transport.has_unlogged_bans());
 }
 
 bool GuestList::is_unknown(MemberId member, bool has_bans) const {
   const Ledger& ledger = replica_.ledger();
   return (ledger.invite_code() || ledger.secret() || has_bans) &&
-         (!ledger.account(member) || ledger.has_lapsed(member));
+         (!ledger.account(member) || ledger.has_lapsed(member)) &&
+         !ledger.lobby().is_admitted(member);
 }
 
 Trust GuestList::trust_in(MemberId member, bool caught_up, bool has_bans) const {
@@ -76,6 +79,7 @@ Trust GuestList::trust_in(MemberId member, bool caught_up, bool has_bans) const 
 
 Acquaintance GuestList::acquaintance(MemberId member, bool caught_up) const {
   const Ledger& ledger = caught_up ? replica_.ledger() : replica_.whole_ledger();
+  if (ledger.lobby().is_admitted(member)) return Acquaintance::kMember;
   if (!ledger.account(member)) return caught_up ? Acquaintance::kStranger : Acquaintance::kUnknown;
   // A kick that is only held may need its target's vote to be settled.
   const bool kicked = caught_up ? ledger.account(member)->presence == Presence::kKicked
@@ -100,6 +104,30 @@ GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
   return row;
 }
 
+DoorTable GuestList::door() const {
+  const Lobby& lobby = replica_.ledger().lobby();
+  DoorTable door{.state = replica_.ledger().door(), .lobby_is_full = lobby.is_full()};
+  for (const Visitor& visitor : lobby.visitors()) {
+    if (visitor.stage == Visitor::Stage::kWaiting) door.waiting.push_back(visitor.run.member);
+    if (visitor.stage == Visitor::Stage::kTurnedAway) door.turned_away.push_back(visitor.run);
+  }
+  return door;
+}
+
+void GuestList::on_told_to_wait() {
+  reception_ = Reception::kWaiting;
+  table_.has_waited = true;
+}
+
+void GuestList::on_welcomed() {
+  reception_ = Reception::kAdmitted;
+  welcomed_at_ = replica_.now();
+}
+
+bool GuestList::was_just_welcomed() const {
+  return replica_.now() - welcomed_at_ < kWelcomeHoldsFor;
+}
+
 void GuestList::fill_table(bool caught_up) {
   std::vector<MemberId> members(claim_to_be_members_.begin(), claim_to_be_members_.end());
   members.insert(members.end(), joined_in_stored_log_.begin(), joined_in_stored_log_.end());
@@ -107,6 +135,9 @@ void GuestList::fill_table(bool caught_up) {
   for (const Seat& run : table_inputs_.held_joins) members.push_back(run.member);
   for (const auto& each : (caught_up ? replica_.ledger() : replica_.whole_ledger()).accounts())
     members.push_back(each.first);
+  for (const Visitor& visitor : replica_.ledger().lobby().visitors()) {
+    if (visitor.stage == Visitor::Stage::kAdmitted) members.push_back(visitor.run.member);
+  }
   std::ranges::sort(members);
   members.erase(std::unique(members.begin(), members.end()), members.end());
 
@@ -124,6 +155,8 @@ void GuestList::fill_table(bool caught_up) {
   for (const ReplacedRun& each : replica_.ledger().replaced_runs())
     table_.replaced_runs.push_back(each.run);
   table_.secrets = other_secrets(caught_up);
+  table_.door = caught_up ? door() : DoorTable{};
+  table_.reception = table_inputs_.reception;
 }
 
 void GuestList::publish(bool caught_up) {
@@ -136,7 +169,8 @@ void GuestList::publish(bool caught_up) {
                 caught_up ? LogEnd{} : span.second,
                 table_inputs_.held_joins,
                 config.call_secret,
-                config.invite_code};
+                config.invite_code,
+                caught_up ? Reception::kInside : reception_};
   if (std::exchange(held_in_, span) != span) {
     inputs.held_joins.clear();
     replica_.any_uncommitted([&](const Entry& entry) {

@@ -8,8 +8,8 @@
 
 namespace lanternhall::control {
 
-// Whom any member serves. Once someone has been kicked or the invite replaced, a stranger may be
-// the very person who was to be kept out. It can do nothing but knock until it has shown the new
+// Whom any member serves. Once the door is not open or the invite has been replaced, a stranger may
+// be the very person who was to be kept out. It can do nothing but knock until it has shown the new
 // invite or been let in. Members are known by their identity, whatever invite they hold.
 class GuestList {
  public:
@@ -26,6 +26,13 @@ class GuestList {
   void publish(bool caught_up);
   const GuestTable& table() const { return table_; }
   void shun(std::vector<MemberId> members) { table_.shunned = std::move(members); }
+
+  // What this peer has been told at the door, before it has caught up.
+  void on_told_to_wait();
+  void on_welcomed();
+  bool waits() const { return reception_ == Reception::kWaiting; }
+  // A member whose log is behind may still tell it to wait.
+  bool was_just_welcomed() const;
 
   // The host had committed no more than this at that time.
   void on_host_word(Position commit, Time as_of);
@@ -47,6 +54,7 @@ class GuestList {
     std::vector<Seat> held_joins;  // that are yet to be applied
     Secret secret{};
     std::optional<Secret> code;
+    Reception reception = Reception::kUnasked;
     friend bool operator==(const Inputs&, const Inputs&) = default;
   };
 
@@ -55,6 +63,7 @@ class GuestList {
   // By all of this peer's log, applied or not, until it has caught up.
   Acquaintance acquaintance(MemberId member, bool caught_up) const;
   GuestTable::Row row_of(MemberId member, bool caught_up) const;
+  DoorTable door() const;
   void fill_table(bool caught_up);
   std::vector<Secret> retired_in(const Ledger& ledger) const;
 
@@ -67,6 +76,8 @@ class GuestList {
   Inputs table_inputs_{.revision = UINT64_MAX};
   std::pair<Position, LogEnd> held_in_;  // the stretch of the log that `held_joins` is from
   uint64_t knocks_ = 0;
+  Reception reception_ = Reception::kUnasked;
+  Time welcomed_at_ = kLongAgo;
   HostWord awaited_;
   Time complete_at_ = kLongAgo;
 };

@@ -1,6 +1,7 @@
 #include "core/membership/admission/join_policy.h"
 
 #include "core/crypto/cipher_suite.h"
+#include "core/crypto/members_code.h"
 #include "core/log/council/voter_changes.h"
 #include "core/membership/names.h"
 
@@ -92,7 +93,8 @@ bool JoinPolicy::must_wait(const Entry& join) const {
   const Account* account = replica_.ledger().account(join.author.member);
   const bool has_its_name = account && account->keeps_name() && account->member.name == join.name;
   const auto bears_on_it = [&](const Entry& entry) {
-    if (entry.kind == EntryKind::kInviteCode) return account == nullptr;
+    if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kDoor)
+      return account == nullptr;
     if (entry.kind == EntryKind::kReplaceInvite) return !account || !account->keeps_name();
     if (is_order(entry.kind)) {
       if (!has_target(entry.kind)) return false;
@@ -129,8 +131,12 @@ Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
       !account || (ledger.has_lapsed(join.author.member) && account->boot != join.author.boot);
   if (const auto& secret = ledger.secret(); secret && needs_secret && !knock.shows(pass(*secret)))
     return Verdict::kReplacedInvite;
-  if (const auto& code = ledger.invite_code(); code && !account && knock.pass != pass(*code))
-    return Verdict::kOldInvite;
+  if (const auto& code = ledger.invite_code();
+      code && !account && !ledger.lobby().is_admitted(join.author.member)) {
+    if (ledger.ordered_door() == DoorState::kLocked) return Verdict::kLocked;
+    if (ledger.ordered_door() == DoorState::kLobby || knock.pass != pass(*code))
+      return Verdict::kMustWait;
+  }
   const Verdict verdict = ledger.judge(join);
   return verdict == Verdict::kAccepted ? judge_name(join) : verdict;
 }
@@ -170,12 +176,25 @@ void JoinPolicy::append_kick(const Entry& kick) {
   append_new_code();
 }
 
+void JoinPolicy::append_door(const Entry& order) {
+  replication_.append(order);
+  append_new_code();
+}
+
+void JoinPolicy::on_visit(const Seat& run, const Visit& visit) {
+  if (replication_.established() && has_room()) waiting_list_.on_visit(run, visit);
+}
+
 void JoinPolicy::append_new_code() {
+  const Ledger& ledger = replica_.whole_ledger();
+  if (ledger.invite_code() != kDoorShut) return;
   const PeerConfig& config = replica_.context.config;
   const std::string purpose = "invite code " + std::to_string(replication_.term()) + " " +
                               std::to_string(replica_.store.last());
-  replication_.append(Entry{.kind = EntryKind::kInviteCode,
-                            .secret = config.suite->derive(config.entropy, purpose)});
+  const Secret code = config.suite->derive(config.entropy, purpose);
+  const bool admits = ledger.ordered_door() == DoorState::kOpen;
+  replication_.append(
+      {.kind = EntryKind::kInviteCode, .secret = admits ? code : as_members_code(code)});
 }
 
 // Each gets an entry of its own, so that applications see an `unmute` for every `mute`.
@@ -211,6 +230,7 @@ void JoinPolicy::poll(Alarm& alarm) {
   if (now >= next_sweep_ || !ledger.roster().has_moderator()) acting_moderator_.review();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
+    waiting_list_.drop_the_silent();
     for (const Progress& member : replication_.members()) {
       if (member.absence(now) <= kExpireAfter) continue;
       if (now - replication_.confirmed_at() >= kPatience) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/membership/admission/acting_moderator.h"
+#include "core/membership/admission/waiting_list.h"
 
 namespace lanternhall::control {
 
@@ -32,6 +33,9 @@ class JoinPolicy {
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   // Also changes the invite's code, so that the target cannot come back as a stranger.
   void append_kick(const Entry& kick);
+  // Likewise, if it closes an open door.
+  void append_door(const Entry& order);
+  void on_visit(const Seat& run, const Visit& visit);
   void poll(Alarm& alarm);
 
  private:
@@ -51,6 +55,7 @@ class JoinPolicy {
   Replication& replication_;
   Relieve relieve_;
   ActingModerator acting_moderator_;
+  WaitingList waiting_list_{replica_, replication_};
   Time next_sweep_ = kLongAgo;
 };
 

@@ -1,0 +1,46 @@
+# The door
+
+## The problem
+
+Anyone with the invite walked in, and one kick voided the link that had been mailed to everybody. A public meeting needs a lobby and a lock.
+Where a server runs the meeting, that is a list on the server. Here no server is in the call, a link to any member shows that member's address, the
+rendezvous lists members to whoever has the invite, and the keeper lets any holder of the invite read the log and host.
+
+## Where a stranger waits
+
+| option | verdict |
+| --- | --- |
+| On a link to the host, as a stranger who is given nothing | The least code. But it learns the host's address, a hundred of them cost a tab a hundred connections, and each change of host moves them all |
+| In a list at the keeper | It needs a new store, protocol and quota on three servers, and strangers could then write to their disks |
+| Listed in the bare link's room at the rendezvous | Those who wait see each other, and every returning member who has no code. One who is admitted passes the members' cards on to the rest before its log says not to |
+| Listed in a room of its own | Only a call's 16 oldest rooms hear of callers, so 16 early strangers would hide the members from everyone |
+| **Not listed: it only looks, and knocks by letter** | Chosen. The servers already offer both, for members with replaced invites. It costs them no memory, and tabs need nothing new |
+
+The first four were rejected by reading the code, and were not built. A server passes 100 letters a second for each call. A knock and its answer
+are two, so a lobby of 100 that knocks every 2.5 to 5.5 s takes at most 80. Members who hold the code need no letter.
+
+The lobby is in the log, and not in the host's memory. So its order survives a change of host, any anchor can answer a knock from its own ledger,
+and a moderator need not be the host. An empty lobby adds one byte to a snapshot.
+
+## Two kinds of code
+
+The keepers' design gave the invite's code only on admission. But 0.4.0 promised that the invite which follows a kick admits newcomers, and
+such invites have been handed out. So a kick's code still admits, and the published link now leads to the lobby. A lobby or a lock that a
+moderator orders makes a code that admits nobody and is never shown. A folder's invite is printed before its log is read, so that code
+carries a mark in its first eight bytes, and no stored format had to change. A browser's link never has a code.
+
+`models/door.pml` checks this departure, and opening the door again, against a host that dies at any step. Each of its six rules, taken out, breaks a promise.
+It does not model letters or timing.
+
+## Smaller choices
+
+- A name is not checked until the join. Refusing a taken name in the lobby would tell a stranger who is inside.
+- A refusal holds for one run. If it held for the identity, a slip of the mouse would need an undo, and a pest has new identities anyway.
+- The keeper is not told of an admission, only of the join. Otherwise someone whose admission had lapsed could read there while the ledger had it wait.
+- A stand-in may admit. Otherwise a meeting without its chair could take no newcomer after any kick.
+- Asking the keeper before taking any place would hide newcomers from each other in an empty call too. It would add two round trips to every join, so it is a stated limit instead.
+
+## What went wrong
+
+- Any ban used to make strangers suspect until they showed a code. With the door open again there is none to show, so only bans that the log lacks count now.
+- Members' letters first failed to say that their senders were inside. Strangers said `waiting` on the keeper's word and were never listed. The search showed it in 54 of 600 calls.

@@ -1,0 +1,129 @@
+#include "check/rules/chair_rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace lanternhall::check {
+namespace {
+
+// For a member to get the door's new code, and leave its old room at the rendezvous.
+constexpr Duration kTimeToMove = 2s;
+
+}  // namespace
+
+void ChairRules::on_started(Seat seat) {
+  SeatState& state = seats_[seat];
+  state = {.has_joined = state.has_joined,
+           .is_admitted = state.is_admitted,
+           .is_kept_out = is_closed_ && !state.has_joined && !state.is_admitted};
+  for (Seat other = 0; other < call_.seats(); ++other) {
+    const bool runs = other == seat || call_.members[other].running;
+    if (runs && !seats_[other].is_kept_out &&
+        seats_[other].closed_since > call_.now - kTimeToMove) {
+      for (SeatState& each : seats_) each.may_know_addresses = true;
+      break;
+    }
+  }
+}
+
+bool ChairRules::is_outside(Seat seat) const {
+  const SeatState& state = seats_[seat];
+  return !state.has_joined && (state.is_kept_out || state.has_waited);
+}
+
+void ChairRules::on_event(Seat seat, const Event& event) {
+  SeatState& state = seats_[seat];
+  if (const auto* applied = std::get_if<Applied>(&event)) {
+    on_applied(seat, *applied);
+  } else if (const auto* gone = std::get_if<Forgotten>(&event)) {
+    for (uint64_t index = gone->first; index <= gone->last; ++index) on_applied(seat, {index});
+  } else if (const auto* changed = std::get_if<StateChanged>(&event)) {
+    state.has_connected |= changed->state == PeerState::kConnected;
+    state.says_it_waits = changed->state == PeerState::kWaiting;
+    state.has_waited |= state.says_it_waits && has_had_lobby_;
+  } else if (const auto* meeting = std::get_if<MeetingState>(&event)) {
+    on_received(seat, "the meeting's state");
+    state.hands = meeting->hands;
+    state.closed_since =
+        meeting->door == DoorState::kOpen ? kNever : std::min(state.closed_since, call_.now);
+  } else if (std::holds_alternative<HostChanged>(event) ||
+             std::holds_alternative<UnsavedLine>(event)) {
+    on_received(seat, "a member's name");
+  }
+}
+
+void ChairRules::on_applied(Seat seat, const Applied& event) {
+  SeatState& state = seats_[seat];
+  state.last_index = event.index;
+  // It has yet to move to the room of that event's code.
+  if (event.kind == EventKind::kDoor && state.closed_since != kNever)
+    state.closed_since = call_.now;
+  if (event.index > followed_) early_.try_emplace(event.index, event);
+  while (const auto next = early_.extract(followed_ + 1)) {
+    ++followed_;
+    follow(seat, next.mapped());
+  }
+  on_received(seat, "an event");
+}
+
+void ChairRules::follow(Seat witness, const Applied& event) {
+  using enum EventKind;
+  const std::string& name = event.target.empty() ? event.from : event.target;
+  if (event.kind == kHandRaised || event.kind == kHandLowered || event.kind == kLeave ||
+      event.kind == kKick) {
+    std::vector<std::string> hands = hands_from_.rbegin()->second;
+    if (event.kind != kHandRaised) std::erase(hands, name);
+    if (event.kind == kHandRaised && std::ranges::count(hands, name) == 0) hands.push_back(name);
+    if (hands != hands_from_.rbegin()->second) hands_from_[event.index] = std::move(hands);
+  }
+  if (event.kind == kDoor) {
+    is_closed_ = event.text != "open";
+    for (SeatState& state : seats_) state.is_kept_out &= is_closed_;
+  }
+  has_had_lobby_ |= is_closed_ || event.kind == kKick;
+  const Seat seat = event.kind == kAdmit || event.kind == kJoin ? call_.seat_named(name) : kNoSeat;
+  if (seat == kNoSeat) return;
+  SeatState& state = seats_[seat];
+  if (event.kind == kJoin && is_closed_ && !state.has_joined && !state.is_admitted) {
+    call_.violated(Violation::kOutsider, witness,
+                   "applied {}'s join at index {}, though nobody had admitted it", name,
+                   event.index);
+  }
+  (event.kind == kJoin ? state.has_joined : state.is_admitted) = true;
+  state.is_kept_out = false;
+}
+
+// Word of an admission may be on its way from another machine, or lie past a gap.
+void ChairRules::report_leak(Seat seat, std::string_view what) {
+  if (early_.empty() && std::ranges::all_of(call_.members, &Member::local))
+    call_.violated(Violation::kOutsider, seat, "was given {} while the door kept it out", what);
+}
+
+void ChairRules::on_datagram(Seat seat, Seat from) {
+  const SeatState& state = seats_[seat];
+  if (state.is_kept_out && !state.may_know_addresses && from < call_.seats() &&
+      seats_[from].has_joined)
+    report_leak(seat, fmt::format("{}'s address", call_.name_of(from)));
+}
+
+void ChairRules::tick() {
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    SeatState& state = seats_[seat];
+    // The keeper may know of the door before any member has applied it.
+    state.has_waited |= state.says_it_waits && has_had_lobby_;
+    const Member& member = call_.members[seat];
+    if (!member.local || !member.live() || !state.has_connected || state.last_index == 0 ||
+        state.last_index > followed_)
+      continue;
+    const std::vector<std::string>& due =
+        std::prev(hands_from_.upper_bound(state.last_index))->second;
+    if (state.hands == due) continue;
+    call_.violated(Violation::kHands, seat, "shows the hands [{}] at index {}, where they are [{}]",
+                   fmt::to_string(fmt::join(state.hands, " ")), state.last_index,
+                   fmt::to_string(fmt::join(due, " ")));
+    state.hands = due;
+  }
+}
+
+}  // namespace lanternhall::check

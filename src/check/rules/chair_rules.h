@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "check/base/call_state.h"
+#include "core/boundary/events.h"
+
+namespace lanternhall::check {
+
+// Works out the door and the queue of hands from the events alone, for `outsider` and `hands`.
+class ChairRules {
+ public:
+  explicit ChairRules(CallState& call) : call_(call) {}
+
+  void add_seat() { seats_.emplace_back(); }
+  void on_started(Seat seat);
+  void on_event(Seat seat, const Event& event);
+  // The peer has been given or sent something of the call.
+  void on_received(Seat seat, std::string_view what) {
+    if (seats_[seat].is_kept_out) [[unlikely]]
+      report_leak(seat, what);
+  }
+  // Any datagram shows its sender's address.
+  void on_datagram(Seat seat, Seat from);
+  void tick();
+
+  // It has never joined, and has met a door that is not open. So it is owed nothing.
+  bool is_outside(Seat seat) const;
+
+ private:
+  struct SeatState {
+    bool has_joined = false;
+    bool is_admitted = false;
+    // The rest are of its present run.
+    bool is_kept_out = false;  // ever since it began
+    bool says_it_waits = false;
+    bool has_waited = false;
+    // A member who knew nothing of the closed door may have met it.
+    bool may_know_addresses = false;
+    bool has_connected = false;
+    uint64_t last_index = 0;
+    std::vector<std::string> hands;  // these two by its own report
+    Time closed_since = kNever;
+  };
+
+  void on_applied(Seat seat, const Applied& event);
+  void follow(Seat witness, const Applied& event);
+  void report_leak(Seat seat, std::string_view what);
+
+  CallState& call_;
+  std::vector<SeatState> seats_;
+  uint64_t followed_ = 0;              // every event up to this index
+  std::map<uint64_t, Applied> early_;  // those past a gap
+  bool is_closed_ = false;             // by a moderator
+  bool has_had_lobby_ = false;         // or by a kick
+  std::map<uint64_t, std::vector<std::string>> hands_from_{{0, {}}};  // by index
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "core/discovery/letters.h"
+
+namespace lanternhall::discovery {
+
+// A peer's way in through a door that is not open. The rendezvous would show it to everyone else
+// who is outside, and a crowd would take all places there. So it takes none: it only looks who is
+// inside, and knocks at one of them by letter.
+class Knocker {
+ public:
+  Knocker(Context& context, const link::Directory& directory, Letters& letters)
+      : context_(context), directory_(directory), letters_(letters) {}
+
+  bool is_outside() const;
+  // For each sealed identity in a reply of the rendezvous, and then once for the reply.
+  void on_listed(const Letters::Envelope& envelope, const LetterBody& sealed_identity);
+  void on_reply(bool seeking);
+  void on_answer(const LetterBody& letter);
+  void on_left();
+
+ private:
+  Context& context_;
+  const link::Directory& directory_;
+  Letters& letters_;
+  std::vector<Letters::Envelope> listed_;  // those inside, in the reply that is being read
+  std::vector<Letters::Envelope> inside_;  // in the last reply that had any
+  Time found_closed_at_ = kLongAgo;
+  Time next_knock_ = kLongAgo;
+  int unanswered_ = 0;
+};
+
+}  // namespace lanternhall::discovery

@@ -1,0 +1,76 @@
+// The part of ControlLog that waits in the lobby, and tells the host who else does.
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+using namespace control;
+
+namespace {
+
+// Under a council of members the keeper may be behind, and they have answered by then.
+constexpr Duration kBelieveKeepersLockAfter = 3s;
+
+Verdict verdict_of(Rejection::Why why) {
+  if (why == Rejection::Why::kLocked) return Verdict::kLocked;
+  return why == Rejection::Why::kLobbyFull ? Verdict::kLobbyFull : Verdict::kTurnedAway;
+}
+
+}  // namespace
+
+void ControlLog::on_rejected(const Rejection& rejection) {
+  if (rejection.why == Rejection::Why::kKicked) {
+    // A member whose log is behind may not know that the ban was lifted.
+    const Position last_join =
+        std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
+    if (last_join <= rejection.join) stop(Standing::kKicked, explain(Verdict::kKicked), false);
+  } else if (!replica_.attendance.has_joined() && !leader() && !guests_.was_just_welcomed()) {
+    rejection.why == Rejection::Why::kMustWait
+        ? on_told_to_wait()
+        : stop(Standing::kRefused, explain(verdict_of(rejection.why)), false);
+  }
+}
+
+void ControlLog::on_told_to_wait() {
+  // Nobody can be admitted by a log that it leads itself, or wait in a run that has been inside.
+  if (leader() || caught_up_) return stop(Standing::kRefused, explain(Verdict::kMustWait), false);
+  if (replica_.attendance.has_joined()) return;  // the answer was late
+  guests_.on_told_to_wait();
+  publish();
+}
+
+void ControlLog::on_welcomed() {
+  guests_.on_welcomed();
+  publish();
+}
+
+// With nobody in the call, only the keeper can say how the door stands.
+void ControlLog::follow_keepers_door() {
+  const keeper::Client* client = replica_.keeper.client();
+  if (!client || replica_.store.last() > 0 || guests_.was_just_welcomed()) return;
+  const keeper::Standing standing = client->view().standing;
+  if (standing == keeper::Standing::kMustWait) {
+    on_told_to_wait();
+  } else if (standing == keeper::Standing::kLockedOut) {
+    if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter)
+      on_rejected({Rejection::Why::kLocked});
+  }
+}
+
+void ControlLog::on_visitor(const Seat& run, std::string_view name) {
+  if (stopped() || !caught_up_) return;
+  const Errand errand{.from = run, .body = Visit{name}};
+  if (!leader() && replica_.leader.is_heard()) {
+    replica_.post.send_urgently(replica_.leader.id(), errand);
+  } else {
+    handle(replica_.transport.self(), errand);
+    alarm_.no_later_than(replica_.now());
+  }
+}
+
+bool ControlLog::handle(const Contact& from, const Visit& visit) {
+  leader()->on_visit({from.id, from.boot}, visit);
+  return true;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,51 @@
+#include "core/membership/admission/waiting_list.h"
+
+#include "core/log/council/voter_changes.h"
+
+namespace lanternhall::control {
+namespace {
+
+// A whole lobby can fill at once, but those who come and go cannot crowd the log.
+constexpr Duration kBetweenArrivals = 200ms;
+constexpr Duration kBurstOfArrivals = kBetweenArrivals * static_cast<int>(kLobbyLimit);
+
+}  // namespace
+
+bool WaitingList::is_being_logged(MemberId member) const {
+  return replica_.any_uncommitted(
+      [member](const Entry& entry) { return entry.author.member == member; });
+}
+
+void WaitingList::on_visit(const Seat& run, const Visit& visit) {
+  const Ledger& ledger = replica_.ledger();
+  const Lobby& lobby = ledger.lobby();
+  const Visitor* listed = lobby.waiting(run.member);
+  const bool gives_up = visit.name.empty();
+  if (is_being_logged(run.member)) return;
+  if (listed && listed->run == run) {
+    heard_at_[run.member] = replica_.now();
+    if (gives_up) replication_.append({.kind = EntryKind::kStoppedWaiting, .author = run});
+    return;
+  }
+  const bool is_answered =
+      ledger.account(run.member) || lobby.is_admitted(run.member) || lobby.is_turned_away(run);
+  const bool has_place = ledger.door() == DoorState::kLobby && (listed || !lobby.is_full());
+  if (!gives_up && !is_answered && has_place &&
+      arrivals_.take(replica_.now(), kBetweenArrivals, kBurstOfArrivals)) {
+    heard_at_.erase(run.member);
+    replication_.append({.kind = EntryKind::kWaiting, .author = run, .name = visit.name});
+  }
+}
+
+void WaitingList::drop_the_silent() {
+  const Lobby& lobby = replica_.ledger().lobby();
+  std::erase_if(heard_at_, [&](const auto& each) { return !lobby.waiting(each.first); });
+  for (const Visitor& visitor : lobby.visitors()) {
+    if (visitor.stage != Visitor::Stage::kWaiting) continue;
+    const Time heard_at = heard_at_.try_emplace(visitor.run.member, replica_.now()).first->second;
+    if (replica_.now() - heard_at > kExpireAfter && !is_being_logged(visitor.run.member))
+      replication_.append({.kind = EntryKind::kStoppedWaiting, .author = visitor.run});
+  }
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "core/base/rate_limit.h"
+#include "core/log/raft/replication.h"
+
+namespace lanternhall::control {
+
+// The leader's care of the lobby: it logs who has come, and who has given up or fallen silent.
+class WaitingList {
+ public:
+  WaitingList(Replica& replica, Replication& replication)
+      : replica_(replica), replication_(replication) {}
+
+  void on_visit(const Seat& run, const Visit& visit);
+  // Call every second or so.
+  void drop_the_silent();
+
+ private:
+  bool is_being_logged(MemberId member) const;
+
+  Replica& replica_;
+  Replication& replication_;
+  std::map<MemberId, Time> heard_at_;  // of those in the ledger's lobby
+  RateLimit arrivals_;
+};
+
+}  // namespace lanternhall::control

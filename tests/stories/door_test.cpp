@@ -1,0 +1,181 @@
+#include "stories/chaired_call.h"
+
+// The lobby and the lock. Everyone comes with the link that was first published, and the checker
+// fails a story in which one who is kept out gets anything.
+namespace lanternhall::story {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum RequestKind;
+
+class Door : public ChairedCall {
+ protected:
+  Door() {
+    call.join_all({"ada", "bo", "cy", "di", "ed"});
+    call.run_for(2s);
+  }
+  void set_door(const std::string& word) {
+    ask("ada", kDoor, word);
+    call.run_for(3s);
+  }
+  Names lobby(const std::string& at = "ada") const {
+    Names names;
+    for (const MeetingState::Visitor& visitor : meeting(at).waiting) names.push_back(visitor.name);
+    return names;
+  }
+  [[nodiscard]] bool comes_to(const std::string& name, PeerState state, Duration within = 10s) {
+    return call.run_until([&] { return call.is_up(name) && call.state(name) == state; }, within);
+  }
+  void wait(const std::string& name, const Person& person = {}) {
+    call.arrive(name, person);
+    ASSERT_TRUE(comes_to(name, PeerState::kWaiting)) << name;
+    ASSERT_TRUE(call.run_until([&] { return std::ranges::count(lobby(), name) == 1; })) << name;
+  }
+  void admit(const std::string& name, Duration within = 10s) {
+    ask("ada", kAdmit, name);
+    EXPECT_TRUE(comes_to(name, PeerState::kConnected, within)) << name;
+  }
+  std::string why_refused(const std::string& name) {
+    if (!call.run_until([&] { return !call.is_up(name); })) return {};
+    return call.diary(name).all<JoinRefused>().at(0).why;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Under, Door, kBothCouncils, name_of_council);
+
+TEST_P(Door, StrangersWaitInOrderWithNothingUntilEachIsAnswered) {
+  set_door("lobby");
+  wait("flo", {.nat = NatKind::kCone});
+  wait("gus", {.nat = NatKind::kCone, .client = Client::kTab});
+  wait("hal");
+  ASSERT_EQ(call.await(call.chat("bo", "before")), Answer::kAcked);
+  call.run_for(70s);
+  EXPECT_THAT(lobby("ed"), ElementsAre("flo", "gus", "hal"));
+  EXPECT_EQ(call.diary("flo").events.size(), 2U);  // joining, and waiting
+  EXPECT_EQ(refusal_of("bo", kAdmit, "flo"), "not a moderator");
+  EXPECT_EQ(refusal_of("ada", kAdmit, "nobody"), "nobody of that name is waiting");
+  admit("gus", 5s);
+  admit("flo", 5s);
+  EXPECT_THAT(call.chats("flo"), ElementsAre("before"));
+  ask("ada", kTurnAway, "hal");
+  EXPECT_EQ(why_refused("hal"), "a moderator did not let you in");
+  EXPECT_THAT(lobby(), IsEmpty());
+  EXPECT_TRUE(call.settle());
+}
+
+TEST_P(Door, OneWhoGivesUpOrDiesLeavesTheLobby) {
+  set_door("lobby");
+  wait("flo");
+  wait("gus");
+  call.leave("flo");
+  call.kill("gus");
+  EXPECT_TRUE(call.run_until([&] { return lobby() == Names{"gus"}; }, 1s));
+  EXPECT_TRUE(call.run_until([&] { return lobby().empty(); }, 35s));
+}
+
+TEST_P(Door, ALockRefusesStrangersAndThoseWhoWaitButNoMember) {
+  call.leave("ed");
+  set_door("lobby");
+  wait("flo");
+  set_door("locked");
+  EXPECT_THAT(why_refused("flo"), HasSubstr("locked"));
+  call.arrive("gus", {.client = Client::kTab});
+  EXPECT_THAT(why_refused("gus"), HasSubstr("locked"));
+  call.restart("ed");
+  EXPECT_TRUE(comes_to("ed", PeerState::kConnected, 3s));
+  call.kill("di", DiskFate::kEmpty);
+  call.restart("di");
+  EXPECT_TRUE(comes_to("di", PeerState::kConnected));
+}
+
+TEST_P(Door, ThePublishedLinkOutlastsAKickAndAdmitsAgainOnceTheDoorIsOpened) {
+  ask("ada", kKick, "ed");
+  call.run_for(1s);
+  EXPECT_EQ(meeting("bo").door, DoorState::kLobby);
+  wait("flo");
+  admit("flo");
+  wait("gus");
+  set_door("open");
+  EXPECT_TRUE(comes_to("gus", PeerState::kConnected));
+  call.join("hal", {.nat = NatKind::kSymmetric});
+  call.restart("ed");
+  EXPECT_TRUE(call.run_until([&] { return !call.is_up("ed"); }));
+  EXPECT_EQ(call.diary("ed").all<StateChanged>().back().state, PeerState::kKicked);
+}
+
+TEST_P(Door, TheLobbyKeepsItsOrderThroughTwoDeadHosts) {
+  set_door("lobby");
+  wait("flo");
+  wait("gus", {.client = Client::kTab});
+  for (const char* host : {"bo", "cy"}) {
+    make_host_and_kill(host);
+    call.run_for(10s);
+  }
+  wait("hal");
+  call.run_for(40s);
+  EXPECT_THAT(lobby(), ElementsAre("flo", "gus", "hal"));
+  for (const char* name : {"flo", "gus", "hal"}) admit(name);
+}
+
+TEST_P(Door, NextWeekAStrangerWhoIsFirstWaitsAndTheAdmittedComeStraightIn) {
+  set_door("lobby");
+  wait("flo");
+  admit("flo");
+  part({"flo", "ed", "di", "cy", "bo", "ada"});
+  call.arrive("gus");
+  call.arrive("hal", {.client = Client::kTab});
+  ASSERT_TRUE(comes_to("gus", PeerState::kWaiting, 3s));
+  call.run_for(40s);
+  call.restart("flo");
+  EXPECT_TRUE(comes_to("flo", PeerState::kConnected, 6s));
+  call.restart("ada");
+  ASSERT_TRUE(comes_to("ada", PeerState::kConnected, 6s));
+  ASSERT_TRUE(call.run_until([&] { return lobby().size() == 2; }));
+  admit("gus");
+  call.run_for(5s);
+  EXPECT_EQ(call.connections("hal"), 0U);
+  admit("hal");
+}
+
+TEST_P(Door, ALockLastsUntilNextWeek) {
+  set_door("locked");
+  part({"ed", "di", "cy", "bo", "ada"});
+  call.arrive("flo");
+  EXPECT_THAT(why_refused("flo"), HasSubstr("locked"));
+}
+
+TEST_P(Door, OnceItIsOpenAgainAStrangerMayBeginTheNextMeeting) {
+  ask("ada", kKick, "ed");
+  set_door("open");
+  part({"di", "cy", "bo", "ada"});
+  call.join("flo");
+}
+
+TEST(FullLobby, RefusesTheRestAndKeepsNoMemberOut) {
+  constexpr size_t kPlaces = 100;
+  constexpr size_t kTooMany = 10;
+  Story call({.video_kbps = 0, .servers = 1, .first_invite = true});
+  call.join_all({"ada", "bo", "cy"});
+  call.leave("cy");
+  call.run_for(3s);
+  ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+  call.run_for(3s);
+  const auto name = [](size_t number) { return "guest " + std::to_string(number); };
+  for (size_t number = 0; number < kPlaces; ++number) call.arrive(name(number));
+  ASSERT_TRUE(
+      call.run_until([&] { return call.peer("ada").meeting().waiting.size() == kPlaces; }, 20s));
+  for (size_t number = kPlaces; number < kPlaces + kTooMany; ++number) call.arrive(name(number));
+  call.restart("cy");
+  EXPECT_TRUE(call.run_until([&] { return call.state("cy") == PeerState::kConnected; }, 3s));
+  call.run_for(10s);
+  for (size_t number = kPlaces; number < kPlaces + kTooMany; ++number) {
+    EXPECT_THAT(call.diary(name(number)).all<JoinRefused>(),
+                ElementsAre(testing::Field(&JoinRefused::why, HasSubstr("lobby is full"))));
+  }
+  EXPECT_EQ(call.peer("ada").meeting().waiting.size(), kPlaces);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
