@@ -69,7 +69,7 @@ TEST(KnownBugsOfTwo, AWokenHostThatNobodyReplacedDoesNotTakeItsSleepForTheirSile
   EXPECT_TRUE(call.converged());
   // The only new council is the mark of the next meeting.
   EXPECT_EQ(call[0].stored().council_position(), council + 1);
-  EXPECT_TRUE(call[0].stored().seating() == call[0].stored().seating_at(council));
+  EXPECT_TRUE(call[0].stored().council() == call[0].stored().seating_at(council).council);
   EXPECT_EQ(call.witness.events(), 2U);
 }
 
