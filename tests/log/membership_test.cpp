@@ -126,8 +126,8 @@ TEST_F(Membership, AModeratorWhoCrashesIsSucceededOnceItIsDropped) {
 TEST_F(Membership, AKickKeepsStrangersOutUntilTheyHaveTheNewInvite) {
   ASSERT_TRUE(carried_out(call[0], RequestKind::kKick, "m6"));
   const std::optional<Secret> code = call[3].told.invites.at(0).code;
-  EXPECT_EQ(refusal_of("again"), "");
-  Node& stranger = call[7];
+  Node& stranger = call.add("again");
+  call.run_for(2s);
   EXPECT_TRUE(stranger.log().view().waits);
   EXPECT_THAT(stranger.told.events, testing::IsEmpty());
   EXPECT_TRUE(call[3].log().shuts_out(stranger.id()));
