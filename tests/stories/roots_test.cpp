@@ -1,5 +1,6 @@
 #include "core/link/messages.h"
 #include "either_council.h"
+#include "support/seeds.h"
 
 // Media without a vote: backup roots, last resorts, splits, and standbys. ada is the first root.
 namespace lanternhall::story {
@@ -511,6 +512,24 @@ TEST(Standby, PromisesNoMoreSeatsThanItHas) {
 
   const auto covered = [&](const std::string& leaf) { return call.stats(leaf).standby == "spare"; };
   EXPECT_EQ(std::ranges::count_if(leaves, covered) + call.stats("spare").children.size(), 2U);
+}
+
+TEST(ACallOfNewcomers, HasARootSoonAfterItHasAHost) {
+  for_each_seed(6, [](uint64_t seed) {
+    Story call({.seed = seed, .video_kbps = 0, .fsync_ms = 100, .servers = 1});
+    call.join_all({"founder", "ada"});
+    call.kill("founder");
+    call.kill("ada", DiskFate::kEmpty);
+    call.set_rendezvous_up(false);
+    for (const char* name : {"bo", "cy"}) call.arrive(name);
+    call.run_for(3s);
+    call.restart("ada");
+    call.run_for(3s);
+    call.set_rendezvous_up(true);
+    call.mark();
+    ASSERT_TRUE(call.run_until([&] { return !call.host().empty(); }));
+    EXPECT_TRUE(call.run_until([&] { return call.count("", TraceKind::kRootBegan) > 0; }, 800ms));
+  });
 }
 
 }  // namespace

@@ -163,7 +163,9 @@ bool RootFailure::wins(RollCall& roll) {
     // Those who are heard but do not answer cannot take this peer along.
     const auto answering = std::ranges::count_if(
         ahead, [&](MemberId id) { return std::ranges::count(roll.answered, id) > 0; });
-    if (witnessed && (!one_ahead_lives() || now >= turn + kLastTurn + answering * limit))
+    // When all have returned together, the others wait as newcomers do, and so the host must not.
+    const bool opens = around_.call.hosting && upstream_.epoch() == Epoch{};
+    if (witnessed && (opens || !one_ahead_lives() || now >= turn + kLastTurn + answering * limit))
       return true;
     roll.round.reset();
   }
