@@ -22,6 +22,27 @@ TEST(AFarMember, HandsOverTheCallThatItHasFounded) {
   expect_the_near_to_hear_each_other(call);
 }
 
+// Loss and a large call add more than a second, and audio must be back within six.
+TEST(AFarMember, HandsOverAboutFourSecondsAfterItsPathsHaveGrown) {
+  constexpr int kCalls = 6;
+  Duration total{};
+  for (uint64_t seed = 1; seed <= kCalls; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0});
+    call.join_all(numbered(8));
+    call.run_for(5s + 330ms * seed);
+    call.mark();
+    // A leap would pass for its death.
+    for (int step = 0; step < 20; ++step) {
+      call.impair({"m0"}, {.delay_ms = 15});
+      call.run_for(25ms);
+    }
+    const Time since = call.now();
+    ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kRootBegan) > 0; }));
+    total += call.now() - since;
+  }
+  EXPECT_LT(total / kCalls, 4300ms);
+}
+
 TEST(AFarMember, OutclassesNobodyByItsUplink) {
   Story call({.video_kbps = 0});
   call.join_all({"ada", "bo", "cy"}, {.link = kPhone});

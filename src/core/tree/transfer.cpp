@@ -17,6 +17,7 @@ constexpr Duration kHostFollowsWithin = 6 * kReportInterval;
 constexpr int kMostDoublings = 3;
 // Audio passes the root's link twice, so this much on it leaves no time for the rest of its way.
 constexpr Duration kTooFar = media::kPlayable / 2;
+constexpr Duration kTooFarFor = 3 * kReportInterval / 2;
 // In ms for each member. A tree that is worse by this much halves a successor's merit.
 constexpr double kCostThatHalvesMerit = kMapNoise;
 
@@ -227,7 +228,7 @@ void Transfer::tick() {
     watch_.next_look = now + kReportInterval / 2;
     to = host_is_due() ? around_.call.host : lasting_better();
   }
-  if (to != kNobody) role_.hand_over(to, must_hurry());
+  if (to != kNobody) role_.hand_over(to, must_hurry() || is_far(around_.self()));
 }
 
 // To go back moves everyone a second time, to a link that has just failed. So a host that stalled
@@ -262,7 +263,7 @@ MemberId Transfer::lasting_nearer() {
       is_far(around_.self()) ? around_.transport.find(choose_successor()) : nullptr;
   const bool near = next != nullptr && survey_.has_neighbour(next->id) && can_carry_the_call(*next);
   watch_.too_far_since = near ? std::min(watch_.too_far_since, now) : kNever;
-  return near && watch_.too_far_since <= now - kOutclassedFor ? next->id : kNobody;
+  return near && watch_.too_far_since <= now - kTooFarFor ? next->id : kNobody;
 }
 
 // A member that outclasses the root is soon full for that very reason, so no plan is asked.
