@@ -26,6 +26,7 @@ constexpr Duration kDroppedAfterSilence = 5min;
 constexpr Duration kLeavingTakes = 3s;
 constexpr Duration kUnmeasuredAnswerTime = 120ms;
 constexpr Duration kShortestAnswerTime = 50ms;
+constexpr Duration kTimeToDial = 400ms;
 constexpr Duration kLongestRoundTrip = 3s;
 // Two samples that agree on a change this large are believed. Two that one stall has held begin
 // or end closer together than the second figure.
@@ -208,7 +209,11 @@ Duration Paths::retry_wait(const Link& link) {
       link.stage == Stage::kCurrent && link.unanswered > 1 && link.unanswered <= kLostAfter;
   const Duration cap = in_doubt ? kLostAfterSilence / kLostAfter
                                 : std::clamp(silence / 10, kEarlyRetryCap, kLateRetryCap);
-  const Duration wait = std::min(answer_time(link) * (1 << doublings), cap);
+  // A page's connection is made without probes. They would only load the member who relays them.
+  const bool is_dialled = (link.profile().page || identity_.details().profile.page) &&
+                          (!link.route.direct() || !link.route.known());
+  const Duration wait = std::max(std::min(answer_time(link) * (1 << doublings), cap),
+                                 is_dialled ? kTimeToDial : Duration{});
   return context_.random.jittered(in_use(link) ? wait : std::max(wait, idle_retry_wait()));
 }
 
