@@ -104,7 +104,10 @@ MemberId Standby::choose() {
     // The backup has audio first, but a relay does not give up its subtree's video for that.
     if (parent == upstream_.root()) {
       if (candidate.id == root) return candidate.has_room || slots_.active_count() == 0 ? 4 : 2;
-      return candidate.has_room ? 3 : 1;
+      const int farthest = *candidate.trip + map[map.index_of(around_.self())].reach;
+      const bool in_time =
+          !map.layered() || farthest + 3 * kMapNoise / 2 <= map.longest_playable_trip();
+      return candidate.has_room && in_time ? 3 : 1;
     }
     return candidate.has_room && !map.within(map.index_of(candidate.id), map.index_of(parent)) ? 2
                                                                                                : 1;

@@ -231,6 +231,13 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
                        map.cost(node, self) + (struck ? kStruckDomainCost : 0), node);
   }
   std::ranges::sort(order);
+  // Pictures can be thinned to make room, so a relay is better off at a full parent than too deep.
+  if (map.layered() && map[self].load > 0) {
+    std::ranges::stable_partition(order, [&](const auto& seat) {
+      const int node = std::get<3>(seat);
+      return map.attached(node) && map.has_slot(node) && map.keeps_time(node, self);
+    });
+  }
   std::vector<Candidate> candidates;
   for (const auto& [detached, full, cost, node] : order) {
     candidates.push_back({.id = map[node].id, .has_room = !full});
