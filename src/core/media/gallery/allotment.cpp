@@ -12,6 +12,8 @@ constexpr double kCapKeepShare = 0.95;
 constexpr double kCapGrowShare = 0.87;
 // A pin that has lost its size to a talker would only lose it to the next.
 constexpr Duration kRegrowAfter = 15s;
+constexpr ptrdiff_t kFewLeftOut = 10;
+constexpr size_t kTilesBeforeTheTalker = 21;
 constexpr Duration kLowWaterSpan = 1500ms;
 
 uint32_t less(double kbps, double taken) {
@@ -44,6 +46,25 @@ class Filling {
           if (next > level || !step_up(sources_[index], *claim, share, next, rank)) break;
           share.cap = next;
         }
+      }
+    }
+  }
+
+  // A view that leaves some cameras out anyway misses its last tiles less than a larger talker.
+  void raise_first_tiles(std::span<Claim* const> claims) {
+    std::vector<size_t> left;
+    for (const Claim* claim : claims) {
+      const auto unwanted =
+          std::ranges::count(claim->shares, 0, [](const Share& share) { return share.want.lanes; });
+      left.push_back(unwanted > kFewLeftOut ? kTilesBeforeTheTalker : kMaxSources);
+    }
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      for (size_t at = 0; at < claims.size(); ++at) {
+        Share& share = claims[at]->shares[index];
+        if (share.want.lanes == 0 || rank_of(index, share) != Rank::kTile || left[at] == 0)
+          continue;
+        --left[at];
+        if (step_up(sources_[index], *claims[at], share, kLowest, Rank::kTile)) share.cap = kLowest;
       }
     }
   }
@@ -144,9 +165,10 @@ uint32_t allot(Time now, std::span<const Source> sources, std::span<Claim* const
   const uint32_t essential_kbps = filling.essential_kbps();
   filling.raise(Rank::kTalker, kSmallest, claims);
   filling.raise(Rank::kPin, kLowest, claims);
-  filling.raise(Rank::kTile, kLowest, claims);
+  filling.raise_first_tiles(claims);
   filling.upgrade(Rank::kScreen, claims);
   filling.raise(Rank::kTalker, kFair, claims);
+  filling.raise(Rank::kTile, kLowest, claims);
   filling.upgrade(Rank::kTalker, claims);
   filling.raise(Rank::kPin, kSmallest, claims);
   filling.raise(Rank::kTile, kSmallest, claims);
