@@ -14,6 +14,7 @@ constexpr Duration kResumingFor = 1s;
 constexpr Duration kArriving = 300ms;
 constexpr uint32_t kAmplePictureKbps = 10'000;
 constexpr RateStep kRoomSteps = 4;  // so that wishes do not change with each estimate
+constexpr uint32_t kPartOfARootForACopy = 4;
 constexpr Duration kMeterSpan = 1s;
 constexpr uint32_t kSlowFall = 256;  // a share for each review
 
@@ -178,6 +179,14 @@ void Switchboard::replan() {
   upload_.own = is_root_
                     ? Allowance{}
                     : path_allowance(upload_headroom_, context_.place.root, studio_.audio_kbps());
+  // A transfer takes a second copy, from this uplink or from the root's.
+  const Contact* root = transport_.find(context_.place.root);
+  if (context_.place.in_transfer && root != nullptr) {
+    const uint32_t kbps = outlet_.can_upload_twice()
+                              ? uplink.keep / 2
+                              : root->profile.uplink_kbps / kPartOfARootForACopy;
+    upload_.own = upload_.own.within({.keep = kbps, .grow = kbps});
+  }
   const Allowance upload = uplink.within(upload_.own);
   gather_sources(upload);
   for (const Source& source : sources_) {
@@ -290,9 +299,15 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
 void Switchboard::restate_upload() {
   restate(upload_, order_, true);
   if (!context_.place.in_transfer && ordered_by_ == context_.place.root) return;
-  for (Share& share : upload_.shares) {
-    if (share.want.id.member != self()) continue;
-    share.want.lanes |= outlet_.upload_gate().flowing(share.want.id) | lanes_at(kLowest);
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const Source& source = sources_[index];
+    if (source.id.member != self()) continue;
+    Lanes& lanes = upload_.shares[index].want.lanes;
+    lanes |= outlet_.upload_gate().flowing(source.id);
+    // Nobody watches most cameras of a large call, and they must not all start at the new root.
+    if (source.is_on_stage() || !source.is(Source::kLayered) || ordered_by_ == kNobody) {
+      lanes |= lanes_at(kLowest);
+    }
   }
 }
 

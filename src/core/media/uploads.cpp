@@ -9,6 +9,7 @@ constexpr Duration kParentSuspect = 200ms;
 constexpr Duration kParentOutlived = 3 * kHeartbeatInterval;
 constexpr float kLossWorthAHedge = 0.05F;
 constexpr uint32_t kThinUplinkKbps = 400;
+constexpr uint32_t kThumbnailsInAnUplink = 8;
 constexpr Duration kRateMemory = 1s;
 // The figure sets the room for children, so it follows only changes of this much.
 constexpr double kRateMargin = 0.2;
@@ -65,9 +66,15 @@ bool Uploads::standby_outlives_parent() const {
 }
 
 // During a transfer both roots need the video. An uplink without room for two copies sends one,
-// which its root passes on to the other.
+// which its root passes on to the other. A thumbnail always goes twice, since the copies of all
+// cameras would swamp the root.
 bool Uploads::root_shares_video() const {
-  return context_.place.in_transfer && !context_.place.is_root && !outlet_.can_upload_twice();
+  const Place& place = context_.place;
+  if (!place.in_transfer || place.is_root || outlet_.can_upload_twice()) return false;
+  const Lanes lanes = outlet_.upload_gate().flowing({transport_.self().id, VideoTrack::kCamera});
+  const bool thumbnail =
+      (lanes & ~lanes_of_size(0)) == 0 && kThumbnailsInAnUplink * kbps_ <= outlet_.media_kbps();
+  return !thumbnail;
 }
 
 // Ample links carry video to the backup too, where a replay would be slow: over a lossy path, and

@@ -15,6 +15,10 @@ constexpr Duration kMeetWithin = 1s;
 // Then it stops without a parent. What it still sends may be what keeps its asks from getting out.
 constexpr Duration kYieldFor = 1500ms;
 static_assert(kTimeForMoves + kYieldFor < kLongestOverlap);
+// Of the uplink. Maps go ahead of video, and would leave it nothing.
+constexpr double kShareForTelling = 0.1;
+constexpr size_t kMapBytes = 100;
+constexpr size_t kMapBytesForAMember = 8;
 
 }  // namespace
 
@@ -375,6 +379,17 @@ void Role::tell_of(HandingOver& transfer) {
   }
   std::vector<MemberId> concerned = around_.media.uploaders();
   concerned.insert(concerned.begin(), transfer.successor);
+  // On a thin uplink, all but the successor and the first talker take turns.
+  const size_t bytes = kMapBytes + kMapBytesForAMember * around_.call.roster().members().size();
+  const auto most = static_cast<size_t>(std::max(
+      kShareForTelling * around_.media.uplink_kbps() / flow::kbps_of(bytes, kHeartbeatInterval),
+      3.));
+  if (concerned.size() > most) {
+    const auto turn = static_cast<size_t>(around_.now().time_since_epoch() / kHeartbeatInterval);
+    const std::span others = std::span(concerned).subspan(2);
+    std::ranges::rotate(others, others.subspan(turn * (most - 2) % others.size()).begin());
+    concerned.resize(most);
+  }
   for (const MemberId member : concerned) survey_.send_map(member);
 }
 
