@@ -19,6 +19,7 @@ PageCarrier::PageCarrier(const link::CarrierParts& parts, WebRtc& web_rtc, Serve
 
 void PageCarrier::describe(link::Details& ours) const {
   ours.outside = own_;
+  ours.locals[0] = seen_at_;
   ours.profile.nat = nat_;
   // The TURN server is to carry only this member's own traffic.
   ours.profile.last_resort |= depends_on_turn_;
@@ -26,10 +27,11 @@ void PageCarrier::describe(link::Details& ours) const {
 
 // Like a peer behind a cone NAT, a page hears only those to whom it has sent. So does its relay.
 link::Carrier::News PageCarrier::review(const Needs& /*needs*/) {
-  const std::pair before(depends_on_turn_, nat_);
+  const std::tuple before(depends_on_turn_, nat_, seen_at_);
+  seen_at_ = connections_.seen_at();
   depends_on_turn_ = connections_.depends_on_turn();
   nat_ = connections_.is_behind_symmetric_nat() && !depends_on_turn_ ? Nat::kSymmetric : Nat::kCone;
-  return {.card_changed = before != std::pair(depends_on_turn_, nat_)};
+  return {.card_changed = before != std::tuple(depends_on_turn_, nat_, seen_at_)};
 }
 
 link::Carrier::Addresses PageCarrier::connect(link::Link& link) {

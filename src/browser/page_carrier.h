@@ -41,6 +41,7 @@ class PageCarrier final : public link::Carrier {
   // As the card says.
   bool depends_on_turn_ = false;
   Nat nat_ = Nat::kCone;
+  Address seen_at_;
 };
 
 }  // namespace lanternhall::browser

@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "core/gateway/candidate_address.h"
 #include "core/link/address_scope.h"
 
 namespace lanternhall::webrtc {
@@ -31,15 +32,6 @@ std::string text_of(const Address& address) {
   const bool v4 = is_ipv4(address);
   return inet_ntop(v4 ? AF_INET : AF_INET6, &address.ip[v4 ? kV4PrefixBytes : 0], text.data(),
                    text.size());
-}
-
-// Unknown if it is an mDNS name. Such a page is on this network, and its own checks get here.
-Address address_of(const Candidate& candidate) {
-  Address address = Address::v4(0, candidate.port);
-  const bool is_read =
-      inet_pton(AF_INET, candidate.host.c_str(), &address.ip[kV4PrefixBytes]) == 1 ||
-      inet_pton(AF_INET6, candidate.host.c_str(), address.ip.data()) == 1;
-  return is_read ? address : Address{};
 }
 
 }  // namespace
@@ -91,6 +83,7 @@ bool NativeEnd::pair(Time now, const Ticket& theirs) {
   }
   const bool had_targets = !targets_.empty();
   for (const Candidate& candidate : theirs.candidates) {
+    // A page that gives an mDNS name is on this network, and its own checks get here.
     const Address address = address_of(candidate);
     const bool is_outside = candidate.kind == Candidate::Kind::kHost
                                 ? link::is_public(address)

@@ -95,6 +95,12 @@ struct Pair {
 
 class TwoPages : public testing::Test, protected Pair {};
 
+TEST_F(TwoPages, LearnTheirPublicAddressesFromTheirOwnOffers) {
+  ASSERT_TRUE(both_hear(500ms));
+  EXPECT_EQ(ada.connections.seen_at().ip, Address::v4(0xc0000201, 0).ip);
+  EXPECT_EQ(bo.connections.seen_at().ip, Address::v4(0xc0000202, 0).ip);
+}
+
 TEST_F(TwoPages, ThatStartTogetherTakeOneConnectionEach) {
   EXPECT_TRUE(both_hear(500ms));
   const size_t tickets = ada.tickets_sent;

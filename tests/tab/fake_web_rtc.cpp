@@ -49,7 +49,9 @@ std::string FakeWebRtc::offer(const End& end, size_t tracks, bool has_gathered) 
   for (size_t track = 0; track < tracks; ++track) {
     sdp += "m=audio 9 UDP/TLS/RTP/SAVPF 0\r\n";
     if (has_gathered) sdp += "a=candidate:1 1 udp 100 192.168.1.2 4000 typ host\r\n";
-    if (has_gathered && has_udp) sdp += "a=candidate:2 1 udp 90 192.0.2.1 4000 typ srflx\r\n";
+    if (has_gathered && has_udp) {
+      sdp += fmt::format("a=candidate:2 1 udp 90 192.0.2.{} 4000 typ srflx\r\n", 1 + number_ % 250);
+    }
     sdp += fmt::format(
         "a=ice-ufrag:{}\r\na=ice-pwd:{:p<22}\r\na=fingerprint:sha-256 {}\r\na=mid:{}\r\n"
         "a=ssrc:{} cname:c\r\n",

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/gateway/candidate_address.h"
+
 namespace lanternhall::browser {
 namespace {
 
@@ -11,6 +13,17 @@ constexpr Duration kBlanksWithin = 3s;
 constexpr Duration kGatherFor = 900ms;
 // A member with a public address is reached sooner, even from behind a symmetric NAT.
 constexpr Duration kTryWithoutTurnFor = 1s;
+
+// The lowest, since a browser finds them in any order. Each connection has a port of its own.
+Address public_address(const Ticket& ticket) {
+  Address lowest;
+  for (const Candidate& candidate : ticket.candidates) {
+    const Address address = address_of(candidate);
+    if (candidate.kind != Candidate::Kind::kReflexive || !is_known(address)) continue;
+    if (!is_known(lowest) || address.ip < lowest.ip) lowest = {address.ip, 1};
+  }
+  return lowest;
+}
 
 }  // namespace
 
@@ -60,6 +73,9 @@ void Connections::judge_network(Time now, const Offer& offer) {
   Network shown = offer.ticket.candidates.empty() ? Network::kNone : Network::kNoUdp;
   if (has_public_address(offer.ticket)) {
     shown = offer.is_behind_symmetric_nat ? Network::kSymmetric : Network::kPlain;
+  }
+  if (const Address seen = public_address(offer.ticket); is_known(seen)) {
+    if (is_ipv4(seen) || !is_ipv4(seen_at_)) seen_at_ = seen;
   }
   network_ = std::max(network_, shown);
   gathered_ = std::max(gathered_, shown);

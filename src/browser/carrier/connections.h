@@ -37,6 +37,8 @@ class Connections final : public gateway::Dialler {
     return std::min({Dialler::deadline(), gathered_by_, turn_due()});
   }
 
+  // Where STUN has last seen this browser, with no port to speak of. IPv4 is preferred.
+  const Address& seen_at() const { return seen_at_; }
   bool is_behind_symmetric_nat() const { return network_ == Network::kSymmetric; }
   // All its connections go through the TURN server.
   bool depends_on_turn() const { return has_live(true) && !has_live(false); }
@@ -57,6 +59,7 @@ class Connections final : public gateway::Dialler {
   WebRtc& web_rtc_;
   Address own_;
   const IceServers& servers_;
+  Address seen_at_;
   Network network_ = Network::kPlain;
   // The most that offers have shown since gathering began, and when that is taken for the truth.
   Network gathered_ = Network::kNone;

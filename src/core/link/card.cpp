@@ -17,15 +17,22 @@ auto signed_part(BootId boot, const PublicKey& exchange) {
       SignedPart{.boot = boot, .exchange = exchange});
 }
 
+// A page goes by a made-up address, and has no use for local ones. So the first of those is where
+// STUN has seen it.
+const Address& seen_at(const Details& details) {
+  return details.profile.page && is_public(details.locals[0]) ? details.locals[0] : details.outside;
+}
+
 }  // namespace
 
 bool shares_address(const Details& a, const Details& b) {
   constexpr size_t kV6SubnetBytes = 8;
-  if (!is_known(a.outside) || !is_known(b.outside)) return false;
-  const auto& ip = a.outside.ip;
-  if (is_ipv4(a.outside)) return ip == b.outside.ip && !is_own_machines(a.outside);
-  return is_public(a.outside) &&
-         std::equal(ip.begin(), ip.begin() + kV6SubnetBytes, b.outside.ip.begin());
+  const Address& one = seen_at(a);
+  const Address& other = seen_at(b);
+  if (!is_known(one) || !is_known(other)) return false;
+  if (is_ipv4(one)) return one.ip == other.ip && !is_own_machines(one);
+  return is_public(one) &&
+         std::equal(one.ip.begin(), one.ip.begin() + kV6SubnetBytes, other.ip.begin());
 }
 
 bool is_open_at(const Details& details, const Address& address) {

@@ -1,5 +1,6 @@
 #include "core/link/congestion.h"
 
+#include "core/gateway/protocol.h"
 #include "core/link/messages.h"
 
 namespace lanternhall::link {
@@ -75,9 +76,11 @@ void Congestion::find_housemates() {
   for (const auto& link : directory_.links()) {
     if (!directory_.in_touch(*link)) continue;
     Contact& contact = directory_.contact(*link);
+    const Address& route = link->route.address;
+    const bool by_local_address =
+        route.ip != link->card.details.outside.ip && !gateway::is_page(route);
     contact.housemate = link->route.direct() && shares_address(ours, link->card.details) &&
-                        (link->route.address.ip != link->card.details.outside.ip ||
-                         contact.round_trip < kLanRoundTrip);
+                        (by_local_address || contact.round_trip < kLanRoundTrip);
     housemates += contact.housemate ? 1 : 0;
     outsiders = outsiders || !contact.housemate;
     if (link->bottleneck && context_.now - link->last_used > kPathForgottenAfter) {

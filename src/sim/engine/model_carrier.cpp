@@ -68,6 +68,7 @@ ModelCarrier::ModelCarrier(const link::CarrierParts& parts, World& world,
 void ModelCarrier::describe(link::Details& ours) const {
   if (udp_) return udp_->describe(ours);
   ours.outside = self_.address();
+  ours.locals[0] = Address::v4(world_.network.public_ip(self_.seat), 1);
   // It takes two servers to see that a NAT is symmetric, and a TURN server hides that.
   const check::Access access = world_.network.access(self_.seat);
   const bool is_symmetric = access.nat == check::Nat::kSymmetric;
