@@ -26,3 +26,5 @@ On 200 other calls the two together took 56 to 34, and three of the others on to
 **Test.** `ANewcomerInAFloodedHouse.StatesALimitWithinSeconds`. Of 72 housemates, 52 stated none.
 
 **Cost.** A newcomer that loses 30% at random, and loses its first sounding, gets small pictures for 2 s more.
+
+**Later.** A second sounding of which only a few cars come counts too, along with 15% of everything else. One of 120 housemates then states none after 3 s, where two of 96 did.

@@ -129,6 +129,11 @@ void DownlinkTrains::on_timer() {
     gauge().on_sounding(context_.now, {.bytes = train->last.total_bytes - train->first.total_bytes,
                                        .lasted = train->last.at - train->first.at,
                                        .sent_kbps = train->uplink_kbps * train->arrived_share});
+  } else if (train && train->cars > 0 && unanswered_ > 0 &&
+             sender_.downlink().loss.share(0) >= kLossOfAFlood / 2) {
+    // It was sent, and a full queue takes far more of a train than of the rest.
+    unanswered_ = 0;
+    gauge().on_sounding_drowned(context_.now);
   } else {
     ++unanswered_;
   }
