@@ -3,8 +3,8 @@
 #include <list>
 #include <utility>
 
+#include "console/json_process.h"
 #include "console/signals.h"
-#include "demo/call/json_process.h"
 #include "demo/call/record.h"
 #include "runtime/net/udp_socket.h"
 

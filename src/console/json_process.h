@@ -3,13 +3,11 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
+#include "json/json_events.h"
 #include "runtime/os/event_loop.h"
 
-namespace lanternhall::demo {
-
-using Json = nlohmann::json;
+namespace lanternhall {
 
 // Another run of this program, driven through JSON lines. It never outlives its owner, even one
 // that is killed. If it ends unasked, the loop throws std::runtime_error with its log.
@@ -35,4 +33,4 @@ class JsonProcess {
   std::string partial_line_;
 };
 
-}  // namespace lanternhall::demo
+}  // namespace lanternhall

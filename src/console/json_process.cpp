@@ -1,4 +1,4 @@
-#include "demo/call/json_process.h"
+#include "console/json_process.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -9,7 +9,7 @@
 #include <csignal>
 #include <fstream>
 
-namespace lanternhall::demo {
+namespace lanternhall {
 namespace {
 
 constexpr const char* kThisProgram = "/proc/self/exe";
@@ -19,7 +19,7 @@ constexpr int kCannotRun = 127;
 [[noreturn]] void become(char* const* argv, pid_t owner, int channel, int log) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != owner) _exit(kCannotRun);
-  setpgid(0, 0);  // Ctrl-C is for the demo alone
+  setpgid(0, 0);  // Ctrl-C is for the owner alone
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -80,4 +80,4 @@ void JsonProcess::read_events() {
   }
 }
 
-}  // namespace lanternhall::demo
+}  // namespace lanternhall
