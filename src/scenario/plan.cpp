@@ -54,6 +54,8 @@ CallPlan::CallPlan(const Scenario& scenario, CallId id)
   for (size_t i = 1; i < arrivals_.size(); ++i)
     arrivals_[i] += draws.between(0s, scenario.join_window());
   std::ranges::sort(arrivals_);
+  const double begins_s = scenario.calls_begin_over_s * random(Purpose::kCall, 1).unit();
+  for (Time& arrival : arrivals_) arrival += from_seconds(begins_s);
 
   std::vector<Seat> everyone(founders());
   std::iota(everyone.begin(), everyone.end(), 0);

@@ -176,6 +176,7 @@ struct Scenario {
   uint64_t seed = 0;
   uint64_t digest = 0;  // of what its file and traces say
   double warm_up_s = 20;
+  double calls_begin_over_s = 0;
   double duration_s = 0;
   Range rtt_same_region_ms{4, 16};
   Range rtt_cross_region_ms{30, 80};
@@ -185,14 +186,15 @@ struct Scenario {
   Told told;
   CouncilPolicy council = kDefaultCouncilPolicy;
   uint32_t servers = 3;
+  bool shares_servers = false;  // all calls do, as in a swarm. No file says so
   bool turn = false;
   std::vector<Region> regions;
   std::vector<LinkKind> links;
   std::vector<CallGroup> groups;
   std::vector<Incident> incidents;
 
-  // A run's time counts from each call's first join. A file's `at_s` counts from measured_from().
-  Duration join_window() const { return from_seconds(warm_up_s / 4); }
+  // A run's time counts from the first join. A file's `at_s` counts from measured_from().
+  Duration join_window() const { return from_seconds((warm_up_s - calls_begin_over_s) / 4); }
   Time measured_from() const { return Time{from_seconds(warm_up_s)}; }
   Time end() const { return measured_from() + from_seconds(duration_s); }
 };

@@ -20,15 +20,12 @@ SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, check::Results& res
       world_(plan),
       observer_(truth_, results),
       director_(plan, world_.network, *this),
-      servers_(
-          plan, suite,
-          [this](scenario::Station sender, const Address& to, ByteView datagram) {
-            if (!gateway::is_page(to)) return world_.send(sender, to, datagram, Cargo::kControl);
-            const Party page = Party::at(to);
-            world_.send(sender, page.seat, scenario::Way::kConnection,
-                        {.kind = Envelope::Kind::kSocket, .to = page}, datagram);
-          },
-          [](size_t) { return true; }) {
+      servers_(plan, suite, [this](scenario::Station sender, const Address& to, ByteView datagram) {
+        if (!gateway::is_page(to)) return world_.send(sender, to, datagram, Cargo::kControl);
+        const Party page = Party::at(to);
+        world_.send(sender, page.seat, scenario::Way::kConnection,
+                    {.kind = Envelope::Kind::kSocket, .to = page}, datagram);
+      }) {
   arm_servers();
   observer_.listen([this](check::Violation kind, std::string_view reason) {
     const auto position = static_cast<size_t>(kind);
@@ -147,7 +144,7 @@ void SimulatedCall::serve_connection(Datagram& datagram) {
   const bool in_reach =
       machines_[to]->page() != nullptr ||
       (served != served_at_.end() && world_.now - served->second < scenario::kMappingLifetime);
-  if (in_reach && servers_.is_up(server - scenario::kFirstRendezvous))
+  if (in_reach && servers_.status().is_up(server - scenario::kFirstRendezvous))
     world_.send(server, to, scenario::Way::kConnection, envelope, in.rest());
 }
 
@@ -217,11 +214,11 @@ void SimulatedCall::floor_passed(uint32_t floor, Seat holder) {
 
 void SimulatedCall::set_server_up(size_t server, bool up, DiskFate disk) {
   servers_.set_up(world_.now, server, up, disk);
-  world_.has_server = servers_.any_is_up();
+  world_.has_server = servers_.status().any_is_up();
   const bool is_lone_keeper = server == 0 && servers_.size() < keeper::kMaxServers;
   if (is_lone_keeper && !up && disk != DiskFate::kIntact) observer_.on_keeper_forgot(world_.now);
-  observer_.set_rendezvous_up(world_.now, servers_.any_is_up(), servers_.keeper_is_up(),
-                              servers_.sound());
+  observer_.set_rendezvous_up(world_.now, servers_.status().any_is_up(),
+                              servers_.status().keeper_is_up(), servers_.status().sound());
   arm_servers();
 }
 

@@ -112,6 +112,39 @@ TEST(Events, LastingOnesEndOnTime) {
   }
 }
 
+TEST(Events, CallsThatShareServersMeetTheOutagesOfThoseServers) {
+  Scenario scenario =
+      with_event(
+          "do = 'rendezvous_down'\nservers = 2\nfor_s = [0.1, 0.4]\nover_s = 0.5\nevery_s = 1")
+          .parsed();
+  EXPECT_THAT(common_outages(scenario), IsEmpty());
+  scenario.shares_servers = true;
+  std::vector<double> ends;
+  for (const Outage& outage : common_outages(scenario)) {
+    if (std::ranges::count(outage.servers, 0) > 0)
+      ends.push_back(to_seconds(outage.until - scenario.measured_from()));
+  }
+  ASSERT_GT(ends.size(), 1);
+  for (const uint64_t index : {0, 1}) {
+    std::vector<double> met;
+    for (const auto& deed : Rehearsal(scenario, index).run_to(scenario.duration_s + 1).deeds("up"))
+      met.push_back(deed.at_s);
+    EXPECT_EQ(met, ends);
+  }
+}
+
+TEST(Events, CallsMayBeginAtDifferentTimesOfTheWarmUp) {
+  const Scenario scenario = Example{.top = "warm_up_s = 60\ncalls_begin_over_s = 40"}.parsed();
+  int early = 0;
+  for (uint64_t index = 0; index < 200; ++index) {
+    const CallPlan plan(scenario, {0, index});
+    early += plan.arrival(0) < Time{20s} ? 1 : 0;
+    EXPECT_LE(plan.arrival(0), Time{40s});
+    EXPECT_LE(plan.arrival(plan.founders() - 1) - plan.arrival(0), 5s);
+  }
+  EXPECT_NEAR(early, 100, 30);
+}
+
 TEST(Events, ASleeperIsWarnedAndThenToldOfItsNetworkOnlyIfAsked) {
   Rehearsal call(with_event("do = 'pause'\nfor_s = 3\ntold = true"));
   EXPECT_EQ(call.run_to(9).deeds("notice").at(0).at_s, 1);

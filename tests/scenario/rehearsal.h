@@ -23,7 +23,9 @@ class Rehearsal final : public Stage {
   };
 
   explicit Rehearsal(const Example& example, uint64_t index = 0)
-      : scenario_(example.parsed()),
+      : Rehearsal(example.parsed(), index) {}
+  Rehearsal(Scenario scenario, uint64_t index)
+      : scenario_(std::move(scenario)),
         plan_(scenario_, {0, index}),
         network_(plan_),
         director_(plan_, network_, *this) {

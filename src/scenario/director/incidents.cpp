@@ -39,7 +39,52 @@ uint8_t servers_lost_in(const Incident& incident, uint64_t seed) {
   return lost;
 }
 
+std::optional<Time> time_of_round(const Scenario& scenario, const Incident& incident,
+                                  uint32_t number) {
+  const Time when =
+      scenario.measured_from() + from_seconds(incident.at_s + incident.every_s * number);
+  if (number > 0 && (incident.every_s <= 0 || when >= scenario.end())) return std::nullopt;
+  return when;
+}
+
+Duration offset_in(const Incident& incident, uint64_t seed, uint64_t turn) {
+  return Random(derive(seed, {kOffset, turn})).between(0s, from_seconds(incident.over_s));
+}
+
+Outage draw_outage(const Scenario& scenario, const Incident& incident, uint64_t seed, Time from) {
+  Random draws(derive(seed, {kVictim}));
+  Outage outage{from, from + from_seconds(incident.for_s.draw(draws)), {}, incident.disk};
+  const uint32_t all = scenario.servers;
+  const uint32_t count = std::min(incident.servers.value_or(all), all);
+  const size_t first = count == all ? 0 : draws.below(all);
+  for (size_t n = first; n < first + count; ++n) outage.servers.push_back(n % all);
+  return outage;
+}
+
+std::optional<uint64_t> common_seed(const Scenario& scenario, uint32_t position, uint32_t number) {
+  const Incident& incident = scenario.incidents[position];
+  if (!scenario.shares_servers || incident.action != Action::kRendezvousDown || incident.group ||
+      incident.share < 1)
+    return std::nullopt;
+  return derive(scenario.seed, {position, number});
+}
+
 }  // namespace
+
+std::vector<Outage> common_outages(const Scenario& scenario) {
+  std::vector<Outage> outages;
+  for (uint32_t position = 0; position < scenario.incidents.size(); ++position) {
+    const Incident& incident = scenario.incidents[position];
+    for (uint32_t number = 0;; ++number) {
+      const std::optional<Time> when = time_of_round(scenario, incident, number);
+      const std::optional<uint64_t> seed = common_seed(scenario, position, number);
+      if (!when || !seed) break;
+      outages.push_back(
+          draw_outage(scenario, incident, *seed, *when + offset_in(incident, *seed, 0)));
+    }
+  }
+  return outages;
+}
 
 void Incidents::schedule() {
   const std::vector<Incident>& incidents = plan_.scenario().incidents;
@@ -51,11 +96,11 @@ void Incidents::schedule() {
 
 void Incidents::schedule_round(uint32_t position, uint32_t number) {
   const Incident& incident = plan_.scenario().incidents[position];
-  const Time when =
-      plan_.scenario().measured_from() + from_seconds(incident.at_s + incident.every_s * number);
-  if (number > 0 && (incident.every_s <= 0 || when >= plan_.scenario().end())) return;
-  agenda_.at(when, [=, this, &incident] {
-    const uint64_t seed = plan_.random(Purpose::kIncident, position, number).next();
+  const std::optional<Time> when = time_of_round(plan_.scenario(), incident, number);
+  if (!when) return;
+  agenda_.at(*when, [=, this, &incident] {
+    const uint64_t seed = common_seed(plan_.scenario(), position, number)
+                              .value_or(plan_.random(Purpose::kIncident, position, number).next());
     if (Random(derive(seed, {kShare})).chance(incident.share)) {
       begin_round(std::make_shared<Round>(Round{{position, number}, incident, seed}));
     }
@@ -68,8 +113,7 @@ void Incidents::begin_round(const std::shared_ptr<Round>& round) {
   stage_.narrate(
       fmt::format("event {:?}: {}", incident.label, word(kActionWords, incident.action)));
   const auto spread = [&](uint64_t turn, std::function<void()> task) {
-    Random offset(derive(round->seed, {kOffset, turn}));
-    agenda_.after(offset.between(0s, from_seconds(incident.over_s)), std::move(task));
+    agenda_.after(offset_in(incident, round->seed, turn), std::move(task));
   };
   if (incident.action == Action::kRendezvousDown) {
     spread(0, [this, round] { take_rendezvous_down(*round); });
@@ -103,20 +147,16 @@ void Incidents::bring_newcomer(const Round& round) {
 
 void Incidents::take_rendezvous_down(const Round& round) {
   stage_.struck(round.occasion, kNoSeat, check::Blow::kDisturbs);
-  Random draws(derive(round.seed, {kVictim}));
-  const Duration length = from_seconds(round.incident.for_s.draw(draws));
-  const uint32_t all = plan_.scenario().servers;
-  const uint32_t count = std::min(round.incident.servers.value_or(all), all);
-  const size_t first = count == all ? 0 : draws.below(all);
-  for (size_t n = first; n < first + count; ++n) {
-    ++outages_[n % all];
-    stage_.set_server_up(n % all, false, round.incident.disk);
+  const Outage outage = draw_outage(plan_.scenario(), round.incident, round.seed, agenda_.now());
+  for (const size_t server : outage.servers) {
+    ++outages_[server];
+    stage_.set_server_up(server, false, outage.disk);
   }
-  agenda_.after(length, [=, this] {
-    for (size_t n = first; n < first + count; ++n) {
-      if (--outages_[n % all] > 0) continue;
-      stage_.narrate(fmt::format("server {} comes back", n % all));
-      stage_.set_server_up(n % all, true, DiskFate::kIntact);
+  agenda_.at(outage.until, [=, this] {
+    for (const size_t server : outage.servers) {
+      if (--outages_[server] > 0) continue;
+      stage_.narrate(fmt::format("server {} comes back", server));
+      stage_.set_server_up(server, true, DiskFate::kIntact);
     }
   });
 }

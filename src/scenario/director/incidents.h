@@ -8,6 +8,17 @@
 
 namespace lanternhall::scenario {
 
+// One round of a `rendezvous_down`.
+struct Outage {
+  Time from;
+  Time until;
+  std::vector<size_t> servers;
+  DiskFate disk = DiskFate::kIntact;
+};
+
+// Those that every call meets alike, where calls share their servers.
+std::vector<Outage> common_outages(const Scenario& scenario);
+
 // Carries out a scenario's [[events]] in one call.
 class Incidents {
  public:

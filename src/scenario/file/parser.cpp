@@ -316,6 +316,7 @@ Scenario read_scenario(Table& top) {
   top.read("name", scenario.name);
   top.read("seed", scenario.seed, {0, 0x1p63});
   top.read("warm_up_s", scenario.warm_up_s, kSeconds);
+  top.read("calls_begin_over_s", scenario.calls_begin_over_s, {0, scenario.warm_up_s});
   top.read("duration_s", scenario.duration_s, {kShortestPeriodSeconds, kDay});
   top.read("rtt_same_region_ms", scenario.rtt_same_region_ms, kMilliseconds);
   top.read("rtt_cross_region_ms", scenario.rtt_cross_region_ms, kMilliseconds);

@@ -1,6 +1,5 @@
 #include "scenario/network/servers.h"
 
-#include <bit>
 #include <utility>
 
 namespace lanternhall::scenario {
@@ -12,27 +11,19 @@ constexpr Duration kFoundedBefore = 2 * kOldDiskAge;
 
 }  // namespace
 
-Servers::Servers(const CallPlan& plan, const CipherSuite& suite, Send send,
-                 const std::function<bool(size_t)>& is_here)
-    : suite_(suite),
-      random_(plan.random(Purpose::kRendezvous)),
-      keepers_(plan.scenario().servers == keeper::kMaxServers ? keeper::kMaxServers : 1) {
+Servers::Servers(const CallPlan& plan, const CipherSuite& suite, Send send)
+    : suite_(suite), random_(plan.random(Purpose::kRendezvous)), status_(plan.scenario().servers) {
   for (size_t index = 0; index < plan.scenario().servers; ++index) {
     machines_.emplace_back(*this, index);
   }
   found_keeper(plan);
   send_ = std::move(send);
-  for (size_t index = 0; index < size(); ++index) {
-    Machine& machine = machines_[index];
-    machine.is_here = is_here(index);
-    start_rendezvous(machine);
-    if (!machine.is_here) machine.keeper.reset();
-  }
+  for (Machine& machine : machines_) start_rendezvous(machine);
 }
 
 void Servers::start_rendezvous(Machine& machine) {
   const Secret entropy = draw_secret(Random(random_.next()));
-  if (machine.is_here) machine.rendezvous.emplace(suite_, entropy, machine);
+  machine.rendezvous.emplace(suite_, entropy, machine);
 }
 
 void Servers::found_keeper(const CallPlan& plan) {
@@ -46,12 +37,12 @@ void Servers::found_keeper(const CallPlan& plan) {
   const Range sync_ms = plan.scenario().server_fsync_ms.value_or(plan.scenario().fsync_ms);
   Time now{kUptime - kFoundedBefore};
   std::vector<keeper::ModelServer*> all;
-  for (size_t index = 0; index < keepers_; ++index) {
+  for (size_t index = 0; index < status_.keepers(); ++index) {
     const keeper::ServerConfig config{
         .suite = &suite_,
         .secret = draw_secret(plan.random(Purpose::kRendezvous, 1)),
         .entropy = draw_secret(plan.random(Purpose::kRendezvous, 2, index)),
-        .servers = keepers_ > 1 ? addresses : std::vector<Address>{},
+        .servers = status_.keepers() > 1 ? addresses : std::vector<Address>{},
         .server = index};
     Machine& machine = machines_[index];
     all.push_back(
@@ -70,20 +61,15 @@ void Servers::found_keeper(const CallPlan& plan) {
 
 void Servers::set_up(Time now, size_t server, bool up, DiskFate disk) {
   Machine& machine = machines_[server];
-  const bool was_up = std::exchange(machine.is_up, up);
-  if (up && !was_up) {
+  if (up && !status_.is_up(server)) {
     start_rendezvous(machine);
     if (machine.keeper) machine.keeper->start(now + kUptime);
   }
-  if (std::ranges::all_of(machines_, &Machine::is_up) || keepers_ == 1) {
-    for (Machine& each : machines_) each.has_bad_disk = false;
-  }
+  status_.set_up(server, up, disk);
   if (up) return;
   machine.rendezvous.reset();
   if (machine.keeper) machine.keeper->stop();
-  if (disk == DiskFate::kIntact) return;
-  machine.has_bad_disk = true;
-  if (!machine.keeper) return;
+  if (disk == DiskFate::kIntact || !machine.keeper) return;
   machine.keeper->roll_back_to(disk == DiskFate::kOld ? now + kUptime - kOldDiskAge : kLongAgo);
 }
 
@@ -91,20 +77,6 @@ void Servers::set_limits(const keeper::Limits& limits) {
   for (Machine& machine : machines_) {
     if (machine.keeper) machine.keeper->config().limits = limits;
   }
-}
-
-bool Servers::any_is_up() const { return std::ranges::any_of(machines_, &Machine::is_up); }
-
-uint8_t Servers::sound() const {
-  uint8_t bits = 0;
-  for (size_t index = 0; index < keepers_; ++index) {
-    if (machines_[index].is_up && !machines_[index].has_bad_disk) bits |= 1U << index;
-  }
-  return bits;
-}
-
-bool Servers::keeper_is_up() const {
-  return std::cmp_greater_equal(std::popcount(sound()), keeper::quorum_of(keepers_));
 }
 
 bool Servers::receive(Time now, Station server, const Address& from, ByteView datagram) {

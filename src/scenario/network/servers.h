@@ -6,6 +6,7 @@
 #include "core/keeper/model/model_server.h"
 #include "core/rendezvous/server.h"
 #include "scenario/network/network.h"
+#include "scenario/network/server_status.h"
 
 namespace lanternhall::scenario {
 
@@ -15,10 +16,8 @@ class Servers {
  public:
   using Send = std::function<void(Station sender, const Address& to, ByteView datagram)>;
 
-  // They have been up for a while. Every machine of a swarm works out the same beginning, and from
-  // then on runs only those for which `is_here` holds.
-  Servers(const CallPlan& plan, const CipherSuite& suite, Send send,
-          const std::function<bool(size_t server)>& is_here);
+  // They have been up for a while.
+  Servers(const CallPlan& plan, const CipherSuite& suite, Send send);
 
   size_t size() const { return machines_.size(); }
   // A server that goes down loses the writes that it has not synced, and then its disk meets its
@@ -26,12 +25,7 @@ class Servers {
   void set_up(Time now, size_t server, bool up, DiskFate disk);
   // From each server's next start.
   void set_limits(const keeper::Limits& limits);
-  bool is_up(size_t server) const { return machines_[server].is_up; }
-  bool any_is_up() const;
-  // Enough are up for the keeper to answer. One with a bad disk counts once all have been up.
-  bool keeper_is_up() const;
-  // A bit for each that counts.
-  uint8_t sound() const;
+  const ServerStatus& status() const { return status_; }
 
   // False if the server is down.
   bool receive(Time now, Station server, const Address& from, ByteView datagram);
@@ -45,9 +39,6 @@ class Servers {
 
     Servers& owner;
     Station station;
-    bool is_here = true;
-    bool is_up = true;
-    bool has_bad_disk = false;
     std::optional<RendezvousServer> rendezvous;
     std::optional<keeper::ModelServer> keeper;
   };
@@ -59,7 +50,7 @@ class Servers {
   Random random_;
   Send send_;
   std::deque<Machine> machines_;
-  size_t keepers_;  // two servers make no quorum, so then only the first keeps logs
+  ServerStatus status_;
 };
 
 }  // namespace lanternhall::scenario
