@@ -227,6 +227,10 @@ void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum, uint8_t
   parts_->at(now).call.network.set_rendezvous_up(up, has_quorum, sound);
 }
 
+void CallObserver::on_arrival(Time now, Seat seat, Seat from) {
+  parts_->at(now).call.network.on_arrival(from, seat, now);
+}
+
 void CallObserver::on_keeper_forgot(Time now) {
   CallState& call = parts_->at(now).call;
   call.awaits_reopening = true;

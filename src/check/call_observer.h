@@ -72,6 +72,8 @@ class CallObserver {
   // `from` is who put it on the wire, and is no seat for a server.
   void on_control_received(Time now, Seat seat, Seat from = kNoSeat);
 
+  // Of a peer on another machine, whose datagrams are counted there.
+  void on_arrival(Time now, Seat seat, Seat from);
   // About every kTickInterval.
   void tick(Time now);
   // After the measured time, run on with media and no new faults for kRunOut, so that the last

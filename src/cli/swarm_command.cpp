@@ -86,6 +86,10 @@ void add_swarm_command(CLI::App& app, int& exit_code) {
   command.add_option("--start", options->start, "When the first members join, in Unix seconds")
       ->check(CLI::Range(0.0, kLatestUnixTime).description(""))
       ->type_name("TIME");
+  command
+      .add_flag("--dedicated-servers", options->swarm.dedicated_servers,
+                "The list's last machines each run a server, and play no peers")
+      ->needs(machines);
   command.add_flag("--describe", options->describe, "Only list each machine's regions and load")
       ->needs(machines);
   command.callback([options, &exit_code] { exit_code = play(*options); });

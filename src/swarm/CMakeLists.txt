@@ -1,1 +1,1 @@
-lanternhall_library(lanternhall_swarm lanternhall_runtime lanternhall_sim)
+lanternhall_library(lanternhall_swarm lanternhall_console lanternhall_sim)

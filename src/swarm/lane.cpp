@@ -2,16 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
-#include "swarm/call/envelope.h"
-
 namespace lanternhall::swarm {
 namespace {
 
-// Over loopback, what these tasks sent is then read while it is still in the cache.
-constexpr size_t kTasksBetweenReads = 32;
-constexpr Duration kExchangeInterval = 10ms;
+// Calls are played this much at a time, once it has passed. Most of a peer's cost is fetching it
+// from memory, which is then done once for several steps. Few paths of the model are shorter, so
+// what is sent in one turn is seldom due before the next.
+constexpr Duration kTurn = 10ms;
+// No step is dated back further than this, so peers feel any longer lag as a stall.
+constexpr Duration kMostBackdating = 20ms;
+// A turn reads its sockets after so much work, or their buffers would have to hold all of it.
+constexpr Duration kBetweenReads = 1ms;
 // After its calls end: how long a thread waits for a silent neighbour, and for one that talks, and
 // how long it stays to acknowledge their last notes.
 constexpr Duration kLastSilence = 3s;
@@ -23,22 +24,24 @@ constexpr Duration kTolerableLagP99 = 20ms;
 constexpr Duration kTolerableLag = 200ms;
 
 // Begins a heartbeat, where an envelope has its mark. The last byte is the version.
-constexpr std::array<uint8_t, 8> kHeartbeatTag = {'L', 'N', 'H', 'L', 'S', 'W', 'M', 1};
+constexpr std::array<uint8_t, 8> kHeartbeatTag = {'L', 'N', 'H', 'L', 'S', 'W', 'M', 2};
 
-Duration thread_cpu_time() {
+Duration cpu_time(clockid_t clock) {
   timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  clock_gettime(clock, &used);
   return std::chrono::seconds{used.tv_sec} + Duration{used.tv_nsec / 1000};
 }
 
 }  // namespace
 
 Lane::Lane(Machine& machine, uint16_t thread)
-    : facilities_(machine), timer_(facilities_.loop, [this] { work(); }) {
+    : facilities_(machine), timer_(facilities_.loop, [this] { take_turn(); }) {
   facilities_.thread = thread;
   const uint16_t first_port = machine.addresses[machine.index].port;
   facilities_.socket = std::make_unique<UdpSocket>(
-      facilities_.buffers, facilities_.listening_address(first_port == 0 ? 0 : first_port + thread),
+      facilities_.buffers,
+      listening_address(
+          facilities_.address_of(machine.index, first_port == 0 ? 0 : first_port + thread)),
       [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); });
 }
 
@@ -53,15 +56,16 @@ void Lane::run(const scenario::Scenario& scenario) {
   const Machine& machine = facilities_.machine;
   measured_from_ = scenario.measured_from();
   measured_until_ = scenario.end();
-  facilities_.now = machine.clock.now();
+  now_ = machine.clock.now();
   Neighbour::Listener& listener = *this;
   for (const MachineIndex other : machines_) {
     if (other == machine.index) continue;
-    const auto entry = facilities_.neighbours.try_emplace(other, other, machine.process,
-                                                          facilities_.now, listener);
+    const auto entry =
+        facilities_.neighbours.try_emplace(other, other, machine.process, now_, listener);
     by_address_[facilities_.address_of(other)] = &entry.first->second;
   }
-  for (const auto& call : calls_) call->begin();
+  for (const auto& call : calls_) call->begin(now_);
+  played_until_ = turn_ends_ = now_;
   timer_.set(boot_time());
   facilities_.loop.run();
   if (machine.interrupted) return;
@@ -70,88 +74,67 @@ void Lane::run(const scenario::Scenario& scenario) {
 }
 
 void Lane::read_clock() {
-  const Time before = facilities_.now;
-  const Time now = facilities_.now = facilities_.machine.clock.now();
+  const Time before = now_;
+  const Time now = now_ = facilities_.machine.clock.now();
   if (now - before <= Neighbour::kSuspectAfter) [[likely]]
     return;
   for (auto& [index, neighbour] : facilities_.neighbours) neighbour.forgive(std::max(now, Time{}));
   if (now - before <= Neighbour::kSilentAfter || now < Time{}) return;
-  for (const auto& call : calls_) call->on_stall(before);
+  for (const auto& call : calls_) call->on_stall(played_until_, now);
 }
 
-void Lane::work() {
+// Turns end at the same instants on all machines.
+void Lane::take_turn() {
   read_clock();
-  if (next_task_ == turn_.size()) take_tasks();
-  const size_t end = std::min(turn_.size(), next_task_ + kTasksBetweenReads);
-  for (; next_task_ < end; ++next_task_) {
-    fetch_ahead();
-    const Task& task = turn_[next_task_];
+  if (next_call_ == 0) turn_ends_ = now_ - (now_.time_since_epoch() % kTurn + kTurn) % kTurn;
+  for (const Time pause = now_ + kBetweenReads; next_call_ < calls_.size() && now_ < pause;) {
+    HostedCall& call = *calls_[next_call_++];
+    call.prefetch();
+    note_lag(now_ - played_until_ - kTurn);
+    call.run(turn_ends_ - kMostBackdating, turn_ends_);
     read_clock();
-    const uint64_t lag_us = (facilities_.now - task.due).count();
-    // Peers set their timers by what they go through while warming up, so a stall then matters too.
-    if (facilities_.now < measured_from_) {
-      lag_us_.max = std::max(lag_us_.max, lag_us);
-    } else if (task.due < measured_until_) {
-      lag_us_.add(lag_us);
-    }
-    task.call->run(task);
-    if (task.member != nullptr && task.member != task_ahead(1).member) task.member->outline();
   }
-  const bool turn_is_over = next_task_ == turn_.size() && !departing_;
-  // Less a margin: tasks wait for the end of their turn, and a blow is noted a moment early.
-  if (turn_is_over) complete_until_ = turn_began_ - 2 * TaskQueue::kTurn;
-  if (facilities_.now >= next_exchange_) {
-    const Time now = facilities_.now;
-    next_exchange_ = now + kExchangeInterval;
-    if (now < measured_until_)
-      (now < measured_from_ ? cpu_at_start_ : cpu_at_end_) = thread_cpu_time();
-    if (is_done()) return facilities_.loop.stop();
-    exchange_notes(ended_at_ == kNever ? complete_until_ : kNever);
-  }
-  if (turn_is_over) rest();
-  timer_.set(facilities_.loop.now() + 1us);
+  if (next_call_ < calls_.size()) return timer_.set(facilities_.loop.now() + 1us);
+  end_turn();
+  if (is_done()) return facilities_.loop.stop();
+  // Less a margin, since a blow is noted a moment early.
+  exchange_notes(ended_at_ == kNever ? played_until_ - 1ms : kNever);
+  timer_.set(boot_time() + std::max(played_until_ + kTurn - facilities_.machine.clock.now(), 0us) +
+             1us);
 }
 
-const Task& Lane::task_ahead(size_t steps) const {
-  static constexpr Task kNone;
-  return next_task_ + steps < turn_.size() ? turn_[next_task_ + steps] : kNone;
-}
-
-// Between two of a peer's turns, the others push it out of the cache. A member lists where its peer
-// is, so the member is fetched a step sooner.
-void Lane::fetch_ahead() const {
-  const Task& next = task_ahead(1);
-  const Task& after = task_ahead(2);
-  if (after.datagram != nullptr) prefetch_datagram(after.datagram, after.bytes);
-  if (after.member != nullptr && after.member != next.member) after.member->prefetch_self();
-  if (next.member != nullptr && next.member != task_ahead(0).member) next.member->prefetch_peer();
-}
-
-// Asleep, and not waiting on the sockets: a wake-up for each datagram costs more than the datagram.
-void Lane::rest() {
+void Lane::end_turn() {
+  next_call_ = 0;
+  played_until_ = turn_ends_;
+  for (auto& [machine, bundler] : facilities_.bundlers) bundler.flush();
   facilities_.buffers.flush();
-  const Time next_turn =
-      std::min(facilities_.tasks.taken_until() + TaskQueue::kTurn, next_exchange_);
-  std::this_thread::sleep_for(next_turn - facilities_.machine.clock.now());
+  if (now_ >= measured_from_) measure(at_start_);
+  if (now_ >= measured_until_) measure(at_end_);
+  if (now_ < next_probe_) return;
+  next_probe_ = now_ + ServerPaths::kProbeInterval;
+  if (!facilities_.servers.probe(*facilities_.socket)) return;
+  for (const auto& call : calls_) call->on_servers_changed();
 }
 
-// A turn has two halves: datagrams leave the delay lines, and then the peers run. Most of a task's
-// cost is fetching its peer from memory, so each peer's tasks run together. The further a thread
-// falls behind, the more of them there are, and the less each costs.
-void Lane::take_tasks() {
-  departing_ = !departing_;
-  if (departing_) turn_began_ = facilities_.now;
-  turn_.clear();
-  next_task_ = 0;
-  (departing_ ? facilities_.departures : facilities_.tasks).take(turn_began_, turn_);
-  std::ranges::stable_sort(turn_, {}, [](const Task& task) {
-    return std::tuple{task.call, task.seat, task.due};
-  });
+// Peers set their timers by what they go through while warming up, so a stall then matters too.
+void Lane::note_lag(Duration lag) {
+  const uint64_t lag_us = std::max(std::min(lag, now_.time_since_epoch()), 0us).count();
+  if (now_ < measured_from_) {
+    lag_us_.max = std::max(lag_us_.max, lag_us);
+  } else if (played_until_ < measured_until_) {
+    lag_us_.add(lag_us);
+  }
+}
+
+void Lane::measure(std::optional<Reading>& reading) const {
+  if (reading) return;
+  reading = {cpu_time(CLOCK_THREAD_CPUTIME_ID), cpu_time(CLOCK_PROCESS_CPUTIME_ID),
+             facilities_.sent};
 }
 
 void Lane::exchange_notes(Time complete_until) {
   for (auto& entry : facilities_.neighbours) {
-    entry.second.poll(facilities_.now, complete_until, [&](const Heartbeat& head, ByteView notes) {
+    entry.second.poll(now_, complete_until, [&](const Heartbeat& head, ByteView notes) {
       send_heartbeat(entry.first, head, notes);
     });
   }
@@ -169,7 +152,7 @@ void Lane::send_heartbeat(MachineIndex to, Heartbeat head, ByteView notes) {
 }
 
 bool Lane::is_done() {
-  const Time now = facilities_.now;
+  const Time now = now_;
   if (facilities_.machine.interrupted) return true;
   if (ended_at_ == kNever) {
     if (now < measured_until_ || !std::ranges::all_of(calls_, &HostedCall::has_ended)) return false;
@@ -186,12 +169,13 @@ bool Lane::is_done() {
 }
 
 void Lane::on_datagram(const Address& from, ByteView bytes) {
+  if (facilities_.servers.hear(from)) return;
   Reader in(bytes);
   if (in.fixed<std::array<uint8_t, kHeartbeatTag.size()>>() == kHeartbeatTag)
     return on_heartbeat(from, in);
-  if (HostedCall* call = call_marked(Reader(bytes).fixed<Envelope>().mark)) {
-    call->on_rendezvous_datagram(from, bytes);
-  }
+  unbundle(bytes, [this](const Envelope& envelope, ByteView datagram) {
+    if (HostedCall* call = call_marked(envelope.mark)) call->on_datagram(envelope, datagram);
+  });
 }
 
 void Lane::on_heartbeat(const Address& from, Reader& in) {
@@ -200,7 +184,7 @@ void Lane::on_heartbeat(const Address& from, Reader& in) {
   if (!in.ok() || sender == by_address_.end()) return;
   if (head.fingerprint != facilities_.machine.fingerprint) {
     // Once the run is under way, a machine that is started wrongly must not end it for the others.
-    if (facilities_.now >= Time{}) return;
+    if (now_ >= Time{}) return;
     send_heartbeat(sender->second->machine(), {}, {});
     facilities_.buffers.flush();
     throw std::runtime_error(fmt::format(
@@ -209,7 +193,7 @@ void Lane::on_heartbeat(const Address& from, Reader& in) {
   }
   facilities_.machine.clock.hear(Time{Duration{head.clock_us}});
   read_clock();
-  sender->second->receive(facilities_.now, head, in.rest());
+  sender->second->receive(now_, head, in.rest());
 }
 
 HostedCall* Lane::call_marked(uint32_t mark) const {
@@ -232,17 +216,22 @@ void Lane::on_silence(MachineIndex machine, Time from, Time until) {
 }
 
 check::MachineHealth Lane::health() const {
+  const Reading start = at_start_.value_or(Reading{});
+  const Reading end = at_end_.value_or(start);
   check::MachineHealth health{
       .index = facilities_.machine.index,
       .peers = peers_,
-      .busy_us = static_cast<uint64_t>(std::max(cpu_at_end_ - cpu_at_start_, 0us).count()),
+      .busy_us = static_cast<uint64_t>((end.cpu - start.cpu).count()),
+      .cpu_us = static_cast<uint64_t>((end.process_cpu - start.process_cpu).count()) *
+                (facilities_.thread == 0 ? 1 : 0),
       .lag_p99_us = lag_us_.quantile(0.99),
       .lag_max_us = lag_us_.max,
       .disk_wait_max_us = static_cast<uint64_t>(facilities_.longest_disk_wait.count()),
       .overdue_p99_us = facilities_.overdue_us.quantile(0.99),
       .socket_drops = facilities_.buffers.send_failures(),
-      .bytes_sent = facilities_.bytes_sent,
-      .datagrams_sent = facilities_.datagrams_sent,
+      .bytes_sent = end.sent.bytes - start.sent.bytes,
+      .datagrams_sent = end.sent.datagrams - start.sent.datagrams,
+      .packets_sent = end.sent.packets - start.sent.packets,
       .unheard = unheard_,
       .began_late = facilities_.machine.began_late};
   for (const auto& [index, neighbour] : facilities_.neighbours) {

@@ -22,11 +22,16 @@ class Lane final : private Neighbour::Listener {
   check::MachineHealth health() const;
 
  private:
-  void work();
-  void take_tasks();
-  const Task& task_ahead(size_t steps) const;
-  void fetch_ahead() const;
-  void rest();
+  struct Reading {
+    Duration cpu{};
+    Duration process_cpu{};
+    Traffic sent;
+  };
+
+  void take_turn();
+  void end_turn();
+  void note_lag(Duration lag);
+  void measure(std::optional<Reading>& reading) const;
   void read_clock();
   void exchange_notes(Time complete_until);
   void send_heartbeat(MachineIndex to, Heartbeat head, ByteView notes);
@@ -44,19 +49,18 @@ class Lane final : private Neighbour::Listener {
   std::vector<std::unique_ptr<HostedCall>> calls_;
   absl::flat_hash_map<uint32_t, HostedCall*> by_mark_;
   std::map<Address, Neighbour*> by_address_;
-  std::vector<Task> turn_;
-  size_t next_task_ = 0;
-  bool departing_ = false;  // in the first half of a turn
-  Time turn_began_;
-  Time complete_until_ = kLongAgo;
+  Time now_ = kLongAgo;
+  Time played_until_;  // by every call
+  Time turn_ends_;
+  size_t next_call_ = 0;  // in this turn
   Time measured_from_;
   Time measured_until_;
-  Time next_exchange_ = kLongAgo;
+  Time next_probe_ = kLongAgo;
   Time ended_at_ = kNever;
   Time leaves_at_ = kNever;
   check::Histogram lag_us_;
-  Duration cpu_at_start_{};  // of the measured time
-  Duration cpu_at_end_{};
+  std::optional<Reading> at_start_;  // of the measured time
+  std::optional<Reading> at_end_;
   std::set<MachineIndex> unheard_;
   uint64_t peers_ = 0;
 };

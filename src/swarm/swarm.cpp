@@ -9,6 +9,7 @@
 #include "runtime/os/files.h"
 #include "session/text.h"
 #include "swarm/lane.h"
+#include "swarm/servers/server_processes.h"
 
 namespace lanternhall::swarm {
 namespace {
@@ -22,11 +23,38 @@ constexpr size_t kSpareDescriptors = 256;
 constexpr unsigned kDiskWorkers = 32;
 constexpr Duration kLatestStart = 24h;
 
+MachineIndex count_players(const scenario::Scenario& scenario, const Options& options) {
+  if (!options.dedicated_servers) return std::max<size_t>(options.machines.size(), 1);
+  if (options.machines.size() > scenario.servers) return options.machines.size() - scenario.servers;
+  throw std::runtime_error(fmt::format(
+      "--dedicated-servers takes {} machines, which leaves none for peers", scenario.servers));
+}
+
+// Their ports follow those of their machines' threads.
+std::vector<Address> place_servers(size_t count, const Machine& machine, const Options& options) {
+  std::vector<Address> servers;
+  if (options.machines.empty()) {
+    // An address of this process's own, so that nobody takes a port while its server is down.
+    const Address own = Address::v4(127U << 24 | 64U << 16 | getpid(), 0);
+    EventLoop loop;
+    UdpBuffers buffers(loop);
+    std::deque<UdpSocket> holders;
+    while (servers.size() < count)
+      servers.push_back(holders.emplace_back(buffers, own, nullptr).address());
+  }
+  for (size_t server = servers.size(); server < count; ++server) {
+    servers.push_back(machine.addresses[machine.host_of_server(server)]);
+    servers.back().port += options.threads + server;
+  }
+  return servers;
+}
+
 // This machine's calls, by thread. A call has the same thread on each of its machines.
 std::vector<std::vector<PlacedCall>> share_out(const scenario::Scenario& scenario,
                                                const Machine& machine, const Options& options) {
-  const Cell cell(scenario, machine.addresses.size(), machine.index, options.shard);
   std::vector<std::vector<PlacedCall>> shares(options.threads);
+  if (!machine.plays_peers()) return shares;
+  const Cell cell(scenario, machine.players, machine.index, options.shard);
   std::vector<size_t> loads(options.threads);
   for (PlacedCall& call : cell.place_calls()) {
     const auto lightest = std::ranges::min_element(loads);
@@ -61,8 +89,9 @@ uint64_t micros_of(WallClock::time_point time) {
 uint64_t fingerprint_of(const check::RunPlan& plan, const scenario::Scenario& scenario,
                         const Options& options) {
   uint64_t print = scenario::derive(
-      plan.seed, {plan.shares, options.threads, std::bit_cast<uint64_t>(plan.duration_s),
-                  plan.inputs, options.start ? micros_of(*options.start) : getpid()});
+      plan.seed,
+      {plan.shares, options.threads, std::bit_cast<uint64_t>(plan.duration_s), plan.inputs,
+       count_players(scenario, options), options.start ? micros_of(*options.start) : getpid()});
   for (const scenario::CallGroup& group : scenario.groups)
     print = scenario::derive(print, {group.count});
   return scenario::digest_with(print, plan.scenario + plan.release);
@@ -84,20 +113,42 @@ class RunFolder {
   std::filesystem::path path_;
 };
 
-// Runs `work(thread)` on that many threads. The first failure interrupts the rest, and is thrown.
-void on_each_thread(Machine& machine, unsigned threads, const std::function<void(unsigned)>& work) {
+// Runs `work(thread)` on that many threads, and `meanwhile` on this one. The first failure
+// interrupts the rest, and is thrown.
+void on_each_thread(
+    Machine& machine, unsigned threads, const std::function<void(unsigned)>& work,
+    const std::function<void()>& meanwhile = [] {}) {
+  const auto or_interrupt = [&](const std::function<void()>& job) {
+    try {
+      job();
+    } catch (...) {
+      machine.interrupted = true;
+      throw;
+    }
+  };
   std::vector<std::future<void>> outcomes;
   for (unsigned thread = 0; thread < threads; ++thread) {
-    outcomes.push_back(std::async(std::launch::async, [&, thread] {
-      try {
-        work(thread);
-      } catch (...) {
-        machine.interrupted = true;
-        throw;
-      }
-    }));
+    outcomes.push_back(std::async(std::launch::async, or_interrupt, [&, thread] { work(thread); }));
   }
+  or_interrupt(meanwhile);
   for (std::future<void>& outcome : outcomes) outcome.get();
+}
+
+void play(const scenario::Scenario& scenario, Machine& machine,
+          const std::vector<std::unique_ptr<Lane>>& lanes, ServerProcesses& servers) {
+  std::atomic<size_t> playing = lanes.size();
+  const Time others_end =
+      machine.addresses.size() > 1 ? scenario.end() + check::CallObserver::kLongestRunOut : Time{};
+  const auto is_over = [&] {
+    return machine.interrupted || (playing == 0 && machine.clock.now() >= others_end);
+  };
+  on_each_thread(
+      machine, lanes.size(),
+      [&](unsigned thread) {
+        lanes[thread]->run(scenario);
+        --playing;
+      },
+      [&] { servers.run_until(is_over); });
 }
 
 Duration wait_for_start(const scenario::Scenario& scenario, const Options& options) {
@@ -113,12 +164,15 @@ Duration wait_for_start(const scenario::Scenario& scenario, const Options& optio
 
 }  // namespace
 
-check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
+check::Run run_swarm(scenario::Scenario scenario, const Options& options,
                      std::atomic<bool>& interrupted) {
   const Time began = boot_time();
+  scenario.shares_servers = true;
   wait_for_start(scenario, options);
-  Machine machine{
-      .addresses = options.machines, .index = options.index, .interrupted = interrupted};
+  Machine machine{.addresses = options.machines,
+                  .players = count_players(scenario, options),
+                  .index = options.index,
+                  .interrupted = interrupted};
   if (machine.addresses.empty()) machine.addresses = {Address::v4(INADDR_LOOPBACK, 0)};
   const uint32_t share = options.shard.index * machine.addresses.size() + options.index;
   check::Run run{.plan = scenario::run_plan(scenario, "swarm", options.scale), .shares = {share}};
@@ -128,11 +182,10 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
 
   machine.fingerprint = fingerprint_of(run.plan, scenario, options);
   machine.process = micros_of(WallClock::now());
-  if (const uint16_t port = machine.addresses[machine.index].port; port != 0) {
-    if (port + options.threads > UINT16_MAX)
-      throw std::runtime_error("each thread and each peer needs a port above the listed one");
-    machine.next_port = port + options.threads;
-  }
+  machine.next_port = machine.addresses[machine.index].port + options.threads + scenario.servers;
+  if (machine.next_port > UINT16_MAX)
+    throw std::runtime_error("each thread and each peer needs a port above the listed one");
+  machine.servers = place_servers(scenario.servers, machine, options);
   auto shares = share_out(scenario, machine, options);
   claim_descriptors(shares, machine.index);
   machine.state_folder =
@@ -145,6 +198,7 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
   }
   // Only now, since a second process with this index has failed to bind and leaves it alone.
   folder.emplace(machine.state_folder);
+  ServerProcesses servers(scenario, machine);
   {
     Workers openers(kDiskWorkers);
     machine.disk_workers = &openers;
@@ -166,8 +220,7 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
                       -to_seconds(wait)));
     }
     machine.clock.start_in(wait);
-    on_each_thread(machine, options.threads,
-                   [&](unsigned thread) { lanes[thread]->run(scenario); });
+    play(scenario, machine, lanes, servers);
   }
 
   if (interrupted) throw std::runtime_error("interrupted, so there is no result");
@@ -184,9 +237,8 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
 
 std::string describe_machines(const scenario::Scenario& scenario, const Options& options) {
   std::string lines;
-  const auto count = static_cast<MachineIndex>(options.machines.size());
-  for (MachineIndex index = 0; index < count;) {
-    const Cell cell(scenario, count, index);
+  MachineIndex index = 0;
+  for (const Cell& cell : Cell::all(scenario, count_players(scenario, options))) {
     std::map<MachineIndex, size_t> peers;
     std::map<MachineIndex, double> kbps;
     for (const auto& [plan, placement] : cell.place_calls()) {

@@ -17,7 +17,8 @@ struct Options {
   double scale = 1;  // already applied to the scenario
   std::string release;
   unsigned threads = 1;
-  std::vector<Address> machines;  // empty: this one alone, over loopback
+  std::vector<Address> machines;   // empty: this one alone, over loopback
+  bool dedicated_servers = false;  // the last machines each run a server, and play no peers
   MachineIndex index = 0;
   Shard shard;
   std::optional<std::chrono::system_clock::time_point> start;  // nothing: as soon as it is ready
@@ -26,7 +27,7 @@ struct Options {
 
 // Plays this machine's share of the scenario in real time. Throws std::runtime_error if it cannot,
 // or once `interrupted` is set.
-check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
+check::Run run_swarm(scenario::Scenario scenario, const Options& options,
                      std::atomic<bool>& interrupted);
 
 // A line for each machine: its index, address, regions, the peers that it starts with, and the

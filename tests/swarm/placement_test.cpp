@@ -85,6 +85,25 @@ TEST_P(Seeds, AThousandMachinesShareTheFleetEvenly) {
 
 INSTANTIATE_TEST_SUITE_P(Any, Seeds, testing::Range<uint64_t>(20, 30));
 
+TEST(FullSize, NoMachineIsMuchFullerThanTheRestOrHasManyNeighbours) {
+  constexpr MachineIndex kMachines = 100;
+  scenario::Scenario fleet = scenario::load(SWARM_SCENARIOS "/full-size.toml");
+  scenario::scale(fleet, 0.1);
+  std::vector<double> peers(kMachines);
+  for (const Cell& cell : Cell::all(fleet, kMachines)) {
+    std::set<MachineIndex> used;
+    for (const auto& [plan, placement] : cell.place_calls()) {
+      for (const MachineIndex machine : placement.founders()) ++peers[machine];
+      used.insert(placement.machines().begin(), placement.machines().end());
+      if (plan.group().name != "small") continue;
+      const std::set own(placement.founders().begin(), placement.founders().end());
+      ASSERT_EQ(placement.machines().size(), own.size()) << "only another group has newcomers";
+    }
+    EXPECT_EQ(used.size(), 10);
+  }
+  EXPECT_LE(std::ranges::max(peers), 1.1 * std::reduce(peers.begin(), peers.end()) / kMachines);
+}
+
 TEST(Shards, HoldEveryCallOnce) {
   const scenario::Scenario fleet = scenario::parse(kFleet, "fleet.toml");
   std::set<uint64_t> placed;

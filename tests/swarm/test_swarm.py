@@ -1,5 +1,6 @@
 """`lanternhall swarm` on one machine, and on several that are each a process on loopback."""
 
+import contextlib
 import json
 import math
 import os
@@ -54,6 +55,14 @@ do = "kill"
 who = "host"
 restart_after_s = 1
 disk = "old"
+"""
+SERVER_LOSES_ITS_DISK = """
+[[events]]
+at_s = 0
+do = "rendezvous_down"
+servers = 1
+for_s = 0.5
+disk = "empty"
 """
 HOMES = SCENARIO.replace("loss = 0.01", "household = [1, 3]\nburst_kb = 64\nmtu = 1400")
 # `tiles_seen` over three calls varies by 14% from run to run, too much to compare within 20%.
@@ -239,6 +248,33 @@ def test_a_machine_that_was_down_at_the_start_still_founds_its_calls(fleet: Flee
     report = fleet.merge()
     assert (report["calls"], report["peers"]) == (3, 21)
     assert report["checked"]["events_acked"] > 20
+
+
+def servers_of(process: subprocess.Popen[str]) -> set[str]:
+    children = set()
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if b"PPid:\t%d\n" % process.pid in Path("/proc", pid, "status").read_bytes():
+                children.add(pid)
+    return children
+
+
+def test_all_calls_share_three_real_servers_and_an_outage_kills_one(fleet: Fleet) -> None:
+    fleet.scenario.write_text(SCENARIO + SERVER_LOSES_ITS_DISK)
+    command = [PROGRAM, "swarm", fleet.scenario, "--threads", 1, "--state-dir", fleet.folder,
+               "--report", fleet.folder / "report.json"]
+    process = fleet.processes[0] = subprocess.Popen(list(map(str, command)), text=True)
+    servers: set[str] = set()
+    disks: set[Path] = set()
+    while process.poll() is None:
+        with contextlib.suppress(OSError):
+            servers |= servers_of(process)
+            disks |= set(fleet.folder.glob("*/server-?/keeper.db"))
+        time.sleep(0.1)
+    assert (len(servers), len(disks)) == (4, 3)
+    assert not any(Path("/proc", server).exists() for server in servers)
+    report = json.loads((fleet.folder / "report.json").read_text())
+    assert report["checked"]["events_acked"] > 0 == report["violations"]["acked_lost"]
 
 
 def test_a_disk_that_fills_is_named_and_gives_no_verdict(fleet: Fleet) -> None:

@@ -100,6 +100,21 @@ TEST_F(Witnessed, DoesNotCallALostPeerOrphanedForMediaThatOnlyItsMachineSaw) {
   EXPECT_EQ(results.violation_count(), 0);
 }
 
+TEST(Roles, KnowOfAPathBetweenHardNatsOnceBothEndsHaveToldOfIt) {
+  check::Results results;
+  Witness witness({}, results, true, 0);
+  for (Seat seat = 0; seat < 3; ++seat) {
+    const check::Nat nat = seat == 2 ? check::Nat::kSymmetric : check::Nat::kCone;
+    witness.follow({Time{}, seat, Seated{{.access = {.nat = nat, .up_kbps = 5000}}}});
+    witness.follow({Time{}, seat, Started{}});
+    witness.follow({Time{}, seat, Step{{.kind = TraceKind::kSwapped}}});
+  }
+  witness.follow({Time{2s}, 2, Reached{0}});
+  EXPECT_TRUE(witness.roles().is_apart(2));
+  witness.follow({Time{2s}, 0, Reached{2}});
+  EXPECT_FALSE(witness.roles().is_apart(2));
+}
+
 TEST(Roles, KnowEachMembersUplinkSoThatAFloorCanPassToAnyone) {
   check::Results results;
   Witness witness({}, results, true, 0);

@@ -86,8 +86,9 @@ void GroupResults::merge(const GroupResults& other) {
 
 void MachineHealth::merge(const MachineHealth& other) {
   using Health = MachineHealth;
-  for (const auto total : {&Health::peers, &Health::socket_drops, &Health::beats_heard,
-                           &Health::beats_missed, &Health::bytes_sent, &Health::datagrams_sent}) {
+  for (const auto total :
+       {&Health::peers, &Health::socket_drops, &Health::beats_heard, &Health::beats_missed,
+        &Health::bytes_sent, &Health::datagrams_sent, &Health::packets_sent, &Health::cpu_us}) {
     this->*total += other.*total;
   }
   for (const auto worst :

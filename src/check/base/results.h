@@ -137,6 +137,7 @@ struct MachineHealth {
   uint32_t index = 0;
   uint64_t peers = 0;
   uint64_t busy_us = 0;  // CPU time of its busiest thread, in the measured time
+  uint64_t cpu_us = 0;   // and of all its threads
   uint64_t lag_p99_us = 0;
   uint64_t lag_max_us = 0;
   uint64_t disk_wait_max_us = 0;
@@ -147,6 +148,7 @@ struct MachineHealth {
   uint64_t beats_missed = 0;
   uint64_t bytes_sent = 0;  // in the measured time, IP and UDP headers included
   uint64_t datagrams_sent = 0;
+  uint64_t packets_sent = 0;   // in which those were bundled
   std::set<uint32_t> unheard;  // machines that it did not hear for a second or more
   bool began_late = false;
   bool fell_behind = false;

@@ -78,21 +78,24 @@ void add_violations(Json& report, const Results& results) {
 
 Json machines_json(const Run& run) {
   const MachineHealth all = all_machines(run.results);
-  return {{"count", run.plan.shares},
-          {"lost", missing_shares(run)},
-          {"began_late", machines_that(&MachineHealth::began_late, run.results)},
-          {"unheard", machines_unheard(run)},
-          {"fell_behind", machines_that(&MachineHealth::fell_behind, run.results)},
-          {"busiest_thread", json_of(busiest_thread(run))},
-          {"worst_lag_p99_ms", to_millis(all.lag_p99_us)},
-          {"worst_lag_ms", to_millis(all.lag_max_us)},
-          {"worst_disk_wait_ms", to_millis(all.disk_wait_max_us)},
-          {"worst_overdue_p99_ms", to_millis(all.overdue_p99_us)},
-          {"worst_clock_error_ms", to_millis(all.clock_error_us)},
-          {"real_loss", real_loss(all).value_or(0)},
-          {"socket_drops", all.socket_drops},
-          {"udp_datagrams_s", json_of(ratio(all.datagrams_sent, run.plan.duration_s))},
-          {"udp_gbit_s", json_of(udp_gbit_s(run))}};
+  return {
+      {"count", run.plan.shares},
+      {"lost", missing_shares(run)},
+      {"began_late", machines_that(&MachineHealth::began_late, run.results)},
+      {"unheard", machines_unheard(run)},
+      {"fell_behind", machines_that(&MachineHealth::fell_behind, run.results)},
+      {"busiest_thread", json_of(busiest_thread(run))},
+      {"cpu_ms_per_peer_s", json_of(ratio(to_millis(all.cpu_us), all.peers * run.plan.duration_s))},
+      {"worst_lag_p99_ms", to_millis(all.lag_p99_us)},
+      {"worst_lag_ms", to_millis(all.lag_max_us)},
+      {"worst_disk_wait_ms", to_millis(all.disk_wait_max_us)},
+      {"worst_overdue_p99_ms", to_millis(all.overdue_p99_us)},
+      {"worst_clock_error_ms", to_millis(all.clock_error_us)},
+      {"real_loss", real_loss(all).value_or(0)},
+      {"socket_drops", all.socket_drops},
+      {"udp_datagrams_s", json_of(ratio(all.datagrams_sent, run.plan.duration_s))},
+      {"udp_packets_s", json_of(ratio(all.packets_sent, run.plan.duration_s))},
+      {"udp_gbit_s", json_of(udp_gbit_s(run))}};
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineHealth, index, peers, bus
                                                 lag_max_us, disk_wait_max_us, overdue_p99_us,
                                                 socket_drops, clock_error_us, beats_heard,
                                                 beats_missed, bytes_sent, datagrams_sent, unheard,
-                                                began_late, fell_behind)
+                                                began_late, fell_behind, cpu_us, packets_sent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, calls, peers, violations, media_packets,
                                                 events_requested, events_acked, handoffs, groups,
                                                 events, media_delay_us, ack_us, join_us, bytes_sent,

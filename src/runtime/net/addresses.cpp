@@ -107,6 +107,19 @@ Address source_toward(const Address& address) {
   return found ? Address{from_socket_address(name.any).ip, address.port} : Address{};
 }
 
+size_t largest_datagram_toward(const Address& address) {
+  const bool v4 = is_v4(address);
+  const int family = v4 ? AF_INET : AF_INET6;
+  const Descriptor probe(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  SocketAddress name{};
+  int mtu = 1280;  // which every IPv6 path carries
+  socklen_t length = sizeof mtu;
+  if (connect(probe.get(), &name.any, to_socket_address(address, family, name)) == 0)
+    getsockopt(probe.get(), v4 ? IPPROTO_IP : IPPROTO_IPV6, v4 ? IP_MTU : IPV6_MTU, &mtu, &length);
+  constexpr int kMostHeaderBytes = 48;
+  return std::min(mtu - (v4 ? 28 : kMostHeaderBytes), UINT16_MAX - kMostHeaderBytes);
+}
+
 std::array<Address, 2> default_sources() { return {source_toward(kFarV4), source_toward(kFarV6)}; }
 
 bool is_forbidden(int cause) {

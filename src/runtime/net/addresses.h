@@ -29,6 +29,8 @@ bool is_loopback(const Address& address);
 // The address from which the kernel would send there. Unknown if it has no way. Sends nothing.
 Address source_toward(const Address& address);
 inline bool has_route(const Address& address) { return is_known(source_toward(address)); }
+// The UDP payload that fits the MTU of the route there, as far as the kernel knows it.
+size_t largest_datagram_toward(const Address& address);
 // Those of the default routes, for IPv4 and IPv6.
 std::array<Address, 2> default_sources();
 // This errno means that a sandbox allows no such socket.

@@ -15,17 +15,12 @@ struct Envelope {
   uint16_t from_port = 0;
   uint16_t to_port = 0;
   scenario::Station sender = 0;
+  scenario::Station receiver = 0;
+  uint16_t bytes = 0;  // of the datagram
   Cargo cargo = Cargo::kControl;
-  uint8_t padding = 0;  // bytes after the datagram
+  uint8_t unused = 0;
 
-  // A frame's packets differ by a byte or two, and only equal ones cross the kernel as one train.
-  static uint8_t padding_for(size_t bytes) {
-    constexpr size_t kStep = 16;
-    constexpr size_t kSmall = 400;
-    return bytes < kSmall ? 0 : (kStep - bytes % kStep) % kStep;
-  }
-
-  scenario::Route route(scenario::Station receiver) const {
+  scenario::Route route() const {
     return {sender, receiver, {from_ip, from_port}, {to_ip, to_port}};
   }
   // The instant nearest to `now` that has those bits.

@@ -5,23 +5,30 @@
 
 namespace lanternhall::swarm {
 
-std::unique_ptr<UdpSocket> Facilities::open_socket(const UdpSocket::Handler& handler) {
+std::unique_ptr<UdpSocket> Facilities::open_public_socket(uint32_t modelled_ip,
+                                                          const UdpSocket::Handler& handler) {
+  const Address own = address_of(machine.index, 0);
+  if (is_loopback(own) && is_v4(own)) {
+    // Servers ration what one address may ask, and loopback has an address for everyone.
+    constexpr uint32_t kNet = 127U << 24 | 128U << 16;
+    constexpr uint32_t kHosts = 1U << 22;
+    return std::make_unique<UdpSocket>(buffers, Address::v4(kNet | modelled_ip % kHosts, 0),
+                                       handler);
+  }
   while (true) {
-    const uint32_t port = machine.next_port == 0 ? 0 : machine.next_port++;
+    const uint32_t port = machine.next_port++;
     if (port > UINT16_MAX) throw std::runtime_error("no port is left above this machine's own");
     try {
-      return std::make_unique<UdpSocket>(buffers, listening_address(port), handler);
+      return std::make_unique<UdpSocket>(
+          buffers, listening_address(address_of(machine.index, port)), handler);
     } catch (const std::system_error& error) {
-      if (port == 0 || error.code() != std::errc::address_in_use) throw;
+      if (error.code() != std::errc::address_in_use) throw;
     }
   }
 }
 
-// A listed address may be a public one that no interface has.
-Address Facilities::listening_address(uint16_t port) const {
-  const Address own = address_of(machine.index, port);
-  if (is_loopback(own)) return own;
-  return is_v4(own) ? Address::v4(0, port) : Address{.port = port};
+Address Facilities::address_of(const UdpSocket& own) const {
+  return is_wildcard(own.address()) ? address_of(machine.index, own.address().port) : own.address();
 }
 
 Address Facilities::address_of(MachineIndex other) const {
@@ -31,6 +38,17 @@ Address Facilities::address_of(MachineIndex other) const {
 
 Address Facilities::address_of(MachineIndex other, uint16_t port) const {
   return {machine.addresses[other].ip, port};
+}
+
+Bundler& Facilities::bundler_for(MachineIndex other) {
+  if (const auto found = bundlers.find(other); found != bundlers.end()) return found->second;
+  const Address to = address_of(other);
+  const auto send = [this, to](ByteView bundle) {
+    socket->send(to, bundle);
+    ++sent.packets;
+    sent.bytes += bundle.size() + scenario::kIpAndUdpHeaderBytes;
+  };
+  return bundlers.try_emplace(other, largest_datagram_toward(to), send).first->second;
 }
 
 bool Facilities::hears_most_neighbours() const {

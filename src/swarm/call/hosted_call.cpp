@@ -26,25 +26,22 @@ HostedCall::HostedCall(const scenario::CallPlan& plan, Placement placement, Faci
                plan.scenario().incidents.size()),
       network_(plan_),
       director_(plan_, network_, *this),
-      servers_(
-          plan_, real_suite(),
-          [this](scenario::Station sender, const Address& to, ByteView datagram) {
-            send(sender, *facilities_.socket, to, datagram, Cargo::kControl);
-          },
-          [this](size_t server) {
-            return placement_.rendezvous_machine(server) == facilities_.machine.index;
-          }),
+      servers_(plan.scenario().servers),
       claims_(truth_.floors) {
-  for (const MachineIndex machine : placement_.founders()) {
-    const auto seat = static_cast<Seat>(places_.size());
-    Place& place = places_.emplace_back(Place{machine});
-    if (machine != facilities_.machine.index) continue;
-    place.member = std::make_unique<Member>(*this, seat, facilities_);
-    place.member->prepare();
-  }
+  for (const MachineIndex machine : placement_.founders()) add_place(machine);
+  for (Member* member : members_) member->prepare();
 }
 
-void HostedCall::begin() {
+void HostedCall::add_place(MachineIndex machine) {
+  const auto seat = static_cast<Seat>(places_.size());
+  Place& place = places_.emplace_back(Place{machine, &facilities_.bundler_for(machine)});
+  if (machine != facilities_.machine.index) return;
+  place.member = std::make_unique<Member>(*this, seat, facilities_);
+  members_.push_back(place.member.get());
+}
+
+void HostedCall::begin(Time now) {
+  time_ = std::max(now, Time{});
   for (const MachineIndex machine : placement_.machines()) {
     const auto neighbour = facilities_.neighbours.find(machine);
     if (neighbour != facilities_.neighbours.end()) neighbours_.push_back(&neighbour->second);
@@ -52,7 +49,7 @@ void HostedCall::begin() {
   director_.follow_scenario();
   if (facilities_.machine.began_late) {
     replaying_ = true;
-    direct_until(facilities_.now);
+    direct_until(time_);
     replaying_ = false;
     claims_from_ = now_ + kCatchUp;
     for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
@@ -64,22 +61,35 @@ void HostedCall::begin() {
   arm();
 }
 
+void HostedCall::prefetch() const {
+  for (const Member* member : members_) member->prefetch_self();
+  for (const Member* member : members_) member->prefetch_peer();
+}
+
+void HostedCall::run(Time from, Time until) {
+  tasks_.prefetch_before(until);
+  while (tasks_.next_due() < until) {
+    const Task task = tasks_.take();
+    time_ = std::max({time_, from, task.due});
+    run(task);
+  }
+  // Other machines are about to be told that nothing more happened before then.
+  now_ = time_ = std::max(time_, until);
+}
+
 void HostedCall::run(const Task& task) {
   if (has_ended()) {
     if (task.datagram != nullptr) facilities_.pool.release(task.datagram);
     return;
   }
-  if (cue_ <= facilities_.now) direct_until(facilities_.now);
-  now_ = facilities_.now;
+  if (cue_ <= time_) direct_until(time_);
+  now_ = time_;
   switch (task.kind) {
-    case Task::Kind::kDeparture:
-      depart(task.seat, task.due);
-      break;
     case Task::Kind::kArrival:
       arrive(task.datagram, task.due);
       break;
     case Task::Kind::kDelivery:
-      deliver(task.datagram);
+      places_[task.seat].member->receive(task.datagram);
       break;
     case Task::Kind::kMemberWakes:
       places_[task.seat].member->wake(task.due);
@@ -87,7 +97,6 @@ void HostedCall::run(const Task& task) {
     case Task::Kind::kCallWakes:
       if (task.due < wakes_at_) return;
       wakes_at_ = kNever;
-      servers_.run(now_);
       if (now_ >= next_tick_) tick();
       arm();
       break;
@@ -115,15 +124,15 @@ void HostedCall::direct_until(Time time) {
 void HostedCall::arm() {
   cue_ = director_.next_deadline();
   if (!to_follow_.empty()) cue_ = std::min(cue_, to_follow_.begin()->first + 2us);
-  const Time due =
-      std::max({std::min({cue_, next_tick_, servers_.deadline()}), facilities_.now, Time{}});
+  const Time due = std::max(std::min(cue_, next_tick_), time_);
   if (due >= wakes_at_ || has_ended()) return;
   wakes_at_ = due;
-  facilities_.tasks.add({.due = due, .call = this});
+  tasks_.add({.due = due});
 }
 
 void HostedCall::tick() {
   while (next_tick_ <= now_) next_tick_ += CallObserver::kTickInterval;
+  for (Member* member : members_) member->outline();
   record(kNoSeat, Tick{std::exchange(bytes_since_tick_, 0)});
   if (!neighbours_.empty()) {
     Time horizon = std::min(now_, witness_.checked_until() + kCheckedAtOnce);
@@ -143,7 +152,7 @@ void HostedCall::end() {
   to_follow_.clear();
 }
 
-void HostedCall::on_stall(Time from) {
+void HostedCall::on_stall(Time from, Time until) {
   if (has_ended()) return;
   const auto mark_all = [&](bool paused) {
     for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
@@ -153,7 +162,8 @@ void HostedCall::on_stall(Time from) {
   now_ = std::max(now_, from);
   mark_all(true);
   stalled_ = true;
-  direct_until(facilities_.now);
+  time_ = std::max(time_, until);
+  direct_until(time_);
   stalled_ = false;
   mark_all(false);
 }
@@ -174,10 +184,7 @@ void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
   if (seat == places_.size()) {
     // Housemates share the queues of one link, so they share a machine.
     const Seat first = member.lives_with == kNoSeat ? seat : member.lives_with;
-    Place& place = places_.emplace_back(Place{placement_.machine_of(first, member.region)});
-    if (place.machine == facilities_.machine.index) {
-      place.member = std::make_unique<Member>(*this, seat, facilities_);
-    }
+    add_place(placement_.machine_of(first, member.region));
   }
   // A moment early, to come before any machine's note of this seat.
   Seated seated{plan_.truth(seat, member, access),
@@ -191,8 +198,7 @@ void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
 void HostedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
   Place& place = places_[seat];
   if (!place.member) return;
-  place.port = place.member->socket().address().port;
-  const Started started{disk, place.port};
+  const Started started{disk};
   if (replaying_) {
     for (const Fact& fact : {Fact{started}, Fact{Lost{}}}) {
       std::visit([&](const auto& each) { record(seat, each); }, fact);

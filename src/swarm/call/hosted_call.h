@@ -1,11 +1,12 @@
 #pragma once
 
 #include "scenario/director/director.h"
-#include "scenario/network/servers.h"
-#include "swarm/call/delay_line.h"
+#include "scenario/network/server_status.h"
 #include "swarm/call/member.h"
+#include "swarm/call/task_queue.h"
 #include "swarm/fleet/placement.h"
 #include "swarm/notes/witness.h"
+#include "swarm/servers/aliases.h"
 
 namespace lanternhall::swarm {
 
@@ -24,25 +25,31 @@ class HostedCall final : private scenario::Stage {
   }
 
   // ---- From its thread.
-  void begin();
-  void run(const Task& task);
-  // The whole process stood still from then until now.
-  void on_stall(Time from);
+  void begin(Time now);
+  // Does what is due before `until`. Each step has the time that it was due, or else `from`.
+  void run(Time from, Time until);
+  void prefetch() const;
+  // The whole process stood still for that time.
+  void on_stall(Time from, Time until);
+  void on_servers_changed();
   bool has_ended() const { return ended_at_ != kNever; }
   // Once every neighbour is finished or given up.
   void finish();
 
   // ---- From the call's other machines.
-  void on_datagram(scenario::Station receiver, const Address& from, ByteView bytes);
-  void on_rendezvous_datagram(const Address& from, ByteView bytes);
+  void on_datagram(const Envelope& envelope, ByteView bytes);
   void on_note(MachineIndex machine, Note note);
   void on_suspicion(MachineIndex machine, bool suspected);
   void on_silence(MachineIndex machine, Time from, Time until);
 
   // ---- From its members.
-  void send(scenario::Station sender, UdpSocket& socket, const Address& to, ByteView bytes,
-            Cargo cargo);
+  const Time& time() const { return time_; }
+  void wake_at(Time time, Seat seat) {
+    tasks_.add({time, nullptr, Task::Kind::kMemberWakes, seat});
+  }
+  void send(Seat sender, const Address& to, ByteView bytes, Cargo cargo);
   void on_link(Seat seat, const check::LinkEnd& end) { announce(seat, end); }
+  void on_control(Seat seat, scenario::Station from);
   void on_trace(Seat seat, const Trace& step);
   void on_event(Seat seat, const Event& event);
   void outline(Seat seat, Footprint& footprint) const;
@@ -55,10 +62,8 @@ class HostedCall final : private scenario::Stage {
  private:
   struct Place {
     MachineIndex machine = 0;
-    uint16_t port = 0;               // 0 until it is known
+    Bundler* bundler = nullptr;
     std::unique_ptr<Member> member;  // if it is here
-    DelayLine delay_line;
-    Time departs_at = kNever;
     std::optional<PeerConfig> held_back;
     bool suspected = false;
     std::array<std::tuple<int64_t, Generation, Term>, 2> last_told;
@@ -99,6 +104,8 @@ class HostedCall final : private scenario::Stage {
 
   // hosted_call.cpp: the stage.
   bool plays(Seat seat) const { return places_[seat].member && !replaying_; }
+  void add_place(MachineIndex machine);
+  void run(const Task& task);
   void direct_until(Time time);
   void tick();
   void end();
@@ -107,16 +114,11 @@ class HostedCall final : private scenario::Stage {
   Member* member_at(scenario::Station station) const {
     return station < places_.size() ? places_[station].member.get() : nullptr;
   }
-  // Between machines, the model's delay is needed to hide the real network's.
-  bool stays_here(scenario::Station sender, scenario::Station receiver) const {
-    return member_at(sender) != nullptr && member_at(receiver) != nullptr;
-  }
-  void depart_by(Seat seat, Time time);
-  void depart(Seat seat, Time due);
-  void transmit(UdpSocket& socket, const scenario::Route& route, Time arrival, ByteView bytes,
-                Cargo cargo);
+  void expect(Time arrival, const scenario::Route& route, ByteView bytes, Cargo cargo);
   void arrive(sim::Datagram* datagram, Time due);
-  void deliver(sim::Datagram* datagram);
+  // hosted_call_servers.cpp: the link model in front of the real servers.
+  void send_to_server(const scenario::Route& route, Time arrival, ByteView bytes);
+  void on_server_datagram(const Address& to, const Address& from, ByteView bytes);
   // hosted_call_notes.cpp: keeping in step with the other machines.
   void tell(const Note& note, bool urgent = false);
   void announce(Seat seat, Fact fact, bool urgent = false);
@@ -132,6 +134,9 @@ class HostedCall final : private scenario::Stage {
   const scenario::CallPlan plan_;
   const check::CallTruth truth_;
   const Placement placement_;
+  TaskQueue tasks_;
+  std::vector<Member*> members_;  // those that are here
+  Time time_;                     // of its members
   Time now_;  // of the step being taken, which for the director is when it was due
   Time cue_;
   Time wakes_at_ = kNever;
@@ -148,9 +153,12 @@ class HostedCall final : private scenario::Stage {
   scenario::Network network_;
   scenario::Director director_;
   std::vector<Place> places_;
-  scenario::Servers servers_;
+  scenario::ServerStatus servers_;
+  std::map<Address, std::unique_ptr<UdpSocket>> public_sockets_;  // by their addresses in the model
+  Aliases aliases_;
   std::multimap<Time, Note> to_follow_;
   std::vector<Claim> claims_;
+  std::map<std::pair<Seat, Seat>, Time> next_reached_;
 };
 
 }  // namespace lanternhall::swarm

@@ -8,6 +8,7 @@ namespace {
 // That shows them who originates, and which edges carry something.
 constexpr Duration kOriginatedPeriod = 250ms;
 constexpr Duration kAdmittedPeriod = 500ms;
+constexpr Duration kReachedPeriod = 1s;
 constexpr Duration kUntilHeard = 48h;
 
 // The facts that a machine may state about its own seats.
@@ -18,7 +19,8 @@ bool is_testimony(const Fact& fact, size_t events) {
         return NotedEvent<T> || std::is_same_v<T, Started> || std::is_same_v<T, Leaving> ||
                std::is_same_v<T, Stopped> || std::is_same_v<T, Paused> ||
                std::is_same_v<T, check::Access> || std::is_same_v<T, Request> ||
-               std::is_same_v<T, Step> || std::is_same_v<T, check::LinkEnd>;
+               std::is_same_v<T, Step> || std::is_same_v<T, check::LinkEnd> ||
+               std::is_same_v<T, Reached>;
       },
       fact);
 }
@@ -52,6 +54,19 @@ void HostedCall::on_trace(Seat seat, const Trace& step) {
   }
 }
 
+// Every checker needs both directions to know that such a pair has a path.
+void HostedCall::on_control(Seat seat, scenario::Station from) {
+  record(seat, GotControl{from});
+  const scenario::Cast& cast = director_.cast();
+  if (neighbours_.empty() || from >= cast.size()) return;
+  const auto [kinder, harsher] = std::minmax(cast[seat].access.nat, cast[from].access.nat);
+  if (kinder != check::Nat::kCone || harsher != check::Nat::kSymmetric) return;
+  Time& next = next_reached_[{from, seat}];
+  if (now_ < next) return;
+  next = now_ + kReachedPeriod;
+  announce(seat, Reached{from});
+}
+
 void HostedCall::on_event(Seat seat, const Event& event) {
   const auto* applied = std::get_if<Applied>(&event);
   const bool moves_a_floor = applied != nullptr && !applied->target.empty();
@@ -65,6 +80,8 @@ void HostedCall::on_event(Seat seat, const Event& event) {
 }
 
 void HostedCall::on_note(MachineIndex machine, Note note) {
+  if (const auto* mapped = std::get_if<Mapped>(&note.fact))
+    return aliases_.add(mapped->real, mapped->modelled);
   if (const auto* took = std::get_if<TookFloor>(&note.fact)) {
     if (took->floor >= truth_.floors) return;
   } else if (note.seat != kNoSeat && is_testimony(note.fact, plan_.scenario().incidents.size())) {
@@ -96,7 +113,6 @@ void HostedCall::follow(const Note& note) {
         } else if constexpr (std::is_same_v<T, Step>) {
           director_.on_trace(now_, seat, fact.whole());
         } else if constexpr (std::is_same_v<T, Started>) {
-          places_[seat].port = fact.port;
           cast.start(seat);
         } else if constexpr (std::is_same_v<T, Stopped> || std::is_same_v<T, Lost>) {
           cast.kill(seat);
@@ -151,7 +167,7 @@ std::vector<Seat> HostedCall::seats_on(MachineIndex machine) const {
 // To the director, the members of a silent machine are asleep.
 void HostedCall::on_suspicion(MachineIndex machine, bool suspected) {
   if (has_ended() || !placement_.uses(machine)) return;
-  direct_until(facilities_.now);
+  direct_until(time_);
   scenario::Cast& cast = director_.cast();
   for (const Seat seat : seats_on(machine)) {
     witness_.follow({now_, seat, Unheard{suspected}});

@@ -23,15 +23,14 @@ bool has_old_disks(const scenario::Scenario& scenario) {
 
 Member::Member(HostedCall& call, Seat seat, Facilities& facilities)
     : call_(call),
+      now_(call.time()),
       seat_(seat),
       facilities_(facilities),
-      socket_(facilities.open_socket([this](const Address& from, std::span<uint8_t> bytes) {
-        call_.on_datagram(seat_, from, bytes);
-      })),
-      disk_(facilities, facilities.machine.state_folder / fmt::format("{}-{}", call.number(), seat),
-            has_old_disks(call.plan().scenario()), [this](WriteId write, bool durable) {
-              answers_.push_back({write, durable});
-              wake_by(facilities_.now);
+      disk_(facilities, now_,
+            facilities.machine.state_folder / fmt::format("{}-{}", call.number(), seat),
+            has_old_disks(call.plan().scenario()), [this](WriteId write, Time done) {
+              answers_.push_back({write, done});
+              wake_by(done);
             }) {}
 
 void Member::start(PeerConfig config, double drift_ppm) {
@@ -42,7 +41,7 @@ void Member::start(PeerConfig config, double drift_ppm) {
   disk_.open([this](const StoredState& stored) {
     config_->creates_call &= stored.header.empty();  // as after its machine's restart
     stored_ = stored;
-    wake_by(facilities_.now);
+    wake_by(now_);
   });
 }
 
@@ -60,18 +59,18 @@ void Member::stop(scenario::DiskFate fate) {
 
 void Member::set_paused(bool paused) {
   paused_ = paused;
-  paused_since_ = facilities_.now;
+  paused_since_ = now_;
   if (paused) return;
   for (sim::Datagram* datagram : std::exchange(unread_, {})) receive(datagram);
-  wake_by(facilities_.now);
+  wake_by(now_);
 }
 
 void Member::receive(sim::Datagram* datagram) {
-  if (paused_ && facilities_.now - paused_since_ < scenario::kLidCloses) {
+  if (paused_ && now_ - paused_since_ < scenario::kLidCloses) {
     return unread_.push_back(datagram);
   }
   feed([&](Peer& peer, Time local) {
-    if (datagram->cargo == Cargo::kControl) call_.record(seat_, GotControl{datagram->route.sender});
+    if (datagram->cargo == Cargo::kControl) call_.on_control(seat_, datagram->route.sender);
     peer.handle_datagram(local, datagram->route.source(), datagram->bytes());
     wiretap_.on_handled();
   });
@@ -84,15 +83,15 @@ void Member::wake(Time due) {
   if (paused_) return;
   if (stored_ && config_) {
     Driver& driver = *this;
-    peer_.emplace(*config_, *stored_, driver, clock_.read(facilities_.now));
+    peer_.emplace(*config_, *stored_, driver, clock_.read(now_));
     if (!peer_->failure().empty()) throw std::runtime_error(peer_->failure());
     stored_.reset();
-    peer_->watch(clock_.read(facilities_.now), call_.plan().watching(seat_));
+    peer_->watch(clock_.read(now_), call_.plan().watching(seat_));
   }
   feed([&](Peer& peer, Time local) {
-    for (const Answer& answer : std::exchange(answers_, {})) {
-      peer.handle_write_done(local, answer.write, answer.durable);
-    }
+    for (; !answers_.empty() && answers_.front().done <= now_; answers_.erase(answers_.begin()))
+      peer.handle_write_done(local, answers_.front().write, true);
+    if (!answers_.empty()) wake_by(answers_.front().done);
     for (Records& records : std::exchange(read_, {}))
       peer.handle_read_done(local, std::move(records));
     if (peer.next_deadline() <= local) peer.handle_timeout(local);
@@ -102,7 +101,6 @@ void Member::wake(Time due) {
 void Member::outline() {
   footprint_.clear();
   if (!peer_) return;
-  footprint_.add(*socket_);
   call_.outline(seat_, footprint_);
   peer_->outline(footprint_);
 }
@@ -111,25 +109,25 @@ void Member::arm() {
   const Time deadline = peer_->next_deadline();
   if (deadline >= armed_for_) return;
   armed_for_ = deadline;
-  const Time soonest = facilities_.now + kShortestWait;
+  const Time soonest = now_ + kShortestWait;
   wake_by(deadline <= clock_.read(soonest) ? soonest : clock_.reaches(deadline));
 }
 
 void Member::wake_by(Time time) {
-  time = std::clamp(time, facilities_.now, facilities_.now + kLongestWait);
+  time = std::clamp(time, now_, now_ + kLongestWait);
   if (time >= wakes_at_) return;
   wakes_at_ = time;
-  facilities_.tasks.add({time, Task::Kind::kMemberWakes, seat_, 0, &call_, nullptr, this});
+  call_.wake_at(time, seat_);
 }
 
 void Member::send(const Address& to, ByteView datagram, Cargo cargo) {
-  call_.send(seat_, *socket_, to, datagram, cargo);
+  call_.send(seat_, to, datagram, cargo);
 }
 
 void Member::read(const DiskRead& read) {
   disk_.read(read, [this](Records records) {
     read_.push_back(std::move(records));
-    wake_by(facilities_.now);
+    wake_by(now_);
   });
 }
 

@@ -7,7 +7,9 @@
 
 namespace lanternhall::swarm {
 
-// One member that this machine plays: its socket, its disk, its own clock, and the production Peer
+class HostedCall;
+
+// One member that this machine plays: its disk, its own clock, and the production Peer
 // while it runs.
 class Member final : private Driver, private check::Wiretap::Listener {
  public:
@@ -27,11 +29,9 @@ class Member final : private Driver, private check::Wiretap::Listener {
   template <class Input>
   void feed(Input&& input) {
     if (!peer_ || paused_) return;
-    input(*peer_, clock_.read(facilities_.now));
+    input(*peer_, clock_.read(now_));
     arm();
   }
-
-  UdpSocket& socket() { return *socket_; }
 
   // Lists the memory that its next task will probably touch. Cheap just after a task.
   void outline();
@@ -41,7 +41,7 @@ class Member final : private Driver, private check::Wiretap::Listener {
  private:
   struct Answer {
     WriteId write;
-    bool durable;
+    Time done;
   };
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
@@ -58,6 +58,7 @@ class Member final : private Driver, private check::Wiretap::Listener {
   void wake_by(Time time);
 
   HostedCall& call_;
+  const Time& now_;  // the call's
   Seat seat_;
   Facilities& facilities_;
   check::Wiretap wiretap_{real_suite(), *this};
@@ -67,7 +68,6 @@ class Member final : private Driver, private check::Wiretap::Listener {
   Time armed_for_ = kNever;  // on its own clock
   Time wakes_at_ = kNever;
   Time paused_since_;
-  std::unique_ptr<UdpSocket> socket_;
   Footprint footprint_;
   std::vector<sim::Datagram*> unread_;
   std::vector<Answer> answers_;

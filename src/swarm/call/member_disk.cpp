@@ -2,9 +2,9 @@
 
 namespace lanternhall::swarm {
 
-MemberDisk::MemberDisk(Facilities& facilities, std::filesystem::path folder, bool may_age,
-                       Written written)
-    : facilities_(facilities), folder_(std::move(folder)), written_(std::move(written)) {
+MemberDisk::MemberDisk(Facilities& facilities, const Time& now, std::filesystem::path folder,
+                       bool may_age, Written written)
+    : facilities_(facilities), now_(now), folder_(std::move(folder)), written_(std::move(written)) {
   if (may_age) past_.emplace(scenario::Range{}, Random(0));
 }
 
@@ -20,13 +20,13 @@ void MemberDisk::load() {
 
 void MemberDisk::open(Opened opened) {
   opened_ = std::move(opened);
-  asked_to_open_ = facilities_.now;
+  asked_to_open_ = boot_time();
   proceed();
 }
 
 void MemberDisk::write(DiskWrite write) {
-  if (past_) past_->finish_next(past_->begin(write, facilities_.now));
-  unanswered_.push_back(facilities_.now);
+  if (past_) past_->finish_next(past_->begin(write, now_));
+  unanswered_.push_back({now_, boot_time()});
   store_->write(std::move(write));
 }
 
@@ -37,19 +37,21 @@ void MemberDisk::read(const DiskRead& read, std::function<void(Records)> done) {
       });
 }
 
-void MemberDisk::note_wait(Time since) {
-  facilities_.longest_disk_wait = std::max(facilities_.longest_disk_wait, facilities_.now - since);
+Duration MemberDisk::note_wait(Time since) {
+  const Duration wait = boot_time() - since;
+  facilities_.longest_disk_wait = std::max(facilities_.longest_disk_wait, wait);
+  return wait;
 }
 
 void MemberDisk::on_written(WriteId write) {
-  note_wait(unanswered_.front());
+  const Time done = unanswered_.front().at + note_wait(unanswered_.front().really_at);
   unanswered_.erase(unanswered_.begin());
   if (closing_) return proceed();
-  written_(write, true);
+  written_(write, done);
 }
 
 void MemberDisk::close(scenario::DiskFate fate) {
-  if (past_) past_->lose_power(fate, facilities_.now);
+  if (past_) past_->lose_power(fate, now_);
   if (fate == scenario::DiskFate::kEmpty) replacement_.emplace();
   if (fate == scenario::DiskFate::kOld && past_) replacement_ = past_->stored();
   opened_ = nullptr;

@@ -10,10 +10,12 @@ namespace lanternhall::swarm {
 class MemberDisk {
  public:
   using Opened = std::function<void(const StoredState& stored)>;
-  using Written = std::function<void(WriteId write, bool durable)>;
+  // `done` is as long after the asking, by the call's time, as the write really took.
+  using Written = std::function<void(WriteId write, Time done)>;
 
   // Only a disk that `may_age` remembers its past, for a restart with an old one.
-  MemberDisk(Facilities& facilities, std::filesystem::path folder, bool may_age, Written written);
+  MemberDisk(Facilities& facilities, const Time& now, std::filesystem::path folder, bool may_age,
+             Written written);
 
   // Opens the folder ahead of a run.
   void prepare();
@@ -30,20 +32,26 @@ class MemberDisk {
     StoredState stored;
   };
 
+  struct Asked {
+    Time at;
+    Time really_at;
+  };
+
   void proceed();
   void in_background(std::function<void()> work);
   void load();
-  void note_wait(Time since);
+  Duration note_wait(Time since);
   void on_written(WriteId write);
 
   Facilities& facilities_;
+  const Time& now_;
   std::filesystem::path folder_;
   Written written_;
   std::optional<sim::ModelDisk> past_;
   Opened opened_;
   std::optional<StoredState> replacement_;
   Time asked_to_open_;
-  std::vector<Time> unanswered_;  // when each write was asked for
+  std::vector<Asked> unanswered_;
   uint32_t runs_ended_ = 0;
   bool closing_ = false;
   bool busy_ = false;  // a worker has the next two

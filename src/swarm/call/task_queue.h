@@ -1,6 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include "check/base/truth.h"
@@ -9,58 +10,53 @@
 
 namespace lanternhall::swarm {
 
-class HostedCall;
-class Member;
-
-inline void prefetch_datagram(const sim::Datagram* datagram, size_t bytes) {
-  prefetch(datagram, offsetof(sim::Datagram, storage) + bytes);
-}
-
 struct Task {
   enum class Kind : uint8_t {
-    kDeparture,  // a datagram in the seat's delay line is due
-    kArrival,    // a datagram reaches the receiver's link
-    kDelivery,   // it has come through that link's queue
+    kArrival,   // a datagram reaches the receiver's link
+    kDelivery,  // it has come through that link's queue
     kMemberWakes,
     kCallWakes,
   };
 
   Time due;
+  sim::Datagram* datagram = nullptr;
   Kind kind = Kind::kCallWakes;
   check::Seat seat = 0;
   uint16_t bytes = 0;  // of the datagram
-  HostedCall* call = nullptr;
-  sim::Datagram* datagram = nullptr;
-  Member* member = nullptr;  // whose task it is, if any
+  uint32_t serial = 0;
+
+  friend bool operator>(const Task& a, const Task& b) {
+    return std::tie(a.due, a.serial) > std::tie(b.due, b.serial);
+  }
 };
 
-// Tasks by the turn in which they fall due, and in no order within one. It takes a few bytes for
-// each turn up to the last task's.
+// One call's tasks, by time and then in the order in which they were added.
 class TaskQueue {
  public:
-  static constexpr Duration kTurn = 2ms;
-
-  // Every task that was due before this has been taken, or was added since the last take().
-  Time taken_until() const { return taken_until_; }
-
-  void add(const Task& task) {
-    const size_t turn = std::max(task.due - taken_until_, Duration{}) / kTurn;
-    if (turn >= turns_.size()) turns_.resize(turn + 1);
-    turns_[turn].push_back(task);
+  void add(Task task) {
+    task.serial = ++added_;
+    if (task.datagram != nullptr) task.bytes = task.datagram->size;
+    tasks_.push_back(task);
+    std::ranges::push_heap(tasks_, std::greater{});
   }
-
-  // Appends the tasks of each turn that is over.
-  void take(Time now, std::vector<Task>& taken) {
-    for (; taken_until_ + kTurn <= now; taken_until_ += kTurn) {
-      if (turns_.empty()) continue;
-      taken.insert(taken.end(), turns_.front().begin(), turns_.front().end());
-      turns_.pop_front();
+  Time next_due() const { return tasks_.empty() ? kNever : tasks_.front().due; }
+  Task take() {
+    std::ranges::pop_heap(tasks_, std::greater{});
+    const Task task = tasks_.back();
+    tasks_.pop_back();
+    return task;
+  }
+  // A datagram has left the cache while it spent the model's delay here.
+  void prefetch_before(Time until) const {
+    for (const Task& task : tasks_) {
+      if (task.due < until && task.datagram != nullptr)
+        prefetch(task.datagram, offsetof(sim::Datagram, storage) + task.bytes);
     }
   }
 
  private:
-  Time taken_until_;
-  std::deque<std::vector<Task>> turns_;
+  std::vector<Task> tasks_;  // a heap
+  uint32_t added_ = 0;
 };
 
 }  // namespace lanternhall::swarm

@@ -54,9 +54,8 @@ std::vector<std::vector<MachineIndex>> share(const Regions& regions, MachineInde
   return by_region;
 }
 
-// Calls go to the hands in turn, so that each gets as many of every group. Returns one hand's.
-std::vector<scenario::CallPlan> deal_calls(const scenario::Scenario& scenario, size_t hand,
-                                           size_t hands) {
+// Calls go to the shards in turn, so that each gets as many of every group.
+std::vector<scenario::CallPlan> calls_of(const scenario::Scenario& scenario, Shard shard) {
   std::vector<scenario::CallId> ids;
   uint64_t turn = 0;
   for (size_t group = 0; group < scenario.groups.size(); ++group) {
@@ -64,7 +63,7 @@ std::vector<scenario::CallPlan> deal_calls(const scenario::Scenario& scenario, s
       throw std::runtime_error(fmt::format("a group holds at most {} calls", kMostCalls));
     }
     for (uint64_t index = 0; index < scenario.groups[group].count; ++index) {
-      if (turn++ % hands == hand) ids.push_back({group, index});
+      if (turn++ % shard.count == shard.index) ids.push_back({group, index});
     }
   }
   // Groups of large calls usually come last, and threads are filled more evenly with them first.
@@ -73,31 +72,77 @@ std::vector<scenario::CallPlan> deal_calls(const scenario::Scenario& scenario, s
   return plans;
 }
 
-bool takes_newcomers(const scenario::CallPlan& plan) {
+bool takes_newcomers(const scenario::CallPlan& plan, size_t region) {
   return plan.group().joins_per_min > 0 ||
-         std::ranges::any_of(plan.scenario().incidents, [](const scenario::Incident& incident) {
-           return incident.action == scenario::Action::kJoin;
+         std::ranges::any_of(plan.scenario().incidents, [&](const scenario::Incident& incident) {
+           return incident.action == scenario::Action::kJoin &&
+                  incident.group.value_or(plan.id().group) == plan.id().group &&
+                  incident.region.value_or(region) == region;
          });
+}
+
+// The fewest machines that the regions can divide evenly. Each further one is another neighbour,
+// and spreads a call over more copies of its director.
+size_t cell_size(const scenario::Scenario& scenario) {
+  constexpr size_t kLeast = 10;
+  constexpr double kMostExcess = 1.05;
+  constexpr double kParts = 1e6;
+  double total = 0;
+  for (const scenario::Region& region : scenario.regions) total += region.weight;
+  Regions weights;
+  for (const scenario::Region& region : scenario.regions)
+    weights.push_back(static_cast<size_t>(kParts * region.weight / total));
+  for (size_t size = std::max(kLeast, weights.size()); size < Cell::kUsualSize; ++size) {
+    const auto fits = [&](size_t weight, const std::vector<MachineIndex>& own) {
+      return static_cast<double>(weight * size) <= kMostExcess * kParts * own.size();
+    };
+    if (std::ranges::equal(weights, divide(weights, 0, size), fits)) return size;
+  }
+  return std::max<size_t>(Cell::kUsualSize, 2 * weights.size());
 }
 
 }  // namespace
 
+// In each round every cell gets one call, so each gets as many of every group. A call takes the
+// cell in which its members' regions carry the least.
+std::vector<Cell> Cell::all(const scenario::Scenario& scenario, MachineIndex machines,
+                            Shard shard) {
+  const size_t count = std::max<size_t>(1, machines / cell_size(scenario));
+  std::vector<Cell> cells(count, Cell());
+  std::vector<Regions> loads(count, Regions(scenario.regions.size()));
+  std::vector<size_t> waiting;
+  for (const scenario::CallPlan& plan : calls_of(scenario, shard)) {
+    if (waiting.empty()) {
+      waiting.resize(count);
+      std::iota(waiting.begin(), waiting.end(), 0);
+    }
+    std::vector<size_t> regions;
+    for (Seat seat = 0; seat < plan.founders(); ++seat)
+      regions.push_back(plan.draw_member(seat).region);
+    const auto chosen = std::ranges::min_element(waiting, {}, [&](size_t cell) {
+      size_t load = 0;
+      for (const size_t region : regions) load += loads[cell][region];
+      return load;
+    });
+    for (const size_t region : regions) ++loads[*chosen][region];
+    cells[*chosen].plans_.push_back(plan);
+    waiting.erase(chosen);
+  }
+  for (size_t number = 0; number < count; ++number) {
+    Cell& cell = cells[number];
+    cell.first_ = number * machines / count;
+    cell.end_ = (number + 1) * machines / count;
+    const bool has_enough = cell.end_ - cell.first_ >= scenario.regions.size();
+    cell.by_region_ = (has_enough ? divide : share)(loads[number], cell.first_, cell.end_);
+  }
+  return cells;
+}
+
 Cell::Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineIndex machine,
            Shard shard) {
-  const size_t usual = std::max<size_t>(kUsualSize, 2 * scenario.regions.size());
-  const size_t cells = std::max<size_t>(1, (machines + usual / 2) / usual);
-  size_t number = 0;
-  while ((number + 1) * machines / cells <= machine) ++number;
-  first_ = number * machines / cells;
-  end_ = (number + 1) * machines / cells;
-  plans_ = deal_calls(scenario, number * shard.count + shard.index, cells * shard.count);
-  // Counted, since the home of one large call can double a small region's share of a cell.
-  Regions regions(scenario.regions.size());
-  for (const scenario::CallPlan& plan : plans_) {
-    for (Seat seat = 0; seat < plan.founders(); ++seat) ++regions[plan.draw_member(seat).region];
+  for (Cell& cell : all(scenario, machines, shard)) {
+    if (cell.holds(machine)) *this = std::move(cell);
   }
-  by_region_ = end_ - first_ >= regions.size() ? divide(regions, first_, end_)
-                                               : share(regions, first_, end_);
 }
 
 std::vector<PlacedCall> Cell::place_calls() const {
@@ -108,8 +153,7 @@ std::vector<PlacedCall> Cell::place_calls() const {
 }
 
 Placement::Placement(const scenario::CallPlan& plan, const Cell& cell, std::vector<size_t>& turns)
-    : rotation_(plan.random(scenario::Purpose::kMachine, kNoSeat).next() >> 1),
-      by_region_(plan.scenario().regions.size()) {
+    : by_region_(plan.scenario().regions.size()) {
   std::vector<size_t> seated(by_region_.size());
   const auto take_next = [&](size_t region) {
     const std::vector<MachineIndex>& all = cell.machines_in(region);
@@ -124,10 +168,9 @@ Placement::Placement(const scenario::CallPlan& plan, const Cell& cell, std::vect
     founders_.push_back(member.lives_with == kNoSeat ? take_next(member.region)
                                                      : founders_[member.lives_with]);
   }
-  const bool grows = takes_newcomers(plan);
   for (size_t region = 0; region < by_region_.size(); ++region) {
     turns[region] += seated[region];
-    if (grows && seated[region] == 0) take_next(region);
+    if (seated[region] == 0 && takes_newcomers(plan, region)) take_next(region);
   }
   std::ranges::sort(machines_);
   machines_.erase(std::unique(machines_.begin(), machines_.end()), machines_.end());
@@ -137,11 +180,6 @@ MachineIndex Placement::machine_of(Seat seat, size_t region) const {
   if (seat < founders_.size()) return founders_[seat];
   const std::vector<MachineIndex>& near = by_region_[region];
   return near[seat % near.size()];
-}
-
-MachineIndex Placement::rendezvous_machine(size_t server) const {
-  const size_t spacing = server * machines_.size() / scenario::kRendezvousServers;
-  return machines_[(rotation_ + spacing) % machines_.size()];
 }
 
 }  // namespace lanternhall::swarm

@@ -22,10 +22,12 @@ struct Shard {
 // Each region has its own machines in each cell, or shares one where there are too few.
 class Cell {
  public:
-  // A cell has up to half as many again.
+  // A cell has fewer than twice as many.
   static constexpr MachineIndex kUsualSize = 40;
 
-  // The cell that holds `machine`.
+  static std::vector<Cell> all(const scenario::Scenario& scenario, MachineIndex machines,
+                               Shard shard = {});
+  // The one of those that holds `machine`.
   Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineIndex machine,
        Shard shard = {});
 
@@ -34,13 +36,15 @@ class Cell {
   std::vector<PlacedCall> place_calls() const;
 
  private:
+  Cell() = default;
+
   std::vector<scenario::CallPlan> plans_;
   MachineIndex first_ = 0;
   MachineIndex end_ = 0;
   std::vector<std::vector<MachineIndex>> by_region_;
 };
 
-// Where one call's members and rendezvous servers run. Each machine works out the same.
+// Where one call's members run. Each machine works out the same.
 class Placement {
  public:
   // A region's machines take members in turn. `turns` carries that on from call to call.
@@ -51,10 +55,8 @@ class Placement {
   bool uses(MachineIndex machine) const { return std::ranges::binary_search(machines_, machine); }
   const std::vector<MachineIndex>& founders() const { return founders_; }
   MachineIndex machine_of(Seat seat, size_t region) const;
-  MachineIndex rendezvous_machine(size_t server) const;
 
  private:
-  uint64_t rotation_;
   std::vector<MachineIndex> machines_;
   std::vector<MachineIndex> founders_;
   std::vector<std::vector<MachineIndex>> by_region_;

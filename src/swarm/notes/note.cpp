@@ -13,7 +13,9 @@ void fields(T& value, auto& code) {
     code(value.member.name, value.member.access, value.member.local, value.member.camera,
          value.member.pins, value.id);
   } else if constexpr (std::is_same_v<Type, Started>) {
-    code(value.disk, value.port);
+    code(value.disk);
+  } else if constexpr (std::is_same_v<Type, Mapped>) {
+    code(value.real, value.modelled);
   } else if constexpr (std::is_same_v<Type, Paused>) {
     code(value.paused);
   } else if constexpr (std::is_same_v<Type, check::Access>) {
@@ -47,20 +49,9 @@ void fields(T& value, auto& code) {
     code(value.floor, value.changes);
   } else if constexpr (std::is_same_v<Type, RendezvousUp>) {
     code(value.up, value.has_quorum, value.sound);
-  } else if constexpr (std::is_same_v<Type, check::Stamp>) {
-    code(value.captured, value.number, value.since_keyframe, value.part, value.parts, value.speaker,
-         value.floor, value.kind, value.layered, value.layer);
-  } else if constexpr (std::is_same_v<Type, check::Delivery>) {
-    code(value.speaker, value.stamp, value.bytes, value.packet, value.during);
   } else if constexpr (std::is_same_v<Type, check::LinkEnd>) {
     code(value.link, value.sends);
-  } else if constexpr (std::is_same_v<Type, check::Opened>) {
-    code(value.link, value.packet, value.cut_head);
-  } else if constexpr (std::is_same_v<Type, check::Sealed>) {
-    code(value.link, value.packet, value.during, value.for_others);
-  } else if constexpr (std::is_same_v<Type, check::Sighting>) {
-    code(value.packet, value.captured, value.bytes, value.speaker, value.floor, value.kind);
-  } else if constexpr (std::is_same_v<Type, GotControl>) {
+  } else if constexpr (std::is_same_v<Type, Reached>) {
     code(value.from);
   } else if constexpr (std::is_same_v<Type, Tick>) {
     code(value.bytes_sent);
@@ -78,6 +69,7 @@ struct Encoder {
   void put(Time time) { out.varint(time.time_since_epoch().count()); }
   void put(Duration span) { out.varint(span.count()); }
   void put(const Secret& secret) { out.fixed(secret); }
+  void put(const Address& address) { out.fixed(address); }
   void put(const std::string& text) { out.text(text); }
   template <class T>
   void put(const std::vector<T>& members) {
@@ -108,6 +100,7 @@ struct Decoder {
   void get(Time& time) { time = Time{Duration{in.varint_up_to(uint64_t{1} << 48)}}; }
   void get(Duration& span) { span = Duration{in.varint_up_to(uint64_t{1} << 48)}; }
   void get(Secret& secret) { secret = in.fixed<Secret>(); }
+  void get(Address& address) { address = in.fixed<Address>(); }
   void get(std::string& text) { text = in.text(); }
   template <class T>
   void get(std::vector<T>& members) {

@@ -3,9 +3,10 @@
 #include <variant>
 
 #include "check/call_observer.h"
+#include "core/base/address.h"
 
 // One fact about one seat, as the machine that plays the seat saw it. Notes are all that machines
-// tell each other besides their peers' datagrams, and all that the checker is shown.
+// tell each other besides their peers' datagrams.
 namespace lanternhall::swarm {
 
 using check::Seat;
@@ -16,7 +17,11 @@ struct Seated {
 };
 struct Started {
   check::Disk disk = check::Disk::kIntact;
-  uint16_t port = 0;  // of its real socket
+};
+// The servers see this real socket in place of one of the seat's public addresses.
+struct Mapped {
+  Address real;
+  Address modelled;
 };
 struct Leaving {};
 struct Stopped {};
@@ -51,6 +56,10 @@ struct RendezvousUp {
 struct GotControl {
   check::Seat from = check::kNoSeat;
 };
+// A datagram came through NATs that only a hunt for ports can open.
+struct Reached {
+  check::Seat from = check::kNoSeat;
+};
 struct Tick {
   uint64_t bytes_sent = 0;  // since the last one
 };
@@ -60,11 +69,10 @@ struct Unheard {
 };
 struct Lost {};
 
-using Fact =
-    std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
-                 StateChanged, HostChanged, HistoryBegan, Applied, Acked, Refused, JoinRefused,
-                 InviteReplaced, TookFloor, RendezvousUp, check::Stamp, check::Delivery, GotControl,
-                 Tick, Unheard, Lost, check::LinkEnd, check::Opened, check::Sealed>;
+using Fact = std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request,
+                          Step, StateChanged, HostChanged, HistoryBegan, Applied, Acked, Refused,
+                          JoinRefused, InviteReplaced, TookFloor, RendezvousUp, Tick, Unheard, Lost,
+                          check::LinkEnd, Mapped, Reached>;
 
 struct Note {
   Time time;

@@ -55,20 +55,6 @@ Witness::Witness(const check::CallTruth& truth, check::Results& results, bool sp
   roles_ = std::make_unique<NoteReader>(truth, *unused_results_);
 }
 
-void Witness::read_batch() {
-  for (const PacketFact& each : batch_) {
-    std::visit([&](const auto& fact) { checker_.read(each.time, each.seat, fact); }, each.fact);
-  }
-  batch_.clear();
-}
-
-void Witness::keep(const Note& note) {
-  std::array<uint8_t, kMaxNoteBytes> buffer;
-  Writer out(buffer);
-  encode(note, out);
-  recorded_.insert(recorded_.end(), out.written().begin(), out.written().end());
-}
-
 void Witness::hear(Note note) { heard_.emplace(note.time, std::move(note)); }
 
 void Witness::follow(const Note& note) {
@@ -106,22 +92,14 @@ void Witness::read_heard_until(Time time) {
 }
 
 void Witness::check_until(Time horizon) {
-  Reader in(ByteView(recorded_).subspan(recorded_read_));
-  while (in.remaining() > 0) {
-    const Note note = decode_note(in);
-    if (note.time >= horizon) break;
-    read_heard_until(note.time - 1us);
-    checker_.read(note);
-    recorded_read_ = recorded_.size() - in.remaining();
-  }
-  if (2 * recorded_read_ >= recorded_.size()) {
-    recorded_.erase(recorded_.begin(), recorded_.begin() + std::exchange(recorded_read_, 0));
-  }
+  backlog_.take_before(horizon, [&](Time time, Seat seat, const auto& fact) {
+    read_heard_until(time - 1us);
+    checker_.read(time, seat, fact);
+  });
   checked_until_ = std::max(checked_until_, horizon);
 }
 
 void Witness::finish(Time end, bool counts_call) {
-  read_batch();
   check_until(kNever);
   read_heard_until(end);
   checker_.observer.finish(end, counts_call);

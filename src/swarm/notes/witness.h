@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "swarm/notes/note.h"
+#include "swarm/notes/backlog.h"
 
 namespace lanternhall::swarm {
 
@@ -39,6 +39,8 @@ class NoteReader {
   void show(Seat seat, const Unheard& fact);
   void show(Seat seat, const Struck& fact);
   void show(Seat seat, const Tick& fact);
+  void show(Seat /*seat*/, const Mapped& /*fact*/) {}
+  void show(Seat seat, const Reached& fact) { observer.on_arrival(now_, seat, fact.from); }
   void show(Seat seat, const Leaving& /*fact*/) { observer.leaving(now_, seat); }
   void show(Seat seat, const Paused& fact) { observer.set_paused(now_, seat, fact.paused); }
   void show(Seat seat, const Request& fact) { observer.requested(now_, seat, fact); }
@@ -75,18 +77,10 @@ class Witness {
   // A fact seen on this machine. Times never go back.
   template <class T>
   void record(Time time, Seat seat, const T& fact) {
-    if (roles_) return keep({time, seat, fact});
-    if constexpr (std::is_constructible_v<decltype(PacketFact::fact), T>) {
-      batch_.push_back({time, seat, fact});
-    } else {
-      read_batch();
-      checker_.read(time, seat, fact);
-    }
-  }
-  // A step that comes with every packet.
-  void record(Time time, Seat seat, const Trace& step) {
-    if (roles_) return keep({time, seat, Step{step}});
-    batch_.push_back({time, seat, step});
+    backlog_.add(time, seat, fact);
+    // No role depends on what comes with every packet, so that waits for the next other fact, and
+    // the checker's memory is fetched once for many packets.
+    if (!roles_ && !Backlog::kIsFrequent<T>) check_until(kNever);
   }
   // From another machine, in any order.
   void hear(Note note);
@@ -104,27 +98,14 @@ class Witness {
   const check::CallObserver& roles() const { return (roles_ ? *roles_ : checker_).observer; }
 
  private:
-  // What comes with every packet waits for the next other fact. No role depends on it, and the
-  // checker's memory is then fetched once for many packets.
-  struct PacketFact {
-    Time time;
-    Seat seat;
-    std::variant<check::Delivery, GotControl, check::Stamp, Trace, check::Opened, check::Sealed>
-        fact;
-  };
-
-  void read_batch();
-  void keep(const Note& note);
   void read_heard_until(Time time);
 
   check::Results& results_;
   uint32_t outside_event_;
-  std::vector<PacketFact> batch_;
   NoteReader checker_;
   std::unique_ptr<check::Results> unused_results_;
   std::unique_ptr<NoteReader> roles_;
-  Bytes recorded_;  // encoded, since a long silence leaves hundreds a second for each peer waiting
-  size_t recorded_read_ = 0;
+  Backlog backlog_;
   std::multimap<Time, Note> heard_;
   Time checked_until_;
   uint64_t hosts_struck_ = 0;
