@@ -1,0 +1,4 @@
+.PHONY: bench-fleet
+
+bench-fleet: all
+	$(call benchmark,fleet)
