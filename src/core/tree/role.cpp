@@ -387,7 +387,8 @@ void Role::tell_of(HandingOver& transfer) {
   if (concerned.size() > most) {
     const auto turn = static_cast<size_t>(around_.now().time_since_epoch() / kHeartbeatInterval);
     const std::span others = std::span(concerned).subspan(2);
-    std::ranges::rotate(others, others.subspan(turn * (most - 2) % others.size()).begin());
+    std::rotate(others.begin(), others.subspan(turn * (most - 2) % others.size()).begin(),
+                others.end());
     concerned.resize(most);
   }
   for (const MemberId member : concerned) survey_.send_map(member);

@@ -233,7 +233,7 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
   std::ranges::sort(order);
   // Pictures can be thinned to make room, so a relay is better off at a full parent than too deep.
   if (map.layered() && map[self].load > 0) {
-    std::ranges::stable_partition(order, [&](const auto& seat) {
+    std::stable_partition(order.begin(), order.end(), [&](const auto& seat) {
       const int node = std::get<3>(seat);
       return map.attached(node) && map.has_slot(node) && map.keeps_time(node, self);
     });
