@@ -85,7 +85,7 @@ function settle() {
 /** @param {boolean} shown */
 function showSide(shown) {
   byId("side").ariaExpanded = String(shown);
-  byId("side").removeAttribute("data-unread");
+  byId("side").removeAttribute("title");
 }
 
 /** @param {number} unixMs 0 if it is not known */
@@ -108,7 +108,7 @@ export function addLine({ kind, from = "", words, text = "", why = "", time_ms =
   if (kind === "chat_deleted") for (const dead of pane.querySelectorAll(".chat, .never_saved")) dead.remove();
   const body = isolated("text", text);
   if (kind === "chat") body.replaceChildren(...withLinks(text));
-  if (kind === "chat") byId("side").toggleAttribute("data-unread", byId("side").ariaExpanded === "false");
+  if (kind === "chat" && byId("side").ariaExpanded === "false") byId("side").title = "There are new messages";
   const between = words === undefined ? WORDS[kind] ?? "" : ` ${words}${words && text && " "}`;
   append(kind, timeOf(time_ms), isolated("from", from), between, body, why && sentence(why) !== text ? detailsOf(sentence(why)) : "");
 }

@@ -10,6 +10,7 @@ function drawLobby({ meeting, may }) {
   const waiting = may.keep_order ? meeting.lobby.map((one) => ({ ...one, key: one.id })) : [];
   /** @type {(verb: string, one: { name: string, id: string }) => unknown} */
   const answer = (verb, { name, id }) => request({ do: verb, target: name, id });
+  document.title = waiting.length > 0 ? `(${waiting.length} waiting) Lanternhall` : "Lanternhall";
   byId("lobby").hidden = waiting.length === 0;
   say(byId("lobby-title"), `${waiting.length} waiting to come in`);
   byId("admit-all").hidden = waiting.length < 2;

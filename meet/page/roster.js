@@ -6,6 +6,9 @@ import { absenceOf } from "./members.js";
 
 /** @import { Member, View } from "./types.js" */
 
+/** @type {WeakMap<HTMLElement, string>} Drawing all of 500 rows at each change of talker would cost a frame. */
+const drawn = new WeakMap();
+
 /**
  * @param {Member} member
  * @param {View} view
@@ -36,6 +39,9 @@ export function drawRoster(view, togglePin) {
   const members = view.members.map((member) => ({ ...member, key: member.id }));
   reconcile(byId("roster"), "member", members, (row, member) => {
     const { id, name, muted } = member;
+    const state = JSON.stringify([member, view.may, view.pins.includes(name)]);
+    if (drawn.get(row) === state) return;
+    drawn.set(row, state);
     const own = name === view.name;
     const moderates = !own && (member.moderator ? view.may.chair : view.may.keep_order);
     row.classList.toggle("absent", Boolean(absenceOf(member)));
@@ -65,4 +71,4 @@ export function drawRoster(view, togglePin) {
 }
 
 // A narrow window has room for the chat or the roster.
-byId("everyone").toggleAttribute("open", !matchMedia("(max-width: 720px)").matches);
+byId("everyone").toggleAttribute("open", !matchMedia("(max-width: 720px), (max-height: 480px)").matches);

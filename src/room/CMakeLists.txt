@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-lanternhall_library(lanternhall_room lanternhall_session nlohmann_json::nlohmann_json)
+    lanternhall_library(lanternhall_room lanternhall_session nlohmann_json::nlohmann_json)

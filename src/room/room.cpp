@@ -80,7 +80,9 @@ void Room::on_event(const CallEvent& event) {
   minutes_.on_event(event);
   quality_.on_event(now_, event);
   recording_.on_event(event);
-  if (event.is_logged() && event.type != Type::kLeave) show("closed", event.type == Type::kEnd);
+  // A member that returns is first told how the last meeting ended.
+  if (event.is_logged() && event.type != Type::kLeave)
+    show("closed", event.type == Type::kEnd && view_["state"] != "joining");
   switch (event.type) {
     case Type::kState:
       show("state", word_for(event.state));

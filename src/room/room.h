@@ -6,7 +6,7 @@
 #include "room/chat_book.h"
 #include "room/message.h"
 #include "room/minutes.h"
-#include "room/quality/quality_log.h"
+#include "room/quality_log.h"
 #include "room/reactions.h"
 #include "room/recording_notice.h"
 

@@ -1,6 +1,6 @@
 // The page's verdict on a call, against simulated calls in which the bad link is known.
 
-#include "room/quality/quality_log.h"
+#include "room/quality_log.h"
 #include "session/translation.h"
 #include "support/seeds.h"
 #include "support/story.h"

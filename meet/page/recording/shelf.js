@@ -37,7 +37,11 @@ const lockOf = (began) => `recording ${began}`;
 
 export const shelf = {
   /** @type {(began: number, number: number, part: Blob) => Promise<unknown>} */
-  add: (began, number, part) => withParts("readwrite", (parts) => parts.add(part, [began, number])),
+  async add(began, number, part) {
+    // Chromium's garbage collector does not count a Blob's bytes, so it would keep every part. It counts a buffer's.
+    const copy = new Blob([await part.arrayBuffer()]);
+    return withParts("readwrite", (parts) => parts.add(copy, [began, number]));
+  },
   /** @type {(began: number) => Promise<Blob[]>} The parts stay on the disk. */
   read: (began) => withParts("readonly", (parts) => parts.getAll(partsOf(began))),
   /** @param {number} began */

@@ -1,4 +1,4 @@
-#include "room/quality/quality_log.h"
+#include "room/quality_log.h"
 
 #include <cmath>
 
