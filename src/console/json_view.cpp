@@ -154,7 +154,11 @@ const Verb* verb_of(const Line& line, std::string_view name) {
     if (!text_field(line, "target", true).empty())
       throw std::invalid_argument("another's hand can only be lowered, with 'raised': false");
   }
-  if (const Line tracks = line.value("tracks", Line()); name == "mute" && !tracks.is_null()) {
+  const Line tracks = line.value("tracks", Line());
+  if (name == "unmute" && !tracks.is_null())
+    throw std::invalid_argument(
+        "'unmute' takes no 'tracks': only its owner can switch a microphone on");
+  if (name == "mute" && !tracks.is_null()) {
     if (tracks == Line::array({"microphone"})) return find_verb("mute_microphone");
     throw std::invalid_argument(R"('tracks' must be ["microphone"], or left out for all media)");
   }

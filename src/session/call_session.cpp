@@ -265,12 +265,12 @@ bool CallSession::is_inherited(const Event& event) const {
 
 // Once, though a later run applies the event again: its user may have switched on since.
 bool CallSession::obey(const MicrophoneMuted& mute) {
-  if (mute.index <= saver_.profile().microphone_muted_at) return false;
-  set_devices(now_, {false, devices().camera, devices().screen});
+  if (mute.index != 0 && mute.index <= saver_.profile().microphone_muted_at) return false;
+  if (!mute.came_ahead) set_devices(now_, {false, devices().camera, devices().screen});
   StoredProfile profile = saver_.profile();
-  profile.microphone_muted_at = mute.index;
+  profile.microphone_muted_at = std::max(profile.microphone_muted_at, mute.index);
   saver_.set_profile(std::move(profile));
-  return true;
+  return !mute.came_ahead;
 }
 
 void CallSession::announce(const Event& event) {

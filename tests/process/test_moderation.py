@@ -116,6 +116,7 @@ def test_a_chair_runs_a_meeting_from_its_lobby_to_its_end(call: Call) -> None:
     bo.wait_for("applied", kind="post", body="aye")
     ada.request("mute", target="cy", tracks=["microphone"]).acked()
     ada.wait_for("devices", name="cy", microphone=False, camera=True)
+    assert "owner" in ada.request("unmute", target="cy", tracks=["microphone"]).answer()["why"]
 
     ada.request("mute_all").acked()
     bo.wait_for("microphone_off", by="ada")

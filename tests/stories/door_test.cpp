@@ -119,6 +119,18 @@ TEST_P(Door, TheLobbyKeepsItsOrderThroughTwoDeadHosts) {
   for (const char* name : {"flo", "gus", "hal"}) admit(name);
 }
 
+TEST_P(Door, OneWhoWaitsThroughAPowerCutIsListedAfterIt) {
+  const Names everyone{"ada", "bo", "cy", "di", "ed"};
+  set_door("lobby");
+  for (const std::string& name : everyone) call.kill(name);
+  call.run_for(30s);
+  call.arrive("flo");
+  ASSERT_TRUE(comes_to("flo", PeerState::kWaiting));
+  for (const std::string& name : everyone) call.restart(name);
+  ASSERT_TRUE(call.run_until([&] { return lobby() == Names{"flo"}; }));
+  admit("flo");
+}
+
 TEST_P(Door, NextWeekAStrangerWhoIsFirstWaitsAndTheAdmittedComeStraightIn) {
   set_door("lobby");
   wait("flo");

@@ -141,6 +141,26 @@ TEST_P(KeepingOrder, EveryoneHasTheHostsTimeOfAnEvent) {
     EXPECT_EQ(join.begins_meeting, join.from == "ada");
 }
 
+TEST(UnsavedMicrophoneMute, ActsWhileTheServersAreDownAndNotAgainWhenItIsSaved) {
+  using testing::Field;
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  call.set_rendezvous_up(false);
+  call.order("cy", kMuteMicrophone, "ada");
+  const Ticket order = call.order("ada", kMuteAll, "");
+  call.run_for(1s);
+  EXPECT_THAT(call.diary("bo").all<MicrophoneMuted>(),
+              ElementsAre(Field(&MicrophoneMuted::by, "ada")));
+  call.run_for(10s);
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(order, 20s), Answer::kAcked);
+  ASSERT_TRUE(call.settle());
+  EXPECT_THAT(
+      call.diary("bo").all<MicrophoneMuted>(),
+      ElementsAre(Field(&MicrophoneMuted::index, 0), Field(&MicrophoneMuted::came_ahead, true)));
+  EXPECT_THAT(call.diary("ada").all<MicrophoneMuted>(), IsEmpty());
+}
+
 TEST(LimitOnSharing, WithdrawsAGuestsScreenAndLetsNoMoreOut) {
   Lecture lecture;
   Story& call = lecture.call;

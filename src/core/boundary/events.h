@@ -131,8 +131,9 @@ struct ChatDeleted {
 
 // The event with that index asks this member to switch its microphone off. It may be an old one.
 struct MicrophoneMuted {
-  uint64_t index = 0;
+  uint64_t index = 0;  // 0 while the order is not yet saved
   std::string by;
+  bool came_ahead = false;  // it was told of then, and only its index is news
 };
 
 struct Acked {

@@ -154,6 +154,11 @@ void Finder::follow_code() {
 }
 
 void Finder::follow_door() {
+  // Strangers knock only at those who are listed as being inside.
+  if (directory_.guests().reception == Reception::kInside && !std::exchange(was_inside_, true)) {
+    client_.on_identity_changed();
+    if (code_) client_.hurry();
+  }
   if (std::exchange(only_looks_, knocker_.is_outside()) == knocker_.is_outside()) return;
   if (only_looks_) send_withdrawals(client_.withdrawals());
   follow_code();  // or it would take a place in the bare link's room

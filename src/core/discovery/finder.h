@@ -93,7 +93,8 @@ class Finder {
   Time found_own_identity_at_ = kLongAgo;
   Time found_other_code_at_ = kLongAgo;
   Time found_other_version_at_ = kLongAgo;
-  bool held_log_ = false;  // as its sealed identity says
+  bool held_log_ = false;    // as its sealed identity says
+  bool was_inside_ = false;  // likewise
   bool found_older_ = false;
   Obstacles obstacles_{context_, identity_.details()};
 };

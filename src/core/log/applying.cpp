@@ -93,8 +93,11 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     replica_.context.driver.notify(
         ChatDeleted{ledger.last_index(), ledger.account(entry.author.member)->member.name});
   }
-  if (outcome.event && mutes_own_microphone(entry, outcome))
-    replica_.context.driver.notify(MicrophoneMuted{outcome.event->index, outcome.event->from});
+  if (outcome.event && mutes_own_microphone(entry, outcome)) {
+    const bool came_ahead = unsaved_orders_.has_muted_microphone(entry.author, entry.number);
+    replica_.context.driver.notify(
+        MicrophoneMuted{outcome.event->index, outcome.event->from, came_ahead});
+  }
   if (entry.kind == EntryKind::kEnd && caught_up_) begin_leaving();
   if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());

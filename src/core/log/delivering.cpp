@@ -122,6 +122,7 @@ bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
 void ControlLog::spread_unsaved() {
   const bool spreads = replica_.store.is_kept();
   unsaved_orders_.poll(spreads ? requests_.waiting_orders() : std::vector<Unsaved::Order>{},
+                       spreads ? requests_.waiting_microphone_mutes() : Unsaved::MicrophoneMutes{},
                        requests_.unanswered_since(), alarm_);
   guests_.shun(unsaved_orders_.shunned());
   keeper_election_.shun(guests().shunned);

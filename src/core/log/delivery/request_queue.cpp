@@ -338,6 +338,20 @@ std::vector<Unsaved::Order> RequestQueue::waiting_orders() const {
   return orders;
 }
 
+Unsaved::MicrophoneMutes RequestQueue::waiting_microphone_mutes() const {
+  Unsaved::MicrophoneMutes mutes;
+  for (const Waiting& request : waiting_) {
+    if (!request.order || mutes.full()) continue;
+    const Entry order = decode_trusted(request.body);
+    const auto number = static_cast<uint32_t>(order.number);
+    if (order.kind == EntryKind::kMuteAll) mutes.push_back({kNobody, number});
+    if (order.kind == EntryKind::kMuteMicrophone && !order.targets.empty() &&
+        order.targets[0] != kNobody)
+      mutes.push_back({order.targets[0], number});
+  }
+  return mutes;
+}
+
 std::optional<std::string_view> RequestQueue::waiting_line(size_t ahead) const {
   for (const Waiting& request : waiting_) {
     if (request.order) continue;

@@ -37,6 +37,8 @@ class RequestQueue {
   }
   // The mutes and kicks that would stand if all that wait were applied now.
   std::vector<Unsaved::Order> waiting_orders() const;
+  // Only those that have a number, by which their targets know them again in the log.
+  Unsaved::MicrophoneMutes waiting_microphone_mutes() const;
   // The text of the unanswered line that has so many others ahead of it.
   std::optional<std::string_view> waiting_line(size_t ahead) const;
   bool order_would_pass_chat() const { return !chats_.empty(); }

@@ -63,6 +63,7 @@ void UnsavedOrders::take(MemberId from, const Unsaved& unsaved) {
       replica_.revision.raise();
     }
   }
+  obey_microphone_mutes(unsaved);
   const auto pass_on = [&](MemberId to) {
     if (to != from && to != kNobody) replica_.post.send_urgently(to, unsaved);
   };
@@ -70,14 +71,35 @@ void UnsavedOrders::take(MemberId from, const Unsaved& unsaved) {
   for (const MemberId child : replica_.tree.children()) pass_on(child);
 }
 
-void UnsavedOrders::spread(std::span<const Unsaved::Order> own, Time since, Alarm& alarm) {
+bool UnsavedOrders::has_muted_microphone(const Seat& author, uint64_t number) const {
+  const auto last = microphone_mutes_.find(author.member);
+  return last != microphone_mutes_.end() && last->second.first == author.boot &&
+         last->second.second >= number;
+}
+
+void UnsavedOrders::obey_microphone_mutes(const Unsaved& unsaved) {
+  const Account* by = replica_.ledger().present(unsaved.author);
+  const Account* own = replica_.ledger().account(replica_.id());
+  if (!by || !own || (by->member.stand_in && own->member.appointed())) return;
+  for (const auto& [target, number] : unsaved.microphones) {
+    const bool is_meant = target == kNobody ? !own->member.moderator : target == replica_.id();
+    if (!is_meant || number <= by->last_request || has_muted_microphone(unsaved.author, number))
+      continue;
+    microphone_mutes_[by->member.id] = {by->boot, number};
+    replica_.context.driver.notify(MicrophoneMuted{.by = by->member.name});
+  }
+}
+
+void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
+                           const Unsaved::MicrophoneMutes& microphones, Time since, Alarm& alarm) {
   const Time now = replica_.now();
   // Rounds with no order withdraw the earlier ones.
   const bool is_spreading = now < spread_at_ + kWithdrawFor;
-  if (own.empty() && !is_spreading) return;
+  if (own.empty() && microphones.empty() && !is_spreading) return;
   const bool is_stalled = is_spreading || replica_.host.age() > kHostIsGoneAfter;
   // A new order goes at once, ahead of any line that its author writes after it.
-  const size_t weight = own.size() + std::ranges::count_if(own, &Unsaved::Order::kicks);
+  const size_t weight =
+      own.size() + microphones.size() + std::ranges::count_if(own, &Unsaved::Order::kicks);
   const Time due = std::max(is_stalled ? now : std::min(since, now) + kSpreadAfter,
                             weight > spread_ ? now : next_round_);
   if (now < due) return alarm.no_later_than(due);
@@ -91,14 +113,18 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own, Time since, Alar
   }
   spread_ = weight;
   alarm.no_later_than(next_round_ = now + kRepeatEvery);
-  if (unsaved.orders.empty() && !is_spreading) return;
-  if (!unsaved.orders.empty()) spread_at_ = now;
+  const Account* self = replica_.ledger().present(unsaved.author);
+  if (self && self->member.moderator) unsaved.microphones = microphones;
+  const bool is_empty = unsaved.orders.empty() && unsaved.microphones.empty();
+  if (is_empty && !is_spreading) return;
+  if (!is_empty) spread_at_ = now;
   unsaved.signature = replica_.transport.sign(signed_part(unsaved));
   take(kNobody, unsaved);
 }
 
-void UnsavedOrders::poll(std::span<const Unsaved::Order> own, Time since, Alarm& alarm) {
-  spread(own, since, alarm);
+void UnsavedOrders::poll(std::span<const Unsaved::Order> own,
+                         const Unsaved::MicrophoneMutes& microphones, Time since, Alarm& alarm) {
+  spread(own, microphones, since, alarm);
   const auto is_over = [this](const Held& held) {
     return replica_.now() >= held.heard + kHoldsFor || !stands(held.author, held);
   };

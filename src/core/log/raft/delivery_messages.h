@@ -77,14 +77,23 @@ struct Unsaved {
     static void fields(auto& self, auto& codec) { codec(self.target, self.kicks, self.number); }
   };
 
+  struct MicrophoneMute {
+    MemberId target = kNobody;  // or all guests
+    uint32_t number = 0;
+
+    static void fields(auto& self, auto& codec) { codec(self.target, self.number); }
+  };
+  using MicrophoneMutes = ShortList<MicrophoneMute, 12>;
+
   Seat author;
   uint64_t round = 0;  // rises with each repeat
   Position after = 0;  // its earlier orders are in the log by there
   ShortList<Order, 64> orders;
   Signature signature{};
+  MicrophoneMutes microphones;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.author, self.round, self.after, self.orders, self.signature);
+    codec(self.author, self.round, self.after, self.orders, self.signature, self.microphones);
   }
 };
 
