@@ -33,7 +33,7 @@ export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppres
 .PHONY: virtual-time-tests cpu-bound-tests real-time-tests process-tests fuzz-runs
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .PHONY: bench-gallery bench-roofline
-.PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep
+.PHONY: bench-swarm bench-swarm-scenarios bench-sweep
 .PHONY: bench-meet outside planted-bugs long-search fresh-seeds
 .NOTPARALLEL:
 .DEFAULT_GOAL := all
@@ -213,9 +213,6 @@ bench-janus: everything build/rivals/usr/bin/janus
 bench-gallery: everything build/rivals/usr/bin/janus
 	$(call need,bench)
 	$(call benchmark,gallery)
-
-bench-rendezvous: everything
-	$(call benchmark,rendezvous)
 
 bench-leaf: everything
 	$(call benchmark,leaf_footprint)

@@ -100,6 +100,10 @@ void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
       ->type_name("N")
       ->capture_default_str()
       ->transform(whole_number(1, kMostCalls));
+  command
+      .add_option("--threads", options->threads, "That serve calls. By default one for each core")
+      ->type_name("N")
+      ->transform(whole_number(1, kShards));
   add_keeper_options(command, options->keeper);
   command.add_flag("--json", options->json, "Print its address as a JSON line");
   command.callback([options] { run_rendezvous(*options); });

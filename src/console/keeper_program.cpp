@@ -84,12 +84,12 @@ fs::path default_folder(const Address& bound, bool is_passing) {
 
 }  // namespace
 
-KeeperProgram::KeeperProgram(EventLoop& loop, const KeeperOptions& options, const Address& bound,
-                             bool is_passing, keeper::Server::Output& output)
+KeeperProgram::KeeperProgram(EventLoop& loop, ServerThreads& threads, const KeeperOptions& options,
+                             bool is_passing)
     : loop_(loop),
-      output_(output),
-      options_(service_options(options, bound)),
-      path_(options.state_dir.empty() ? default_folder(bound, is_passing)
+      threads_(threads),
+      options_(service_options(options, threads.address())),
+      path_(options.state_dir.empty() ? default_folder(threads.address(), is_passing)
                                       : fs::path(options.state_dir)),
       is_passing_(is_passing && options.state_dir.empty()) {
   open();
@@ -98,7 +98,7 @@ KeeperProgram::KeeperProgram(EventLoop& loop, const KeeperOptions& options, cons
 void KeeperProgram::open() {
   try {
     if (!folder_) folder_.emplace(path_).set_inheritable(is_passing_);
-    if (folder_) service_.emplace(loop_, *folder_, options_, output_, tell);
+    if (folder_) opened_ = &service_.emplace(loop_, threads_, *folder_, options_, tell);
     if (waits_for_room_) tell("the keeper can write again");
   } catch (const std::runtime_error& error) {
     // Room may have been made since it failed, so that is worth one more try.
@@ -115,7 +115,7 @@ void KeeperProgram::open() {
 
 KeeperProgram::~KeeperProgram() {
   if (!is_passing_ || !service_ || !folder_) return;
-  if (service_->server().counters().records > 0) return;
+  if (service_->status().counters.records > 0) return;
   service_.reset();
   std::error_code ignored;
   fs::remove_all(folder_->path(), ignored);
@@ -123,8 +123,9 @@ KeeperProgram::~KeeperProgram() {
 
 std::string KeeperProgram::metrics() const {
   if (!service_) return "";
-  const keeper::Counters total = service_->server().counters();
-  const bool serves = service_->server().condition() == keeper::Condition::kServing;
+  const keeper::Service::Status status = service_->status();
+  const keeper::Counters& total = status.counters;
+  const bool serves = status.condition == keeper::Condition::kServing;
   const std::array figures{
       figure("", "serving", "1 once it has caught up and answers", serves ? 1 : 0),
       figure("", "short_of_room", "1 while it refuses new calls for want of room",
@@ -149,6 +150,7 @@ std::string KeeperProgram::metrics() const {
       figure("", "denied_total", "Requests of those who are banned or shut out", total.denied),
       figure("", "refused_calls_total", "New calls refused", total.refused_calls),
       figure("", "shed_total", "Requests put off by a full queue or a quota", total.shed),
+      figure("", "shed_writes_total", "Of those, the writes of hosts", total.shed_writes),
       figure("", "forgotten_total", "Times that it learned of lost writes", total.times_forgotten),
   };
   return exposition("lanternhall_rendezvous_keeper_", figures);

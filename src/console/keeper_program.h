@@ -22,12 +22,13 @@ class KeeperProgram {
  public:
   // With no folder given and none to be had, it says so and keeps no logs. Otherwise it throws
   // std::runtime_error, naming the cause. `is_passing`: the address was any free port.
-  KeeperProgram(EventLoop& loop, const KeeperOptions& options, const Address& bound,
-                bool is_passing, keeper::Server::Output& output);
+  KeeperProgram(EventLoop& loop, ServerThreads& threads, const KeeperOptions& options,
+                bool is_passing);
   ~KeeperProgram();
 
-  void handle_datagram(const Address& from, const Address& source, ByteView datagram) {
-    if (service_) service_->handle_datagram(from, source, datagram);
+  // On the thread of the datagram's shard.
+  void handle(const ServerThread::Arrival& arrival) {
+    if (keeper::Service* service = opened_) service->handle(arrival);
   }
   std::string folder() const { return path_; }
   // Among --servers, from 0.
@@ -39,11 +40,12 @@ class KeeperProgram {
   void open();
 
   EventLoop& loop_;
-  keeper::Server::Output& output_;
+  ServerThreads& threads_;
   keeper::ServiceOptions options_;
   std::filesystem::path path_;
   std::optional<keeper::Folder> folder_;
   std::optional<keeper::Service> service_;
+  std::atomic<keeper::Service*> opened_ = nullptr;
   bool is_passing_ = false;  // and the folder is the default one
   bool waits_for_room_ = false;
   Timer retry_{loop_, [this] { open(); }};

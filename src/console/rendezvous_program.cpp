@@ -9,13 +9,14 @@
 #include "core/gateway/protocol.h"
 #include "core/gateway/stun.h"
 #include "json/json_events.h"
-#include "runtime/net/udp_socket.h"
 #include "runtime/os/entropy.h"
 #include "web/server.h"
 #include "web/site.h"
 
 namespace lanternhall {
 namespace {
+
+constexpr Duration kSweepEvery = 1s;
 
 std::string metrics_of(const RendezvousCounters& total) {
   const std::array figures{
@@ -27,6 +28,7 @@ std::string metrics_of(const RendezvousCounters& total) {
       figure("", "malformed_datagrams_total", "Datagrams that did not parse",
              total.malformed_dropped),
       figure("", "refused_total", "New calls refused for want of room", total.refused_full),
+      figure("", "shed_total", "Newcomers put off while it was overloaded", total.shed),
       figure("", "received_bytes_total", "UDP payload received", total.bytes_received),
       figure("", "sent_bytes_total", "UDP payload sent", total.bytes_sent),
   };
@@ -79,39 +81,39 @@ web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound
   return greeting;
 }
 
-class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output {
+class RendezvousProgram {
  public:
   explicit RendezvousProgram(const RendezvousOptions& options)
-      : server_(real_suite(), random_secret(), *this, options.max_calls),
-        socket_(buffers_, parse_address(options.listen),
-                std::bind_front(&RendezvousProgram::on_udp, this)),
-        keeper_(loop_, options.keeper, socket_.address(), parse_host_port(options.listen).port == 0,
-                *this) {
-    socket_.answer_as_called();
+      : threads_(parse_address(options.listen), options.threads),
+        server_(real_suite(), random_secret(), threads_.of_shard(0), options.max_calls, kShards),
+        keeper_(loop_, threads_, options.keeper, parse_host_port(options.listen).port == 0) {
     if (!options.http.empty()) {
-      const web::Greeting greeting = greeting_of(options, socket_.address(), keeper_);
-      web_.emplace(loop_,
-                   web::ServerOptions{parse_address(options.http),
-                                      options.page_dir.empty() ? web::default_page_folder().string()
-                                                               : options.page_dir,
-                                      greeting, options.max_connections},
-                   std::bind_front(&RendezvousProgram::handle, this),
-                   std::bind_front(&RendezvousProgram::send, this));
+      const web::Greeting greeting = greeting_of(options, threads_.address(), keeper_);
+      web_.emplace(
+          web::ServerOptions{
+              parse_address(options.http),
+              options.page_dir.empty() ? web::default_page_folder().string() : options.page_dir,
+              greeting, options.max_connections},
+          [this](const Address& page, const Address& source, ByteView datagram) {
+            return threads_.of(datagram).post(page, source, datagram);
+          },
+          [this](const Address& to, ByteView datagram) {
+            return threads_.of_shard(to.port).post_to_send(to, datagram);
+          });
       // Without HTTPS, a browser runs the page only from its own machine.
       if (is_loopback(web_->address())) url_ = "http://" + to_string(web_->address());
       if (!greeting.url_for_links().empty()) url_ = greeting.url_for_links();
     }
     if (options.metrics.empty()) return;
     metrics_.emplace(loop_, parse_address(options.metrics), [this] {
-      server_.forget_ended_calls(loop_.now());
       return metrics_of(server_.counters()) + keeper_.metrics() +
              (web_ ? metrics_of(web_->counters()) : "");
     });
   }
 
   void announce(bool json) const {
-    Json line{{"event", "listening"}, {"address", to_string(socket_.address())}};
-    std::string words = "listening on " + to_string(socket_.address());
+    Json line{{"event", "listening"}, {"address", to_string(threads_.address())}};
+    std::string words = "listening on " + to_string(threads_.address());
     if (metrics_) {
       line["metrics"] = to_string(metrics_->address());
       words += fmt::format(", with metrics at http://{}/metrics", to_string(metrics_->address()));
@@ -125,39 +127,51 @@ class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output
     std::fflush(stdout);
   }
 
-  void run() { loop_.run(); }
+  RendezvousProgram(const RendezvousProgram&) = delete;
+  ~RendezvousProgram() { threads_.set_handlers({}); }
+
+  void run() {
+    threads_.set_handlers({std::bind_front(&RendezvousProgram::handle, this),
+                           [this](const Address& page, ByteView datagram) {
+                             if (web_) web_->send(page, datagram);
+                           }});
+    sweep();
+    loop_.run();
+  }
 
  private:
-  void on_udp(const Address& from, std::span<uint8_t> datagram) {
-    if (gateway::is_page(from)) return;
-    if (const auto answer = gateway::answer_stun(datagram, from)) return send(from, *answer);
-    if (const auto ask = gateway::read_datagram<gateway::PageAsk>(datagram)) {
-      return send(from, gateway::as_datagram(gateway::PageAnswer{ask->nonce, url_}));
-    }
-    const auto signal = gateway::read_datagram<gateway::Signal>(datagram);
-    if (signal && gateway::is_page(signal->other)) {
-      return send(signal->other, gateway::as_datagram(gateway::Signal{from, signal->bytes}));
-    }
-    handle(from, from, datagram);
+  void sweep() {
+    server_.forget_ended_calls(loop_.now());
+    sweeper_.set(loop_.now() + kSweepEvery);
   }
 
-  // `source` is where the sender really is, which for a page is not its address.
-  void handle(const Address& from, const Address& source, std::span<uint8_t> datagram) {
-    if (keeper::is_keeper_datagram(datagram))
-      return keeper_.handle_datagram(from, source, datagram);
-    server_.handle_datagram(loop_.now(), from, datagram);
+  // What only a native member or a browser's ICE agent sends. False if it is none of that.
+  bool handle_for_gateway(ServerThread& thread, const Address& from, ByteView datagram) const {
+    if (const auto answer = gateway::answer_stun(datagram, from)) {
+      thread.send(from, *answer);
+    } else if (const auto ask = gateway::read_datagram<gateway::PageAsk>(datagram)) {
+      thread.send(from, gateway::as_datagram(gateway::PageAnswer{ask->nonce, url_}));
+    } else if (const auto signal = gateway::read_datagram<gateway::Signal>(datagram);
+               signal && gateway::is_page(signal->other)) {
+      thread.send(signal->other, gateway::as_datagram(gateway::Signal{from, signal->bytes}));
+    } else {
+      return false;
+    }
+    return true;
   }
 
-  void send(const Address& to, ByteView datagram) override {
-    if (!gateway::is_page(to)) return socket_.send(to, datagram);
-    if (web_) web_->send(to, datagram);
+  void handle(ServerThread& thread, const ServerThread::Arrival& arrival) {
+    const auto& [from, source, datagram, pace] = arrival;
+    if (keeper::is_keeper_datagram(datagram)) return keeper_.handle(arrival);
+    if (!gateway::is_page(from) && handle_for_gateway(thread, from, datagram)) return;
+    server_.handle_datagram(thread.loop().now(), from, datagram, thread, pace);
   }
 
   EventLoop loop_;
   StopSignals signals_{loop_, [this] { loop_.stop(); }};
-  UdpBuffers buffers_{loop_};
+  Timer sweeper_{loop_, [this] { sweep(); }};
+  ServerThreads threads_;
   RendezvousServer server_;
-  UdpSocket socket_;
   KeeperProgram keeper_;
   std::string url_;  // of its page
   std::optional<web::Server> web_;

@@ -18,6 +18,7 @@ struct RendezvousOptions {
   std::string turn_secret_file;
   size_t max_connections = 100'000;
   size_t max_calls = RendezvousServer::kDefaultMaxCalls;
+  size_t threads = ServerThreads::default_count();
   KeeperOptions keeper;
   bool json = false;
 };

@@ -129,7 +129,8 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   void handle(const gateway::Welcome& /*welcome*/) { refuse(); }
 
   void handle(const gateway::Datagram& datagram) {
-    if (is_listed()) pages_.on_datagram_(page_, source_, datagram.bytes);
+    if (is_listed() && !pages_.on_datagram_(page_, source_, datagram.bytes))
+      ++pages_.counters_.dropped;
     read();
   }
 
@@ -139,7 +140,8 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
       other->send(gateway::encode(gateway::Signal{page_, signal.bytes}));
     } else if (std::ranges::count(natives_, signal.other) > 0) {
       ++pages_.counters_.signals;
-      pages_.send_udp_(signal.other, gateway::as_datagram(gateway::Signal{page_, signal.bytes}));
+      const Bytes datagram = gateway::as_datagram(gateway::Signal{page_, signal.bytes});
+      if (!pages_.send_udp_(signal.other, datagram)) ++pages_.counters_.dropped;
     }
     read();
   }

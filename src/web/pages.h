@@ -27,9 +27,9 @@ struct PageCounters {
 // sockets.
 class Pages {
  public:
-  // `source` is the page's real IP address.
-  using OnDatagram = std::function<void(const Address& page, const Address& source, ByteView)>;
-  using SendUdp = std::function<void(const Address& to, Bytes datagram)>;
+  // As in Server.
+  using OnDatagram = std::function<bool(const Address& page, const Address& source, ByteView)>;
+  using SendUdp = std::function<bool(const Address& to, ByteView datagram)>;
 
   Pages(Greeting greeting, PageCounters& counters, OnDatagram on_datagram, SendUdp send_udp)
       : greeting_(std::move(greeting)),

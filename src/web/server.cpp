@@ -31,7 +31,7 @@ constexpr Duration kProgressWithin = 30s;
 constexpr Duration kAcceptAgainAfter = 100ms;
 // Cookies that other programs on the same host name have set come with every request.
 constexpr uint32_t kMostHeaderBytes = 32 * 1024;
-// Between the two threads, each way.
+// On their way to this thread.
 constexpr size_t kMostWaitingDatagrams = 16'384;
 constexpr std::string_view kFull = "This server is full. Try again in a moment.\n";
 
@@ -44,7 +44,7 @@ size_t room_for_connections() {
   return files.rlim_max - std::min(files.rlim_max / 2, rlim_t{kSpareDescriptors});
 }
 
-// Counts the datagrams that one thread has handed to the other.
+// Counts the datagrams that other threads have handed to this one.
 class Backlog {
  public:
   bool add() { return waiting_ < kMostWaitingDatagrams && (++waiting_, true); }
@@ -156,14 +156,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 class Server::Listener {
  public:
-  Listener(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
-      : loop_(loop),
-        on_datagram_(std::move(on_datagram)),
-        send_udp_(std::move(send_udp)),
-        shared_{Site(options.page_folder),
+  Listener(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
+      : shared_{Site(options.page_folder),
                 Quota(std::min(options.max_connections, room_for_connections()), kMostFromOneHome),
-                Pages(options.greeting, counters_, std::bind_front(&Listener::pass_on, this),
-                      std::bind_front(&Listener::pass_to_native, this)),
+                Pages(options.greeting, counters_, std::move(on_datagram), std::move(send_udp)),
                 options.greeting.urls, options.greeting.page_url} {
     listen(options.address);
     accept();
@@ -214,26 +210,6 @@ class Server::Listener {
     });
   }
 
-  void pass_on(const Address& page, const Address& source, ByteView datagram) {
-    if (!incoming_.add()) return void(++counters_.dropped);
-    loop_.post([this, page, source, bytes = Bytes(datagram.begin(), datagram.end())]() mutable {
-      incoming_.remove();
-      on_datagram_(page, source, bytes);
-    });
-  }
-
-  void pass_to_native(const Address& to, Bytes datagram) {
-    if (!incoming_.add()) return void(++counters_.dropped);
-    loop_.post([this, to, bytes = std::move(datagram)] {
-      incoming_.remove();
-      send_udp_(to, bytes);
-    });
-  }
-
-  EventLoop& loop_;
-  OnDatagram on_datagram_;
-  SendUdp send_udp_;
-  Backlog incoming_;
   Backlog outgoing_;
   PageCounters counters_;
   Shared shared_;  // outlives the connections, which io_ holds
@@ -245,10 +221,8 @@ class Server::Listener {
   std::jthread thread_;
 };
 
-Server::Server(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram,
-               SendUdp send_udp)
-    : listener_(
-          std::make_unique<Listener>(loop, options, std::move(on_datagram), std::move(send_udp))) {}
+Server::Server(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
+    : listener_(std::make_unique<Listener>(options, std::move(on_datagram), std::move(send_udp))) {}
 
 Server::~Server() = default;
 

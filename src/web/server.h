@@ -6,7 +6,6 @@
 
 #include "core/base/wire.h"
 #include "core/gateway/protocol.h"
-#include "runtime/os/event_loop.h"
 #include "web/greeting.h"
 
 namespace lanternhall::web {
@@ -30,17 +29,18 @@ struct ServerCounters {
 };
 
 // Serves the page and its WebSocket. It has a thread of its own, so that downloads hold up no
-// datagram, but is used only from the loop's. The loop must have stopped before it is destroyed.
+// datagram. Any thread may use it.
 class Server {
  public:
-  // `source` is the page's real IP address.
+  // Both run on its thread, and give false if they drop the datagram. `source` is the page's real
+  // IP address.
   using OnDatagram =
-      std::function<void(const Address& page, const Address& source, std::span<uint8_t> datagram)>;
+      std::function<bool(const Address& page, const Address& source, ByteView datagram)>;
   // Sends a page's signal on to a native member.
-  using SendUdp = std::function<void(const Address& to, ByteView datagram)>;
+  using SendUdp = std::function<bool(const Address& to, ByteView datagram)>;
 
   // Throws std::runtime_error, naming the cause.
-  Server(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp);
+  Server(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp);
   ~Server();
 
   // Dropped if that page is not connected. It is the rendezvous's or keeper's own, or a native

@@ -146,7 +146,7 @@ void Device::tick() {
 }
 
 World::World(CouncilPolicy council, size_t max_calls)
-    : server_(cheap_suite(), {}, *this, max_calls),
+    : server_(cheap_suite(), {}, *this, max_calls, kShards),
       keeper_({.suite = &cheap_suite(), .secret = {2}}, *this),
       council_(council) {
   keeper_.start(now_ - 1min);

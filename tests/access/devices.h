@@ -127,7 +127,7 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   // As its own member sees it.
   Device& host();
 
-  const RendezvousCounters& server_counters() const { return server_.counters(); }
+  RendezvousCounters server_counters() const { return server_.counters(); }
   Time now() const { return now_; }
   void run_for(Duration length);
   [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration within = 10s);

@@ -173,7 +173,7 @@ def change_database(folder: Path, statement: str) -> None:
         (lambda folder: (folder / "keeper.key").write_text("x"), "holds no key"),
         (lambda folder: (folder / "keeper.key").write_text("lanternhall-keeper-1 " + "0" * 64),
          "another keeper's"),
-        (lambda folder: change_database(folder, "PRAGMA user_version = 2"), "it has format 2"),
+        (lambda folder: change_database(folder, "PRAGMA user_version = 9"), "it has format 9"),
         (lambda folder: change_database(folder, "PRAGMA application_id = 2"), "not a keeper's"),
         (lambda folder: change_database(folder, "UPDATE journal SET body = zeroblob(40)"),
          "it is damaged"),

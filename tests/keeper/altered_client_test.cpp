@@ -33,7 +33,7 @@ class Pest final : Client::Listener {
           answer = std::get<Report>(*reply);
       }
       Alarm ignored;
-      connection.poll(ignored);
+      connection.poll(false, ignored);
       if (connection.report() && !std::exchange(has_asked, true)) connection.send(body);
     }
     bed_.tap = nullptr;

@@ -29,7 +29,8 @@ class Rendezvous : public testing::Test, private RendezvousServer::Output {
     write(out, request);
     asked_bytes = out.size();
     sent.clear();
-    server.handle_datagram(now, person(who), out.written());
+    server.handle_datagram(now, person(who), out.written(), *this, pace);
+    if (pace == Pace::kBehind && sent.empty()) return {};
     return read_reply(sent.at(person(who))).value_or(Reply{});
   }
 
@@ -46,7 +47,8 @@ class Rendezvous : public testing::Test, private RendezvousServer::Output {
 
   std::optional<SigningKey> signer;
   Time now{1h};
-  RendezvousServer server{real_suite(), {1}, *this, kMaxCalls};
+  RendezvousServer server{real_suite(), {1}, *this, kMaxCalls, kShards};
+  Pace pace = Pace::kKeepingUp;
   std::map<Address, Bytes> sent;
   size_t asked_bytes = 0;
 
@@ -188,9 +190,20 @@ TEST_F(BusyRendezvous, IntroducesANewAnchorOnceWhenItHasTime) {
   }
 }
 
+TEST_F(Rendezvous, ThatIsBehindKeepsItsAnchorsAndLeavesANewcomerUnanswered) {
+  pace = Pace::kBehind;
+  EXPECT_TRUE(enrol(1, {.anchor = true, .warrant = holding(1)}).proven);
+  // An empty list would tell it that the call has ended.
+  enrol(2, {.seeking = true, .warrant = holding(1)});
+  EXPECT_TRUE(sent.empty());
+  pace = Pace::kKeepingUp;
+  EXPECT_EQ(enrol(2, {.seeking = true, .warrant = holding(1)}).count, 1);
+}
+
 TEST_F(Rendezvous, ShowsAnotherRoomOnlySealedIdentitiesAndPassesLettersOn) {
-  enrol(1, {.anchor = true, .warrant = holding(1)});
-  const Reply reply = enrol(2, {.seeking = true, .warrant = holding(2)});
+  const CallId call{1, 2, 3, 4, 5, 6};  // not of the first shard
+  enrol(1, {.call = call, .anchor = true, .warrant = holding(1)});
+  const Reply reply = enrol(2, {.call = call, .seeking = true, .warrant = holding(2)});
   ASSERT_EQ(reply.count, 1);
   EXPECT_FALSE(is_known(reply.entries[0].address));
   EXPECT_EQ(reply.entries[0].note[0], 0xee);

@@ -10,30 +10,28 @@
 
 namespace lanternhall {
 
-class LocalRendezvous final : RendezvousServer::Output, keeper::Server::Output {
+class LocalRendezvous {
  public:
   explicit LocalRendezvous(size_t max_calls = RendezvousServer::kDefaultMaxCalls)
-      : server_(real_suite(), random_secret(), *this, max_calls) {}
-  ~LocalRendezvous() override {
+      : server_(real_suite(), random_secret(), threads_.of_shard(0), max_calls) {
+    threads_.set_handlers({[this](ServerThread& thread, const ServerThread::Arrival& arrival) {
+      if (keeper::is_keeper_datagram(arrival.datagram)) return keeper_.handle(arrival);
+      server_.handle_datagram(thread.loop().now(), arrival.from, arrival.datagram);
+    }});
+  }
+  ~LocalRendezvous() {
+    threads_.set_handlers({});
     loop_.post([this] { loop_.stop(); });
   }
-  std::string address() const { return to_string(socket_.address()); }
+  std::string address() const { return to_string(threads_.address()); }
 
  private:
-  void send(const Address& to, ByteView datagram) override { socket_.send(to, datagram); }
-
   EventLoop loop_;
-  UdpBuffers buffers_{loop_};
+  ServerThreads threads_{parse_address("127.0.0.1:0"), 1};
   RendezvousServer server_;
   ScratchFolder scratch_;
   keeper::Folder folder_{scratch_ / "keeper"};
-  keeper::Service keeper_{loop_, folder_, {}, *this, [](const std::string& /*words*/) {}};
-  UdpSocket socket_{buffers_, parse_address("127.0.0.1:0"),
-                    [this](const Address& from, ByteView datagram) {
-                      if (keeper::is_keeper_datagram(datagram))
-                        return keeper_.handle_datagram(from, from, datagram);
-                      server_.handle_datagram(loop_.now(), from, datagram);
-                    }};
+  keeper::Service keeper_{loop_, threads_, folder_, {}, [](const std::string& /*words*/) {}};
   std::jthread thread_{[this] { loop_.run(); }};
 };
 

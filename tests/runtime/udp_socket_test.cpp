@@ -99,49 +99,6 @@ TEST_P(Udp, APortInUseIsNamed) {
               fails_with(to_string(a.socket.address()) + ": Address already in use"));
 }
 
-TEST(UdpServer, AnswersFromTheAddressThatItWasCalledAt) {
-  for (const char* wildcard : {"0.0.0.0:0", "[::]:0"}) {
-    EventLoop loop;
-    UdpBuffers buffers(loop);
-    UdpSocket server(buffers, parse_address(wildcard), [&](const Address& from, ByteView datagram) {
-      server.send(from, datagram);
-      server.send(from, datagram);
-    });
-    server.answer_as_called();
-    std::vector<Address> answered_by;
-    UdpSocket client(buffers, parse_address("127.0.0.1:0"),
-                     [&](const Address& from, ByteView) { answered_by.push_back(from); });
-
-    const Address called{parse_address("127.0.0.2:0").ip, server.address().port};
-    const Address other{parse_address("127.0.0.3:0").ip, server.address().port};
-    client.send(called, Bytes(10));
-    client.send(other, Bytes(10));  // in one batch, so that the answers could share a train
-    run_until(loop, [&] { return answered_by.size() == 4; });
-    EXPECT_THAT(answered_by, testing::ElementsAre(called, called, other, other));
-  }
-}
-
-// As a rendezvous does when it introduces a newcomer to a member.
-TEST(UdpServer, WritesToAnEarlierCallerFromTheAddressThatItCalled) {
-  EventLoop loop;
-  UdpBuffers buffers(loop);
-  std::vector<Address> callers;
-  UdpSocket server(buffers, parse_address("0.0.0.0:0"),
-                   [&](const Address& from, ByteView) { callers.push_back(from); });
-  server.answer_as_called();
-  std::optional<Address> answered_by;
-  UdpSocket client(buffers, parse_address("127.0.0.1:0"),
-                   [&](const Address& from, ByteView) { answered_by = from; });
-  const Address first{parse_address("127.0.0.2:0").ip, server.address().port};
-  client.send(first, Bytes(10));
-  client.send({parse_address("127.0.0.3:0").ip, server.address().port}, Bytes(10));
-  run_until(loop, [&] { return callers.size() == 2; });
-
-  server.send(callers.front(), Bytes(10));
-  run_until(loop, [&] { return answered_by.has_value(); });
-  EXPECT_EQ(answered_by, first);
-}
-
 TEST(IcmpErrors, AreBelievedOnlyWithTheDatagramThatWentThere) {
   const Address there = parse_address("127.0.0.1:7");
   Bytes datagram(200, 1);

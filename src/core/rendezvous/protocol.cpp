@@ -64,6 +64,11 @@ void write(Writer& out, const Delivery& delivery) {
   Encoder{out}(DatagramKind::kDelivery, delivery);
 }
 
+uint8_t shard_of(ByteView datagram) {
+  const size_t at = is_of(DatagramKind::kLetter, datagram) ? kShardInLetter : kShardInRequest;
+  return at < datagram.size() ? datagram[at] : 0;
+}
+
 bool is_reply(ByteView datagram) {
   return is_of(DatagramKind::kRendezvousReply, datagram) ||
          is_of(DatagramKind::kRendezvousFull, datagram);

@@ -168,6 +168,12 @@ void write(Writer& out, const Introduction& introduction);
 void write(Writer& out, const Letter& letter);
 void write(Writer& out, const Delivery& delivery);
 
+// One byte of a call's id names its shard, and so does the first of a ticket.
+inline constexpr size_t kShardByte = 4;
+inline constexpr size_t kShardInRequest = 1 + kShardByte;
+inline constexpr size_t kShardInLetter = 1 + 2 * sizeof(uint64_t);
+uint8_t shard_of(ByteView datagram);
+
 bool is_reply(ByteView datagram);
 // Each takes a whole datagram, and gives views into it.
 std::optional<Request> read_request(ByteView datagram);

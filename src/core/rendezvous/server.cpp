@@ -1,14 +1,9 @@
 #include "core/rendezvous/server.h"
 
-#include <list>
-#include <map>
-#include <set>
 #include <utility>
 #include <vector>
 
-#include "core/base/random.h"
-#include "core/base/rate_limit.h"
-#include "core/rendezvous/protocol.h"
+#include "core/rendezvous/rooms.h"
 
 namespace lanternhall {
 
@@ -23,66 +18,16 @@ constexpr Duration kIntroductionSpacing = 10ms;
 constexpr Duration kIntroductionBurst = 2s;
 // Checking a signature costs more than all the rest of a join, and so few crowd nobody out.
 constexpr Duration kUncheckedSpacing = 200ms;
-// A server that comes back, or stands in, gets a whole fleet's anchors within seconds. It checks
-// their signatures at this pace, and sooner only for a room that somebody is waiting to enter.
+// A server that comes back, or stands in, gets a whole fleet's anchors within seconds. Each shard
+// checks their signatures at this pace, and sooner only for a room that somebody is waiting to
+// enter.
 constexpr Duration kCheckSpacing = 1ms;
 constexpr Duration kCheckBurst = 2s;
 // More than one, so that forgetting outruns the arrival of new calls.
 constexpr size_t kExpiriesPerRequest = 4;
-constexpr size_t kRefusalsRemembered = 16'384;
-constexpr size_t kMovesRemembered = 16'384;
-constexpr size_t kMovesFollowed = 16;
-// A call has a second room just after a kick, or while someone calls with an earlier invite.
-constexpr size_t kRoomsForEachCall = 2;
-// Each in a room of its own: the words of a pair, and one who asks whether the call goes on.
-constexpr size_t kVisitorsForEachCall = 3;
-// Beyond those, so that even the smallest server can be asked whether a call goes on.
-constexpr size_t kRoomsForVisitors = 64;
 // Anyone can open a room, so only the oldest hear of callers in others.
 constexpr size_t kRoomsInSight = 16;
 constexpr size_t kOutsidersInSight = 2 * kEntriesPerCall;
-
-// A signature that is yet to be checked.
-struct Claim {
-  uint64_t cookie = 0;
-  Signature signature{};
-};
-
-struct Slot {
-  Time expires = kLongAgo;
-  uint64_t token = 0;
-  Address address;
-  bool anchor = false;
-  Bytes note;
-  Bytes sealed_identity;  // empty in the room of earlier releases
-  // With one, its room neither lists it nor tells it of anyone. Other rooms may, since anyone can
-  // have that by opening a room of its own.
-  std::unique_ptr<Claim> claim;
-  bool introduced = true;  // to its room, as a new anchor
-
-  bool is_listed(Time now) const { return expires > now && !claim; }
-};
-
-using RoomKey = std::optional<PublicKey>;
-
-struct Room {
-  CallId call{};
-  RoomKey key;
-  bool is_visitors = false;
-  std::list<Room*>::iterator place;                // among its call's
-  std::optional<std::list<Room*>::iterator> turn;  // among those that never had an anchor
-  Time stored_at;
-  std::optional<std::pair<Address, uint64_t>> kept_for;  // and its token, until anyone is stored
-  RateLimit introductions;
-  RateLimit unchecked;  // of those
-  std::array<Slot, kEntriesPerCall> slots;
-};
-
-struct Call {
-  std::list<Room*> rooms;  // oldest first
-  size_t own_rooms = 0;    // those that are no visitor's
-  RateLimit crossings;     // from one room to another
-};
 
 // What a ticket holds.
 struct Addressee {
@@ -96,16 +41,6 @@ struct Addressee {
     codec.fixed(self.address.ip, self.address.port, self.address.socket);
   }
 };
-
-RoomKey key_of(const Request& request) {
-  return request.warrant ? RoomKey(request.warrant->key) : std::nullopt;
-}
-
-Warrant::Wish wish_of(const Request& request) {
-  return request.warrant ? request.warrant->wish : Warrant::Wish::kPlace;
-}
-
-bool is_visit(const Request& request) { return wish_of(request) == Warrant::Wish::kVisit; }
 
 bool wants_place(const Request& request) {
   return wish_of(request) == Warrant::Wish::kPlace || is_visit(request);
@@ -196,54 +131,68 @@ std::vector<const Slot*> outsiders(const Call& call, Time now, const Address& fr
 
 }  // namespace
 
+// Answers for one shard, under a hold on that.
 class RendezvousServer::Desk {
  public:
-  Desk(const CipherSuite& suite, const Secret& entropy, Output& output, size_t max_calls)
+  Desk(const CipherSuite& suite, const Secret& entropy, Rooms& rooms, size_t shard)
       : suite_(suite),
         cookie_key_(suite.derive(entropy, "lanternhall 1 cookies")),
         ticket_key_(suite, suite.derive(entropy, "lanternhall 1 tickets")),
         random_(Reader(suite.derive(entropy, "lanternhall 1 samples")).fixed<uint64_t>()),
-        output_(output),
-        max_calls_(max_calls) {}
+        rooms_(rooms),
+        shard_(shard) {}
 
-  void handle(Time now, const Address& from, ByteView datagram) {
+  void handle(Time now, const Address& from, ByteView datagram, Output& output, Pace pace) {
+    Rooms::Hold hold(rooms_, shard_);
     ++counters_.requests;
     counters_.bytes_received += datagram.size();
-    expire(now, kExpiriesPerRequest);
-    if (const auto request = read_request(datagram); request && is_known(from)) {
+    rooms_.expire(shard_, now, kExpiriesPerRequest);
+    const std::optional<Request> request = read_request(datagram);
+    if (request) hold.widen_for(*request);
+    output_ = &output;
+    is_behind_ = pace == Pace::kBehind;
+    if (request && is_known(from)) {
       ++(request->seeking ? counters_.lookups : counters_.refreshes);
-      answer(now, from, *request, datagram.size());
+      answer(hold, now, from, *request, datagram.size());
     } else if (const auto letter = read_letter(datagram); letter && is_known(from)) {
       pass_on(now, from, *letter);
     } else {
       ++counters_.malformed_dropped;
     }
-    counters_.calls = calls_held_;
   }
 
   void forget_ended_calls(Time now) {
-    expire(now, rooms_.size());
-    counters_.calls = calls_held_;
+    const Rooms::Hold hold(rooms_, shard_);
+    rooms_.expire(shard_, now, SIZE_MAX);
   }
 
-  const RendezvousCounters& counters() const { return counters_; }
+  void add_to(RendezvousCounters& total) const {
+    using Counters = RendezvousCounters;
+    const Rooms::Hold hold(rooms_, shard_);
+    for (const auto counter :
+         {&Counters::requests, &Counters::lookups, &Counters::refreshes, &Counters::introductions,
+          &Counters::malformed_dropped, &Counters::refused_full, &Counters::shed,
+          &Counters::bytes_received, &Counters::bytes_sent}) {
+      total.*counter += counters_.*counter;
+    }
+  }
 
  private:
-  using Rooms = std::list<Room>;
-
-  void answer(Time now, const Address& from, const Request& request, size_t request_bytes) {
-    const auto found = index_.find({request.call, key_of(request)});
-    Room* const room = found == index_.end() ? nullptr : &*found->second;
+  void answer(const Rooms::Hold& hold, Time now, const Address& from, const Request& request,
+              size_t request_bytes) {
+    Room* const room = rooms_.find(request.call, key_of(request));
     if (wish_of(request) == Warrant::Wish::kWithdrawal) {
-      if (room != nullptr) withdraw(found->second, now, from, request);
+      if (room != nullptr) withdraw(hold, *room, now, from, request);
       return;
     }
     Reply reply{request.token, request.serial, cookie(now, from)};
     const bool has_cookie = request.cookie == reply.cookie || proves(request.cookie, now, from);
-    if (room != nullptr)
-      check_claims(*room, now, urgency_of(*room, now, from, request, has_cookie));
+    if (room != nullptr &&
+        !check_claims(*room, now, urgency_of(*room, now, from, request, has_cookie)))
+      return void(++counters_.shed);
     Slot* const own = own_slot(room, now, from, request);
-    const Standing standing = has_cookie ? judge(room, own, now, from, request) : Standing::kNone;
+    const auto standing = has_cookie ? judge(room, own, now, from, request) : Standing::kNone;
+    if (!standing) return void(++counters_.shed);
     reply.proven = standing != Standing::kNone;
     reply.seen_at = from;
     // A new anchor may speak for a part of the call that has lost sight of the rest.
@@ -254,20 +203,21 @@ class RendezvousServer::Desk {
     const bool overdue = is_member && own != nullptr && !std::exchange(own->introduced, true);
     if (room != nullptr)
       list(*room, now, request, (calls || overdue) && (is_member || !room->key), reply);
-    const auto call = calls_.find(request.call);
-    if (call != calls_.end())
-      list_other_rooms(call->second, now, request, calls && reply.proven, reply);
+    if (Call* call = rooms_.find_call(request.call))
+      list_other_rooms(*call, now, request, calls && reply.proven, reply);
     // An empty list shows a visitor nothing while the call itself would be refused.
-    const bool lacks_room = (room == nullptr || is_visit(request)) && is_full_for(request);
-    reply.full = lacks_room && !may_take_turn(request);
+    const bool lacks_room = (room == nullptr || is_visit(request)) && hold.is_full_for(request);
+    Room* const taken_over = lacks_room ? hold.room_to_take_over(request) : nullptr;
+    reply.full = lacks_room && taken_over == nullptr;
     send(from, reply, reply.proven ? kMaxBytes : std::min(request_bytes, kMaxBytes));
     if (!reply.proven || !wants_place(request)) return;
-    if (reply.full) return note_refusal(request);
-    if (lacks_room) close_room(index_.at({waiting_.front()->call, waiting_.front()->key}));
-    const auto place = room != nullptr ? found->second : open_room(request);
-    if (room == nullptr && !is_visit(request))
-      place->turn = waiting_.insert(waiting_.end(), &*place);
-    Slot& slot = own != nullptr ? *own : slot_for(*place, now, from, request);
+    if (reply.full) {
+      if (!is_visit(request) && rooms_.note_refusal(request.call)) ++counters_.refused_full;
+      return;
+    }
+    if (taken_over != nullptr) rooms_.close(*taken_over);
+    Room& place = room != nullptr ? *room : rooms_.open(request, !is_visit(request));
+    Slot& slot = own != nullptr ? *own : slot_for(place, now, from, request);
     store(place, slot, now, from, request);
     if (own != nullptr) return;
     slot.introduced = is_member;
@@ -276,40 +226,9 @@ class RendezvousServer::Desk {
       slot.claim = std::make_unique<Claim>(*claim);
   }
 
-  // Under that id or a later one. A member that has missed a new invite calls under the old id.
-  bool is_held(CallId id) const {
-    for (size_t moves = 0; moves <= kMovesFollowed; ++moves) {
-      const auto call = calls_.find(id);
-      if (call != calls_.end() && call->second.own_rooms > 0) return true;
-      const auto move = moved_to_.find(id);
-      if (move == moved_to_.end()) break;
-      id = move->second;
-    }
-    return false;
-  }
-
-  void note_move(const CallId& from, const CallId& to) {
-    if (moved_to_.size() == kMovesRemembered) moved_to_.clear();
-    if (from != to) moved_to_[from] = to;
-  }
-
-  bool is_full_for(const Request& request) const {
-    const bool calls_have_no_room =
-        rooms_.size() - visitors_rooms_ >= kRoomsForEachCall * max_calls_;
-    const bool visitors_have_no_room =
-        visitors_rooms_ >= kVisitorsForEachCall * max_calls_ + kRoomsForVisitors;
-    return calls_have_no_room || (is_visit(request) && visitors_have_no_room) ||
-           (calls_held_ >= max_calls_ && !is_held(request.call));
-  }
-
-  // A server cannot tell a member that has missed an invite from a stranger, so on a full server
-  // those who wait at a call's door take turns in the rooms that no anchor needs.
-  bool may_take_turn(const Request& request) const {
-    return !is_visit(request) && !waiting_.empty() && is_held(request.call);
-  }
-
-  Standing judge(Room* room, const Slot* own, Time now, const Address& from,
-                 const Request& request) {
+  // Nothing if that takes a check for which there is no time.
+  std::optional<Standing> judge(Room* room, const Slot* own, Time now, const Address& from,
+                                const Request& request) {
     if (own != nullptr) return own->claim ? Standing::kClaimant : Standing::kMember;
     if (!request.warrant) return Standing::kMember;
     const bool passes = request.warrant->wish == Warrant::Wish::kIntroductionOnly;
@@ -321,23 +240,28 @@ class RendezvousServer::Desk {
     const bool can_wait = !passes && request.anchor && !request.seeking &&
                           (room == nullptr || !would_evict(*room, now, from, request));
     if (!has_time_to_check(now) && can_wait) return Standing::kClaimant;
+    if (is_behind_) return std::nullopt;
     return holds(*claim, request.warrant->key, request.call, request.token) ? Standing::kMember
                                                                             : Standing::kNone;
   }
 
-  // A false claim loses its place.
-  void check_claims(Room& room, Time now, Urgency urgency) {
+  // A false claim loses its place. False if there is no time for a check that is needed.
+  bool check_claims(Room& room, Time now, Urgency urgency) {
     const auto is_door = [now](const Slot& slot) { return slot.anchor && slot.is_listed(now); };
     for (Slot& slot : room.slots) {
       if (!slot.claim || slot.expires <= now || !room.key) continue;
       const bool needed = urgency == Urgency::kAll ||
                           (urgency == Urgency::kOne && std::ranges::none_of(room.slots, is_door));
-      if (!has_time_to_check(now) && !needed) return;
+      if (!has_time_to_check(now) && !needed) break;
+      if (is_behind_) return false;
       if (!holds(*std::exchange(slot.claim, {}), *room.key, room.call, slot.token)) slot = {};
     }
+    return true;
   }
 
-  bool has_time_to_check(Time now) { return checks_.take(now, kCheckSpacing, kCheckBurst); }
+  bool has_time_to_check(Time now) {
+    return !is_behind_ && checks_.take(now, kCheckSpacing, kCheckBurst);
+  }
 
   bool holds(const Claim& claim, const PublicKey& key, const CallId& call, uint64_t token) const {
     return suite_.verify(key, signed_part({.call = call, .token = token, .cookie = claim.cookie}),
@@ -408,7 +332,7 @@ class RendezvousServer::Desk {
     Encoder{text}(Addressee{call, token, expires.time_since_epoch().count(), address});
     Origin made{.handle = handle_of(suite_, token)};
     Writer out(made.ticket);
-    ticket_key_.seal({.serial = ++tickets_}, text.written(), out);
+    ticket_key_.seal({BootId{shard_}, ++tickets_}, text.written(), out);
     return made;
   }
 
@@ -418,9 +342,8 @@ class RendezvousServer::Desk {
     if (!text || !proves(letter.cookie, now, from)) return;
     Reader in(*text);
     const auto to = read_as<Addressee>(in);
-    const auto call = calls_.find(to.call);
-    if (Time(Duration(to.expires)) <= now || call == calls_.end() ||
-        !take_turn(call->second.crossings, now))
+    Call* const call = rooms_.find_call(to.call);
+    if (Time(Duration(to.expires)) <= now || call == nullptr || !take_turn(call->crossings, now))
       return;
     send(to.address,
          Delivery{to.token, cookie(now, to.address), letter.shows_address ? from : Address{},
@@ -428,45 +351,9 @@ class RendezvousServer::Desk {
          kMaxBytes);
   }
 
-  Rooms::iterator open_room(const Request& request) {
-    const auto room =
-        rooms_.insert(rooms_.end(), Room{request.call, key_of(request), is_visit(request)});
-    Call& call = calls_[request.call];
-    room->place = call.rooms.insert(call.rooms.end(), &*room);
-    if (room->is_visitors) {
-      ++visitors_rooms_;
-    } else if (call.own_rooms++ == 0) {
-      ++calls_held_;
-    }
-    index_.emplace(std::pair(room->call, room->key), room);
-    refused_.erase(request.call);
-    return room;
-  }
-
-  void end_turn(Room& room) {
-    if (const auto turn = std::exchange(room.turn, {})) waiting_.erase(*turn);
-  }
-
-  void close_room(Rooms::iterator room) {
-    end_turn(*room);
-    Call& call = calls_[room->call];
-    call.rooms.erase(room->place);
-    if (room->is_visitors) {
-      --visitors_rooms_;
-    } else if (--call.own_rooms == 0) {
-      --calls_held_;
-    }
-    if (call.rooms.empty()) calls_.erase(room->call);
-    index_.erase({room->call, room->key});
-    rooms_.erase(room);
-  }
-
-  void store(Rooms::iterator room, Slot& slot, Time now, const Address& from,
-             const Request& request) {
-    rooms_.splice(rooms_.end(), rooms_, room);
-    room->stored_at = now;
-    room->kept_for.reset();
-    if (request.anchor) end_turn(*room);
+  void store(Room& room, Slot& slot, Time now, const Address& from, const Request& request) {
+    rooms_.renew(room, now, request.anchor);
+    room.kept_for.reset();
     slot.expires = now + (request.anchor ? kAnchorLifetime : kSeekerLifetime);
     slot.token = request.token;
     slot.address = from;
@@ -478,42 +365,29 @@ class RendezvousServer::Desk {
   }
 
   // A call's last room stays, so that a full server keeps its place between two meetings.
-  void withdraw(Rooms::iterator room, Time now, const Address& from, const Request& request) {
+  void withdraw(const Rooms::Hold& hold, Room& room, Time now, const Address& from,
+                const Request& request) {
     const std::optional<Destination>& to = request.warrant->destination;
-    const bool opens = to && !room->is_visitors && !index_.contains({to->call, to->key});
-    Slot* const own = own_slot(&*room, now, from, request);
-    if (own == nullptr && room->kept_for != std::pair(from, request.token)) return;
+    const bool opens = to && !room.is_visitors && rooms_.find(to->call, to->key) == nullptr;
+    Slot* const own = own_slot(&room, now, from, request);
+    if (own == nullptr && room.kept_for != std::pair(from, request.token)) return;
     const std::unique_ptr<Claim> claim = own != nullptr ? std::move(own->claim) : nullptr;
     if (own != nullptr) *own = {};
-    room->kept_for.reset();
+    room.kept_for.reset();
     // No false claim may give a room away.
     if (opens && (!claim || holds(*claim, request.warrant->key, request.call, request.token))) {
       // The call was here first, so on a full server its new room takes the place of its old one.
       const Request next{.call = to->call, .warrant = Warrant{.key = to->key}};
-      const bool gives_way = is_full_for(next);
-      const auto kept = open_room(next);
-      kept->stored_at = now;
-      kept->kept_for = {from, to->token};
-      note_move(room->call, to->call);
-      if (gives_way) return close_room(room);
+      const bool gives_way = hold.is_full_for(next);
+      Room& kept = rooms_.open(next, false);
+      kept.stored_at = now;
+      kept.kept_for = {from, to->token};
+      rooms_.note_move(room.call, to->call);
+      if (gives_way) return rooms_.close(room);
     }
     const auto is_live = [now](const Slot& slot) { return slot.expires > now; };
-    if (std::ranges::none_of(room->slots, is_live) && calls_[room->call].own_rooms > 1)
-      close_room(room);
-  }
-
-  // Its members keep asking, and it counts once. A visit is no call.
-  void note_refusal(const Request& request) {
-    if (is_visit(request)) return;
-    if (refused_.size() == kRefusalsRemembered) refused_.clear();
-    counters_.refused_full += refused_.insert(request.call).second ? 1 : 0;
-  }
-
-  void expire(Time now, size_t most) {
-    for (size_t i = 0; i < most && !rooms_.empty(); ++i) {
-      if (rooms_.front().stored_at + kAnchorLifetime > now) return;
-      close_room(rooms_.begin());
-    }
+    if (std::ranges::none_of(room.slots, is_live) && rooms_.find_call(room.call)->own_rooms > 1)
+      rooms_.close(room);
   }
 
   uint64_t cookie(Time now, const Address& address) const {
@@ -530,7 +404,7 @@ class RendezvousServer::Desk {
     Writer out({bytes.data(), most_bytes});
     write(out, answer);
     counters_.bytes_sent += out.size();
-    output_.send(to, out.written());
+    output_->send(to, out.written());
   }
 
   const CipherSuite& suite_;
@@ -539,32 +413,37 @@ class RendezvousServer::Desk {
   uint64_t tickets_ = 0;
   Random random_;
   RateLimit checks_;
-  Output& output_;
-  size_t max_calls_;
-  Rooms rooms_;               // least recently stored first
-  std::list<Room*> waiting_;  // those that never had an anchor, oldest first
-  // Trees, because strangers choose the keys and could make those of a hash table collide.
-  std::map<std::pair<CallId, RoomKey>, Rooms::iterator> index_;
-  std::map<CallId, Call> calls_;
-  size_t calls_held_ = 0;  // those that have a room of their own
-  size_t visitors_rooms_ = 0;
-  std::set<CallId> refused_;
-  std::map<CallId, CallId> moved_to_;
+  Rooms& rooms_;
+  size_t shard_;
   RendezvousCounters counters_;
+  // For the datagram at hand.
+  Output* output_ = nullptr;
+  bool is_behind_ = false;
 };
 
 RendezvousServer::RendezvousServer(const CipherSuite& suite, const Secret& entropy, Output& output,
-                                   size_t max_calls)
-    : desk_(std::make_unique<Desk>(suite, entropy, output, max_calls)) {}
+                                   size_t max_calls, size_t shards)
+    : output_(output),
+      rooms_(std::make_unique<Rooms>(shards, max_calls, suite.short_hash(entropy, {}))) {
+  for (size_t shard = 0; shard < shards; ++shard)
+    desks_.push_back(std::make_unique<Desk>(suite, entropy, *rooms_, shard));
+}
 
 RendezvousServer::~RendezvousServer() = default;
 
-void RendezvousServer::handle_datagram(Time now, const Address& from, ByteView datagram) {
-  desk_->handle(now, from, datagram);
+void RendezvousServer::handle_datagram(Time now, const Address& from, ByteView datagram,
+                                       Output& output, Pace pace) {
+  desks_[shard_of(datagram) % desks_.size()]->handle(now, from, datagram, output, pace);
 }
 
-void RendezvousServer::forget_ended_calls(Time now) { desk_->forget_ended_calls(now); }
+void RendezvousServer::forget_ended_calls(Time now) {
+  for (const auto& desk : desks_) desk->forget_ended_calls(now);
+}
 
-const RendezvousCounters& RendezvousServer::counters() const { return desk_->counters(); }
+RendezvousCounters RendezvousServer::counters() const {
+  RendezvousCounters total{.calls = rooms_->calls_held()};
+  for (const auto& desk : desks_) desk->add_to(total);
+  return total;
+}
 
 }  // namespace lanternhall

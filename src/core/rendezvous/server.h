@@ -1,12 +1,18 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "core/base/address.h"
+#include "core/base/shards.h"
 #include "core/base/time.h"
 #include "core/crypto/cipher_suite.h"
 
 namespace lanternhall {
+
+namespace rendezvous {
+class Rooms;
+}
 
 // Totals since the server started, and what it holds now.
 struct RendezvousCounters {
@@ -16,6 +22,7 @@ struct RendezvousCounters {
   uint64_t introductions = 0;
   uint64_t malformed_dropped = 0;
   uint64_t refused_full = 0;
+  uint64_t shed = 0;  // requests left unanswered while it was behind
   uint64_t bytes_received = 0;
   uint64_t bytes_sent = 0;
   uint64_t calls = 0;
@@ -32,21 +39,28 @@ class RendezvousServer {
     virtual void send(const Address& to, ByteView datagram) = 0;
   };
 
-  static constexpr size_t kDefaultMaxCalls = 200'000;
+  static constexpr size_t kDefaultMaxCalls = 500'000;
 
   // `entropy` is fresh for each run. Memory grows with the calls held, up to `max_calls`.
   RendezvousServer(const CipherSuite& suite, const Secret& entropy, Output& output,
-                   size_t max_calls = kDefaultMaxCalls);
+                   size_t max_calls = kDefaultMaxCalls, size_t shards = 1);
   ~RendezvousServer();
 
-  void handle_datagram(Time now, const Address& from, ByteView datagram);
-  // Before an idle server's counters are read.
+  void handle_datagram(Time now, const Address& from, ByteView datagram) {
+    handle_datagram(now, from, datagram, output_, Pace::kKeepingUp);
+  }
+  // For one of several threads. Those that keep to their own shards seldom wait for each other.
+  void handle_datagram(Time now, const Address& from, ByteView datagram, Output& output, Pace pace);
+  // For shards that get no datagrams.
   void forget_ended_calls(Time now);
-  const RendezvousCounters& counters() const;
+  RendezvousCounters counters() const;
 
  private:
   class Desk;
-  std::unique_ptr<Desk> desk_;
+
+  Output& output_;
+  std::unique_ptr<rendezvous::Rooms> rooms_;
+  std::vector<std::unique_ptr<Desk>> desks_;
 };
 
 }  // namespace lanternhall

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/keeper/server/commons.h"
 #include "runtime/os/entropy.h"
 #include "runtime/state/identity.h"
 
@@ -13,29 +14,128 @@ constexpr Duration kTellOfWaitAfter = 5s;
 
 }  // namespace
 
-Service::Service(EventLoop& loop, const Folder& folder, const ServiceOptions& options,
-                 Server::Output& output, Tell tell)
+// All but status() belongs to its thread.
+class Service::Shard {
+ public:
+  Shard(Service& service, const ServerConfig& config, size_t shard)
+      : service_(service),
+        loop_(service.threads_.of_shard(shard).loop()),
+        storage_(service.writer_, shard, loop_,
+                 [this](bool durable) { server().handle_write_done(loop_.now(), durable); }),
+        server_(config, storage_, service.threads_.of_shard(shard), loop_.now()) {
+    publish();
+  }
+
+  // It is polled before its thread next waits, so that all which came in one turn shares a commit.
+  Server& server() {
+    has_news_ = true;
+    return server_;
+  }
+  Time now() const { return loop_.now(); }
+
+  Status status() const {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+ private:
+  void poll() {
+    if (!std::exchange(has_news_, false)) return;
+    server_.poll(loop_.now());
+    // Waking early now and then is cheaper than moving the timer with each datagram.
+    timer_.set(std::min(timer_.due(), server_.deadline()));
+    publish();
+  }
+
+  void publish() {
+    const Status status{server_.condition(), server_.counters(), storage_.read_failure()};
+    const std::lock_guard lock(mutex_);
+    if (status.condition != status_.condition ||
+        status.counters.times_forgotten != status_.counters.times_forgotten)
+      service_.handle_.post([&service = service_] { service.review_condition(); });
+    status_ = status;
+  }
+
+  Service& service_;
+  EventLoop& loop_;
+  SqliteStorage storage_;
+  Server server_;
+  bool has_news_ = false;
+  Timer timer_{loop_, [this] { has_news_ = true; }};
+  BeforeWaiting turn_{loop_, [this] { poll(); }};
+  mutable std::mutex mutex_;
+  Status status_;
+};
+
+Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
+                 const ServiceOptions& options, Tell tell)
     : loop_(loop),
+      threads_(threads),
       folder_(folder),
       tell_(std::move(tell)),
       max_bytes_(options.max_bytes),
-      storage_(folder.database(), loop, std::bind_front(&Service::on_written, this)),
-      server_(config_for(options), storage_, output, loop.now()),
+      has_partners_(!options.servers.empty()),
+      writer_(folder.database(),
+              [this](const std::string& failure) {
+                handle_.post([this, failure] {
+                  tell_(failure.empty()
+                            ? "the keeper can write again"
+                            : "the keeper cannot write, so it confirms nothing: " + failure);
+                });
+              }),
       patience_(loop, [this] {
         tell_(
             "the keeper is waiting to catch up with the other two servers. All three need the same "
             "key file and the same --servers, and must reach each other by UDP");
       }) {
-  review_condition();
-  review_room();
-  patience_.set(options.servers.empty() ? kNever : loop.now() + kTellOfWaitAfter);
+  patience_.set(has_partners_ ? loop.now() + kTellOfWaitAfter : kNever);
+  const ServerConfig common = config_for(options);
+  try {
+    threads.for_each_shard([&](size_t shard) {
+      ServerConfig config = common;
+      config.shard = shard;
+      config.entropy = random_secret();
+      shards_[shard] = std::make_unique<Shard>(*this, config, shard);
+    });
+    review_condition();
+    review_room();
+  } catch (...) {
+    stop();
+    throw;
+  }
+  threads.for_each_shard([this](size_t shard) { shards_[shard]->server(); });
+}
+
+Service::~Service() { stop(); }
+
+void Service::stop() {
+  handle_.close();
+  threads_.for_each_shard([this](size_t shard) { shards_[shard].reset(); });
+}
+
+void Service::handle(const ServerThread::Arrival& arrival) {
+  Shard& shard = *shards_[sorting_of(arrival.datagram).shard];
+  shard.server().handle_datagram(shard.now(), arrival.from, arrival.source, arrival.datagram,
+                                 arrival.pace);
+}
+
+Service::Status Service::status() const {
+  Status total{Condition::kServing};
+  for (const auto& shard : shards_) {
+    const Status one = shard->status();
+    const auto [least, most] = std::minmax({total.condition, one.condition});
+    total.condition = most > Condition::kServing ? most : least;
+    total.counters.add(one.counters);
+    if (total.read_failure.empty()) total.read_failure = one.read_failure;
+  }
+  return total;
 }
 
 ServerConfig Service::config_for(const ServiceOptions& options) {
   const std::filesystem::path file =
       options.key_file.empty() ? folder_.default_key() : options.key_file;
   const bool restore = folder_.is_to_be_restored();
-  const std::optional<PublicKey> owner = storage_.owner();
+  const std::optional<PublicKey> owner = writer_.owner();
   const auto refuse = [&](std::string_view what) {
     return std::runtime_error(
         fmt::format("the key file {} {}. Give the right one with --key-file. If it is lost, run "
@@ -46,42 +146,34 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   const Secret secret = load_secret(file, "lanternhall-keeper-1 ", "key");
   const PublicKey key = key_of(real_suite(), secret);
   if (owner && owner != key && !restore) throw refuse("is another keeper's");
-  if (owner != key) storage_.set_owner(key);
+  if (owner != key) writer_.set_owner(key);
+  // So that each thread spends the same share of its time on them, however many shards it has.
+  Limits limits = options.limits;
+  limits.between_welcomes = limits.between_welcomes * kShards / threads_.size();
   return {.suite = &real_suite(),
           .secret = secret,
-          .entropy = random_secret(),
           .wall_clock = std::chrono::duration_cast<Duration>(
               std::chrono::system_clock::now().time_since_epoch()),
           .servers = options.servers,
           .server = options.server,
           .restore = restore,
-          .limits = options.limits};
-}
-
-void Service::on_written(const std::string& failure) {
-  if (failure != std::exchange(failure_, failure)) {
-    tell_(failure.empty() ? "the keeper can write again"
-                          : "the keeper cannot write, so it confirms nothing: " + failure);
-  }
-  const bool is_first = failure.empty() && server_.condition() == Condition::kStarting;
-  server_.handle_write_done(loop_.now(), failure.empty());
-  if (is_first) folder_.set_to_be_restored(false);
-  if (loop_.now() >= review_room_at_) review_room();
+          .limits = limits,
+          .commons = std::make_shared<Commons>()};
 }
 
 void Service::review_room() {
-  review_room_at_ = loop_.now() + kReviewRoomEvery;
-  const bool is_short = folder_.is_nearly_full() || server_.counters().journal_bytes >= max_bytes_;
+  room_review_.set(loop_.now() + kReviewRoomEvery);
+  const bool is_short = folder_.is_nearly_full() || status().counters.journal_bytes >= max_bytes_;
   if (std::exchange(short_of_room_, is_short) == is_short) return;
-  server_.set_short_of_room(is_short);
+  threads_.for_each_shard(
+      [&](size_t shard) { shards_[shard]->server().set_short_of_room(is_short); });
   tell_(is_short ? "the keeper is short of room, so it refuses new calls"
                  : "the keeper has room for new calls again");
 }
 
 void Service::review_condition() {
-  const Condition condition = server_.condition();
+  const auto [condition, counters, cause] = status();
   if (condition == Condition::kDamaged) {
-    const std::string& cause = storage_.read_failure();
     throw std::runtime_error(fmt::format(
         "{} cannot be read: {}. One of three servers can start again with an empty folder. A lone "
         "one needs a backup, and --restore",
@@ -93,19 +185,11 @@ void Service::review_condition() {
         "in the same place. To go on alone, run once with --restore");
   }
   if (condition == Condition::kServing) patience_.set(kNever);
-  if (std::exchange(condition_, condition) == Condition::kCatchingUp &&
-      condition == Condition::kServing) {
+  const Condition before = std::exchange(condition_, condition);
+  if (before == Condition::kStarting && condition != before) folder_.set_to_be_restored(false);
+  if (has_partners_ && condition == Condition::kServing && condition != before)
     tell_("the keeper has caught up");
-  }
-}
-
-void Service::poll() {
-  // A full keeper may write nothing, and must still notice that room was made.
-  if (short_of_room_ && loop_.now() >= review_room_at_) review_room();
-  server_.poll(loop_.now());
-  timer_.set(std::min(server_.deadline(), short_of_room_ ? review_room_at_ : kNever));
-  review_condition();
-  const uint64_t times_forgotten = server_.counters().times_forgotten;
+  const uint64_t times_forgotten = counters.times_forgotten;
   if (std::exchange(times_forgotten_, times_forgotten) != times_forgotten) {
     tell_("the keeper's disk lacks something that it had confirmed, so its calls must be reopened");
   }

@@ -3,6 +3,7 @@
 #include "core/keeper/server/server.h"
 #include "runtime/keeper/folder.h"
 #include "runtime/keeper/sqlite_storage.h"
+#include "runtime/server/threads.h"
 
 namespace lanternhall::keeper {
 
@@ -14,45 +15,54 @@ struct ServiceOptions {
   Limits limits;
 };
 
-// A keeper's server on a real disk and clock. Its owner gives it datagrams, and sends its own.
+// A keeper's server on a real disk and clock. Its shards run on the server's threads, and the rest
+// on the loop that it is given. The threads must hand it no more datagrams when it is destroyed.
 class Service {
  public:
   // For the operator.
   using Tell = std::function<void(const std::string& words)>;
 
+  struct Status {
+    Condition condition = Condition::kStarting;
+    Counters counters;
+    std::string read_failure;
+  };
+
   // Throws std::runtime_error, naming the cause. So does the loop, once the disk is found damaged.
-  Service(EventLoop& loop, const Folder& folder, const ServiceOptions& options,
-          Server::Output& output, Tell tell);
+  Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
+          const ServiceOptions& options, Tell tell);
+  Service(const Service&) = delete;
+  ~Service();
 
-  void handle_datagram(const Address& from, const Address& source, ByteView datagram) {
-    server_.handle_datagram(loop_.now(), from, source, datagram);
-  }
+  // On the thread of the datagram's shard.
+  void handle(const ServerThread::Arrival& arrival);
 
-  const Server& server() const { return server_; }
+  // Of all shards together.
+  Status status() const;
   bool is_short_of_room() const { return short_of_room_; }
 
  private:
+  class Shard;
+
   ServerConfig config_for(const ServiceOptions& options);
-  void on_written(const std::string& failure);
-  void poll();
+  void stop();
   void review_room();
   void review_condition();
 
   EventLoop& loop_;
+  LoopHandle handle_{loop_};
+  ServerThreads& threads_;
   const Folder& folder_;
   Tell tell_;
   uint64_t max_bytes_;
-  SqliteStorage storage_;
-  Server server_;
+  bool has_partners_;
+  SqliteWriter writer_;
+  std::array<std::unique_ptr<Shard>, kShards> shards_;
   Condition condition_ = Condition::kStarting;
   uint64_t times_forgotten_ = 0;
-  std::string failure_;
   bool short_of_room_ = false;
-  Time review_room_at_ = kLongAgo;
-  Timer timer_{loop_, [] {}};
+  Timer room_review_{loop_, [this] { review_room(); }};
   Timer patience_;
-  // Once for each turn of the loop, so that all which came in it shares a commit.
-  BeforeWaiting turn_{loop_, [this] { poll(); }};
 };
 
 }  // namespace lanternhall::keeper

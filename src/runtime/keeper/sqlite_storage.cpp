@@ -8,8 +8,9 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr int kApplicationId = 0x4c484b50;  // "LHKP"
-constexpr int64_t kMetaFact = 1;
-constexpr int64_t kOwnerFact = 2;
+constexpr int64_t kOwnerFact = -1;          // the others are the shards' metas
+
+int64_t key_of_row(size_t shard, RowId row) { return static_cast<int64_t>(shard << 48 | row); }
 
 Database open_for_writing(const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) write_private_file(file, "", IfPresent::kKeep, Lasting::kYes);
@@ -19,10 +20,10 @@ Database open_for_writing(const std::filesystem::path& file) {
     throw std::runtime_error(fmt::format("{} is not a keeper's", file.filename().native()));
   }
   const int64_t version = database.integer("PRAGMA user_version");
-  if (!is_new && version != SqliteStorage::kFormatVersion) {
+  if (!is_new && version != SqliteWriter::kFormatVersion) {
     throw std::runtime_error(fmt::format(
         "it has format {}, and this release reads only {}. Use the release that wrote it", version,
-        SqliteStorage::kFormatVersion));
+        SqliteWriter::kFormatVersion));
   }
   database.execute(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA secure_delete = ON");
@@ -36,7 +37,7 @@ Database open_for_writing(const std::filesystem::path& file) {
       CREATE TABLE heads(record BLOB PRIMARY KEY, body BLOB NOT NULL);
       CREATE TABLE facts(fact INTEGER PRIMARY KEY, body BLOB NOT NULL);
       COMMIT)",
-                               kApplicationId, SqliteStorage::kFormatVersion)
+                               kApplicationId, SqliteWriter::kFormatVersion)
                        .c_str());
   return database;
 }
@@ -48,14 +49,63 @@ void put(Database::Statement& statement, Key key, ByteView body) {
 
 }  // namespace
 
-SqliteStorage::SqliteStorage(const std::filesystem::path& file, EventLoop& loop,
-                             OnWritten on_written)
-    : writer_(open_for_writing(file)),
+SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change)
+    : file_(std::move(file)),
+      database_(open_for_writing(file_)),
       // A batch that failed after it was committed comes again.
-      put_row_(writer_.prepare("INSERT OR REPLACE INTO journal VALUES(?, ?)")),
-      put_head_(writer_.prepare("INSERT OR REPLACE INTO heads VALUES(?, ?)")),
-      put_fact_(writer_.prepare("INSERT OR REPLACE INTO facts VALUES(?, ?)")),
-      reader_(file, Database::Use::kReader),
+      put_row_(database_.prepare("INSERT OR REPLACE INTO journal VALUES(?, ?)")),
+      // An update leaves the index alone, where a replacement would write a page of it.
+      put_head_(database_.prepare(
+          "INSERT INTO heads VALUES(?, ?) ON CONFLICT DO UPDATE SET body = excluded.body")),
+      put_fact_(database_.prepare("INSERT OR REPLACE INTO facts VALUES(?, ?)")),
+      on_change_(std::move(on_change)) {}
+
+std::optional<PublicKey> SqliteWriter::owner() {
+  Database::Statement query = database_.prepare("SELECT body FROM facts WHERE fact = ?");
+  if (!query.bind(kOwnerFact).step()) return std::nullopt;
+  return Reader(query.blob(0)).fixed<PublicKey>();
+}
+
+void SqliteWriter::set_owner(const PublicKey& key) { put(put_fact_, kOwnerFact, key); }
+
+void SqliteWriter::write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written) {
+  const std::lock_guard lock(mutex_);
+  waiting_.push_back({shard, std::move(batch), std::move(on_written)});
+  if (waiting_.size() == 1) thread_.add([this] { commit_waiting(); });
+}
+
+void SqliteWriter::add(size_t shard, const Batch& batch) {
+  RowId row = batch.after;
+  for (const Bytes& body : batch.rows) put(put_row_, key_of_row(shard, ++row), body);
+  for (const auto& [record, body] : batch.heads) put(put_head_, ByteView(record), body);
+  for (const auto& [id, body] : batch.rewritten) put(put_row_, key_of_row(shard, id), body);
+  put(put_fact_, static_cast<int64_t>(shard), batch.meta);
+}
+
+void SqliteWriter::commit_waiting() {
+  std::vector<Job> jobs;
+  {
+    const std::lock_guard lock(mutex_);
+    jobs.swap(waiting_);
+  }
+  std::string failure;
+  try {
+    database_.execute("BEGIN IMMEDIATE");
+    for (const Job& job : jobs) add(job.shard, *job.batch);
+    database_.execute("COMMIT");
+  } catch (const DatabaseError& error) {
+    database_.roll_back();
+    failure = error.what();
+  }
+  if (std::exchange(failure_, failure) != failure) on_change_(failure);
+  for (const Job& job : jobs) job.on_written(failure);
+}
+
+SqliteStorage::SqliteStorage(SqliteWriter& writer, size_t shard, EventLoop& loop,
+                             std::function<void(bool)> on_written)
+    : writer_(writer),
+      shard_(shard),
+      reader_(writer.file(), Database::Use::kReader),
       get_row_(reader_.prepare("SELECT body FROM journal WHERE row = ?")),
       get_head_(reader_.prepare("SELECT body FROM heads WHERE record = ?")),
       get_fact_(reader_.prepare("SELECT body FROM facts WHERE fact = ?")),
@@ -75,44 +125,19 @@ std::optional<Bytes> SqliteStorage::read(Database::Statement& query, Key key) {
   }
 }
 
-std::optional<PublicKey> SqliteStorage::owner() {
-  const std::optional<Bytes> stored = read(get_fact_, kOwnerFact);
-  if (!stored) throw DatabaseError(read_failure_);
-  return stored->empty() ? std::nullopt : std::optional(Reader(*stored).fixed<PublicKey>());
-}
-
-void SqliteStorage::set_owner(const PublicKey& key) { put(put_fact_, kOwnerFact, key); }
-
-std::optional<Bytes> SqliteStorage::meta() { return read(get_fact_, kMetaFact); }
+std::optional<Bytes> SqliteStorage::meta() { return read(get_fact_, static_cast<int64_t>(shard_)); }
 
 std::optional<Bytes> SqliteStorage::row(RowId row) {
-  return read(get_row_, static_cast<int64_t>(row));
+  return read(get_row_, key_of_row(shard_, row));
 }
 
 std::optional<Bytes> SqliteStorage::head(const RecordId& record) {
   return read(get_head_, ByteView(record));
 }
 
-void SqliteStorage::commit(const Batch& batch) {
-  writer_.execute("BEGIN IMMEDIATE");
-  auto row = static_cast<int64_t>(batch.after);
-  for (const Bytes& body : batch.rows) put(put_row_, ++row, body);
-  for (const auto& [record, body] : batch.heads) put(put_head_, ByteView(record), body);
-  for (const auto& [id, body] : batch.rewritten) put(put_row_, static_cast<int64_t>(id), body);
-  put(put_fact_, kMetaFact, batch.meta);
-  writer_.execute("COMMIT");
-}
-
 void SqliteStorage::write(std::shared_ptr<const Batch> batch) {
-  thread_.add([this, batch = std::move(batch)] {
-    std::string failure;
-    try {
-      commit(*batch);
-    } catch (const DatabaseError& error) {
-      writer_.roll_back();
-      failure = error.what();
-    }
-    loop_.post([this, failure] { on_written_(failure); });
+  writer_.write(shard_, std::move(batch), [this, loop = loop_](const std::string& failure) {
+    loop.post([this, durable = failure.empty()] { on_written_(durable); });
   });
 }
 

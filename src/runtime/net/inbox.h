@@ -10,6 +10,8 @@ namespace lanternhall {
 // Takes a batch of datagrams in one system call, and splits those that the kernel merged (GRO).
 class Inbox {
  public:
+  static constexpr size_t kBatch = 32;
+
   Inbox();
 
   // Sets `called` to each datagram's destination, if the socket reports that, before its handler.
@@ -20,8 +22,6 @@ class Inbox {
   std::chrono::nanoseconds stamp() const { return stamp_; }
 
  private:
-  static constexpr size_t kBatch = 32;
-
   struct Slot {
     SocketAddress from;
     iovec vector;

@@ -11,7 +11,6 @@ namespace {
 
 // Holds a keyframe for each of a dozen children. The kernel caps it at net.core.{r,w}mem_max.
 constexpr int kKernelBufferBytes = 4 << 20;
-constexpr size_t kMostOwnAddresses = 256;
 constexpr size_t kMostSocketsAdded = 7;
 
 // Each option only improves on the default, so a kernel may refuse it.
@@ -67,7 +66,7 @@ UdpSocket::UdpSocket(UdpBuffers& buffers, const Address& local, Handler handler)
       watch_(buffers.loop_, fd_.get(), [this] {
         if (bank_) return bank_->read();
         Inbox& inbox = *buffers_.inbox_;
-        if (!inbox.receive(fd_.get(), called_, handler_) && on_refused_) {
+        if (Address called; !inbox.receive(fd_.get(), called, handler_) && on_refused_) {
           inbox.receive_errors(fd_.get(), on_refused_);
         }
       }) {}
@@ -75,20 +74,7 @@ UdpSocket::UdpSocket(UdpBuffers& buffers, const Address& local, Handler handler)
 UdpSocket::~UdpSocket() { buffers_.flush(); }
 
 void UdpSocket::send(const Address& to, ByteView datagram, uint8_t hops) {
-  const bool numbered = to.socket != 0 && to.socket <= answers_from_.size();
-  const Address& from = numbered ? answers_from_[to.socket - 1] : called_;
-  const bool can_reach =
-      !is_wildcard(from) && is_v4(from) == is_v4(to) && is_loopback(from) == is_loopback(to);
-  buffers_.outbox_->add(fd_.get(), family_of(address_), can_reach ? from : Address{},
-                        {to.ip, to.port}, datagram, hops);
-}
-
-// 0 once there are too many, and then only the latest caller gets its answer from the right one.
-uint16_t UdpSocket::number_of_called() {
-  const size_t place = std::ranges::find(answers_from_, called_) - answers_from_.begin();
-  if (place == kMostOwnAddresses) return 0;
-  if (place == answers_from_.size()) answers_from_.push_back(called_);
-  return place + 1;
+  buffers_.outbox_->add(fd_.get(), family_of(address_), {}, {to.ip, to.port}, datagram, hops);
 }
 
 void UdpSocket::report_errors(OnRefused on_refused) {
@@ -118,15 +104,6 @@ Time UdpSocket::arrived() const {
   if (stamp == stamp.zero()) return now;
   const auto waited = std::chrono::system_clock::now().time_since_epoch() - stamp;
   return now - std::max(std::chrono::ceil<Duration>(waited), Duration{});
-}
-
-void UdpSocket::answer_as_called() {
-  if (!is_wildcard(address_)) return;
-  is_v4(address_) ? prefer(fd_, IPPROTO_IP, IP_PKTINFO, 1)
-                  : prefer(fd_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
-  handler_ = [this, handler = std::move(handler_)](const Address& from, std::span<uint8_t> bytes) {
-    handler({from.ip, from.port, number_of_called()}, bytes);
-  };
 }
 
 }  // namespace lanternhall

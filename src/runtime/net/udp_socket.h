@@ -55,10 +55,6 @@ class UdpSocket {
   // For a sender that probes its paths' sizes: a datagram that does not fit is lost, so that it
   // proves nothing (RFC 8085, section 3.2). One that every path should carry is still fragmented.
   void forbid_fragments();
-  // For a server on a wildcard address: Address::socket then tells which of the machine's addresses
-  // a datagram was sent to, and which to send from. A NAT lets in no answer from any other, and the
-  // kernel would choose by its routes.
-  void answer_as_called();
   // For RTP that comes in bursts, and cannot be asked for again. Makes the kernel keep that much of
   // it, as the kernel counts, even where `net.core.rmem_max` allows one socket less.
   void hold_bursts(size_t bytes);
@@ -69,12 +65,8 @@ class UdpSocket {
   const Address& address() const { return address_; }
 
  private:
-  uint16_t number_of_called();
-
   UdpBuffers& buffers_;
   Address address_;
-  Address called_;                     // by the latest datagram
-  std::vector<Address> answers_from_;  // all that have been called, numbered from 1
   Descriptor fd_;
   Handler handler_;
   OnRefused on_refused_;

@@ -10,7 +10,8 @@ namespace {
 
 // Within a NAT's patience. A deputy also learns by it that a server has restarted.
 constexpr Duration kKeepAlive = 5s;
-constexpr Duration kAskAgainAfter = 250ms;  // while the servers disagree
+constexpr Duration kKeepAliveOfThree = 12s;  // of which it needs only two
+constexpr Duration kAskAgainAfter = 250ms;   // while the servers disagree
 constexpr Duration kLinger = 2s;
 // A ballot that has one refusal and one vote waits this long for the third server.
 constexpr Duration kThirdWithin = 300ms;
@@ -50,7 +51,7 @@ class Client::Parts {
     for (Connection& server : quorum.all()) {
       const bool is_denied = server.report() && server.report()->standing < Standing::kForgotten;
       if (is_denied && !server.shows_present_invite()) server.close();
-      server.poll(alarm);
+      server.poll(!server.report() && quorum.in_touch(), alarm);
     }
     quorum.review(settles(), alarm);
     review_office();
@@ -249,13 +250,14 @@ class Client::Parts {
 
   void keep_alive() {
     const bool is_unknown = quorum.view().standing == Standing::kUnknown;
+    const Duration rest = quorum.needed() > 1 ? kKeepAliveOfThree : kKeepAlive;
     size_t fresh = 0;
     for (Connection& server : quorum.all()) {
       if (!server.report()) continue;
       const bool is_asking = server.ping.tries > 0;
       fresh += is_asking ? 0 : 1;
-      const Time due = is_asking ? server.ping.due
-                                 : server.last_sent() + (is_unknown ? kAskAgainAfter : kKeepAlive);
+      const Time due =
+          is_asking ? server.ping.due : server.last_sent() + (is_unknown ? kAskAgainAfter : rest);
       if (due <= context.now) {
         server.send(Ping{});
         server.back_off(server.ping, false);

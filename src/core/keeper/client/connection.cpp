@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kLeastWait = 15ms;
 constexpr Duration kLongestWait = 1s;
+constexpr Duration kLeisure = 4s;
 constexpr int kQuickTries = 3;
 constexpr int kTriesBeforeBackingOff = 6;
 constexpr Duration kLossyFor = 10s;
@@ -62,7 +63,7 @@ void Connection::transmit(ByteView datagram) {
   context_.listener.send(address_, datagram);
 }
 
-void Connection::poll(Alarm& alarm) {
+void Connection::poll(bool can_wait, Alarm& alarm) {
   const Time now = context_.now;
   if (session_ && silence() > kGiveUpAfter) close();
   if (report_) return;
@@ -71,9 +72,14 @@ void Connection::poll(Alarm& alarm) {
     exchange_ = context_.suite.exchange_key(*secret_);
     began_ = now;
   }
+  // A whole fleet is calling a server that has died, and must not fall on it as it comes back.
+  if (can_wait && !session_ && handshake_.tries > 0 && (welcome_ || is_silent())) {
+    const Time due = last_sent_ + kLeisure / 2 + kLeisure * exchange_[1] / 256;
+    if (now < due) return alarm.no_later_than(due);
+  }
   if (handshake_.due <= now) {
     transmit(session_ ? session_->enter
-                      : encode(Header{Type::kHello, id_of(exchange_)}, Hello{exchange_}));
+                      : encode(Header{Type::kHello, id()}, Hello{exchange_, can_wait}));
     back_off(handshake_, false);
   }
   alarm.no_later_than(handshake_.due);
@@ -116,9 +122,9 @@ void Connection::on_welcome(const Welcome& welcome) {
                                               {},
                                               context_.secrets(),
                                               context_.config.code});
-  session.enter = session.sealer.seal(
-      encode(Header{Type::kEnter, id_of(exchange_)}, Enter{exchange_, welcome.cookie}),
-      encode(credentials(welcome.exchange)));
+  session.enter =
+      session.sealer.seal(encode(Header{Type::kEnter, id()}, Enter{exchange_, welcome.cookie}),
+                          encode(credentials(welcome.exchange)));
   began_ = context_.now;
   unanswered_since_ = kNever;
   answered_ = serial_;
@@ -141,7 +147,7 @@ void Connection::on_report(const Report& report) {
 }
 
 std::optional<Reply> Connection::on_datagram(const Header& header, ByteView datagram) {
-  if (!secret_ || header.connection != id_of(exchange_)) return std::nullopt;
+  if (!secret_ || header.connection != id()) return std::nullopt;
   if (header.type == Type::kWelcome) {
     if (const auto welcome = decode<Welcome>(datagram.subspan(Header::kBytes)))
       on_welcome(*welcome);
@@ -169,7 +175,7 @@ void Connection::send(decltype(Request::body) body) {
   const bool is_answer = std::holds_alternative<Stance>(body);
   const Request request{is_answer ? 0 : ++serial_, round_trip_, std::move(body)};
   const Bytes datagram =
-      session_->sealer.seal(encode(Header{Type::kRequest, id_of(exchange_)}), encode(request));
+      session_->sealer.seal(encode(Header{Type::kRequest, id()}), encode(request));
   if (is_answer) return context_.listener.send(address_, datagram);
   sent_at_[serial_ % sent_at_.size()] = context_.now;
   transmit(datagram);

@@ -49,8 +49,8 @@ class Connection {
   bool awaits_answer() const { return unanswered_since_ != kNever; }
 
   void close();
-  // Does the handshake, if it is needed.
-  void poll(Alarm& alarm);
+  // Does the handshake, if it is needed. See Hello for `can_wait`.
+  void poll(bool can_wait, Alarm& alarm);
   std::optional<Reply> on_datagram(const Header& header, ByteView datagram);
   void send(decltype(Request::body) body);
   // Sets when to try again. An urgent request is repeated before its answer is due, and so is any
@@ -72,6 +72,7 @@ class Connection {
     uint64_t newest_report = 0;
   };
 
+  ConnectionId id() const { return id_of(exchange_, shard_of(context_.config.record)); }
   void on_welcome(const Welcome& welcome);
   Credentials credentials(const PublicKey& server_exchange) const;
   void on_report(const Report& report);

@@ -40,7 +40,7 @@ void ModelServer::roll_back_to(Time time) {
 void ModelServer::handle_datagram(Time now, const Address& from, ByteView datagram) {
   if (!server_) return;
   now_ = now;
-  server_->handle_datagram(now, from, from, datagram);
+  server_->handle_datagram(now, from, from, datagram, pace_);
   server_->poll(now);
 }
 

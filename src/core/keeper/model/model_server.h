@@ -21,6 +21,7 @@ class ModelServer final : private Storage {
   void roll_back_to(Time time);
   // While it is, every write fails.
   void set_disk_failing(bool failing) { failing_ = failing; }
+  void set_pace(Pace pace) { pace_ = pace; }
   // For the next start.
   ServerConfig& config() { return config_; }
 
@@ -47,6 +48,7 @@ class ModelServer final : private Storage {
   Random random_;
   Time now_;
   bool failing_ = false;
+  Pace pace_ = Pace::kKeepingUp;
 
   Bytes meta_;
   std::vector<Bytes> rows_;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kCookiePeriod = 10s;
 constexpr Duration kIdleLifetime = 30s;
+constexpr Duration kWelcomesSavedFor = 20ms;
 constexpr size_t kMostOutsiders = 16'384;
 // Every member of the largest call may be connected, and from two addresses.
 constexpr size_t kMostPerRecord = 1024;
@@ -52,6 +53,13 @@ void Connections::on_hello(const Address& from, const Header& header, ByteView d
     ++context_.counters.malformed;
     return;
   }
+  // A Welcome costs little, but it brings an Enter, and this is the place to put that off.
+  if (context_.is_behind ||
+      (hello->can_wait &&
+       !welcomes_.take(context_.now, context_.config.limits.between_welcomes, kWelcomesSavedFor))) {
+    ++context_.counters.shed;
+    return;
+  }
   welcome_.cookie = cookie_for(from, hello->exchange, context_.now);
   context_.send(from, encode(Header{Type::kWelcome, header.connection}, welcome_));
 }
@@ -62,7 +70,8 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   Reader in(datagram.subspan(Header::kBytes));
   const auto enter = read_as<Enter>(in);
   const ConnectionId id = header.connection;
-  if (!in.ok() || id != id_of(enter.exchange)) return ++context_.counters.malformed, std::nullopt;
+  if (!in.ok() || id != id_of(enter.exchange, shard_of(id)))
+    return ++context_.counters.malformed, std::nullopt;
   if (enter.cookie != cookie_for(from, enter.exchange, context_.now) &&
       enter.cookie != cookie_for(from, enter.exchange, context_.now - kCookiePeriod)) {
     context_.send(from, encode(Header{Type::kReset, id}));
@@ -71,7 +80,8 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   if (Visitor* known = find(id)) {
     return known->address == from ? std::optional(Heard{*known, request_ = {}}) : std::nullopt;
   }
-  if (orders_[1].size() >= context_.config.limits.connections || !quotas_.take_handshake(source)) {
+  if (context_.is_behind || orders_[1].size() >= context_.config.limits.connections ||
+      !quotas_.take_handshake(source)) {
     return ++context_.counters.shed, std::nullopt;
   }
   const std::optional<Secret> agreed = suite.agree(exchange_secret_, enter.exchange);
@@ -80,7 +90,7 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   Opener opener(suite, secrets.to_server);
   const auto opened = opener.open(datagram, Header::kBytes + Enter::kBytes);
   std::optional<Credentials> shown = opened ? decode<Credentials>(opened->text) : std::nullopt;
-  if (!shown ||
+  if (!shown || shard_of(shown->record) != shard_of(id) ||
       !suite.verify(shown->identity, shown->signed_part(enter.exchange, welcome_.exchange),
                     shown->signature)) {
     return ++context_.counters.malformed, std::nullopt;
@@ -117,7 +127,8 @@ std::optional<Connections::Heard> Connections::on_request(const Address& from, c
   // A server that was frozen reads its socket before poll() has dropped what is idle.
   if (found == table_.end() || found->second.visitor.address != from ||
       found->second.heard + kIdleLifetime <= context_.now) {
-    context_.send(from, encode(Header{Type::kReset, header.connection}));
+    // Its Enter may have been put off, and to begin again would only add to the load.
+    if (!context_.is_behind) context_.send(from, encode(Header{Type::kReset, header.connection}));
     return std::nullopt;
   }
   Connection& connection = found->second;

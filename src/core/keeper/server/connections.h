@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <unordered_map>
 
 #include "core/keeper/server/quotas.h"
 #include "core/keeper/wire/channel.h"
@@ -17,6 +18,7 @@ struct Visitor {
   Holder holder;
   Duration round_trip{};
   std::optional<bool> has_true_passes;
+  Record* record = nullptr;  // once it has been found. It stays in memory while it has visitors
 };
 
 // A server's side of the handshake, and its table of connections. Those of outsiders, whom no
@@ -77,10 +79,12 @@ class Connections {
   Secret exchange_secret_;
   Secret cookie_secret_;
   Welcome welcome_;
-  std::map<ConnectionId, Connection> table_;
+  std::unordered_map<ConnectionId, Connection, SeededHash<ConnectionId>> table_{
+      0, SeededHash<ConnectionId>(context_.seed)};
   std::multimap<RecordId, ConnectionId> by_record_;
   std::array<Order, 2> orders_;  // of outsiders and of the admitted, the longest silent first
   std::multimap<BatchId, Held> held_;
+  RateLimit welcomes_;  // of those that can wait
   uint64_t sealed_ = 0;
   Request request_;  // the last one heard
 };

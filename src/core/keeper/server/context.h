@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/keeper/server/commons.h"
 #include "core/keeper/server/notary.h"
 #include "core/keeper/server/records.h"
 #include "core/keeper/server/server.h"
@@ -22,10 +23,15 @@ struct ServerContext {
   const ServerConfig config;
   const CipherSuite& suite = *config.suite;
   Server::Output& output;
+  const std::shared_ptr<Commons> commons =
+      config.commons ? config.commons : std::make_shared<Commons>();
+  const size_t shard = config.shard.value_or(0);
+  const uint64_t seed = suite.short_hash(config.entropy, {});  // of its hash tables
   Time now;
+  bool is_behind = false;  // see Pace
   const Time started = now;
   Journal journal;
-  Records records{suite, journal, now};
+  Records records{suite, journal, now, seed};
   const Notary notary{suite, config.secret};
   Runs runs{static_cast<uint8_t>(config.server)};
   Counters counters;

@@ -4,7 +4,7 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr size_t kPagesPerFetch = 16;
-constexpr size_t kMostJobs = 128;
+constexpr size_t kMostJobs = 512;  // more than one answer to a Follow names
 constexpr Duration kFetchAgainAfter = 250ms;
 constexpr size_t kMostUnwrittenBytes = 2'000'000;  // so that live calls' commits stay short
 

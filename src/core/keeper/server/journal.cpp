@@ -6,6 +6,7 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kRetryAfter = 500ms;
+constexpr size_t kLatestRows = 100'000;
 using Checksum = uint32_t;
 
 // The name is covered too, so that a blob in the wrong place is noticed.
@@ -44,7 +45,14 @@ RowId Journal::common_with(const Cursor& cursor) const {
   return std::min(cursor.row, found + 1 == runs.end() ? meta_.last : found[1].row);
 }
 
-RowId Journal::append(ByteView row) {
+std::optional<RecordId> Journal::record_of(RowId id) const {
+  const RowId age = meta_.last - id;
+  return age < latest_.size() ? std::optional(latest_[static_cast<size_t>(age)]) : std::nullopt;
+}
+
+RowId Journal::append(const RecordId& record, ByteView row) {
+  latest_.push_front(record);
+  if (latest_.size() > kLatestRows) latest_.pop_back();
   hurry();
   open_.rows.push_back(with_checksum(row, encode(++meta_.last)));
   open_bytes_ += row.size();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/crypto/cipher_suite.h"
 #include "core/keeper/server/storage.h"
 #include "core/keeper/wire/encoding.h"
@@ -73,7 +75,9 @@ class Journal {
   // The last row that is sure to be as it was then.
   RowId common_with(const Cursor& cursor) const;
 
-  RowId append(ByteView row);
+  RowId append(const RecordId& record, ByteView row);
+  // Of one of the latest rows, which spares a partner's question a read of the disk.
+  std::optional<RecordId> record_of(RowId id) const;
   // Puts a shorter one in the place of a row.
   void rewrite(RowId id, ByteView row, size_t freed);
   void save_head(const RecordId& record, ByteView head);
@@ -97,6 +101,7 @@ class Journal {
   BatchId durable_batch() const { return durable_; }
   RowId durable_row() const { return writing_ ? writing_->after : open_.after; }
   size_t unwritten_bytes() const { return open_bytes_; }
+  size_t unwritten_heads() const { return open_.heads.size(); }
   bool is_damaged() const { return damaged_; }
 
   void poll(Time now, Alarm& alarm);
@@ -117,6 +122,7 @@ class Journal {
   const CipherSuite& suite_;
   Storage& storage_;
   Meta meta_;
+  std::deque<RecordId> latest_;
   Batch open_;
   size_t open_bytes_ = 0;
   bool wanted_ = false;

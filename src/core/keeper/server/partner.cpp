@@ -56,7 +56,8 @@ void Partner::tell(const Cursor& asked) {
   Notices notices{asked, after, after, synced, journal.meta().last, true};
   std::set<RecordId> named;
   for (size_t sent = 1; notices.through < through;) {
-    const RecordId id = journal.row<Row>(notices.through + 1).record;
+    const std::optional<RecordId> known = journal.record_of(notices.through + 1);
+    const RecordId id = known ? *known : journal.row<Row>(notices.through + 1).record;
     const Record* record = named.contains(id) ? nullptr : context_.records.find(id, context_.now);
     if (record && notices.records.size() == Notices::kMost) {
       if (sent++ == kMostNoticesAtOnce) break;

@@ -10,7 +10,8 @@ constexpr size_t kClearBytes = Header::kBytes + 1;
 PartnerLink::PartnerLink(ServerContext& context, size_t partner)
     : context_(context),
       partner_(partner),
-      salt_(id_of(context.suite.derive(context.config.entropy, "keeper partner salt"))),
+      salt_(id_of(context.suite.derive(context.config.entropy, "keeper partner salt"),
+                  context.shard)),
       sealer_(context.suite, secret_for(context.config.server, partner, salt_), 0),
       challenge_(partner),
       heard_at_(context.now) {

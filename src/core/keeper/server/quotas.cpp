@@ -7,7 +7,7 @@ constexpr uint32_t kRations = 1 << 20;
 constexpr size_t kV6NetworkBytes = 7;  // a home or an office is given a /56
 constexpr Duration kBytesSavedFor = 30s;
 
-// One address gets about a twentieth of the server's thread.
+// One address gets about a twentieth of a core.
 constexpr Duration kHandshakeCost = 4ms;
 constexpr Duration kReadCost = 5ms;
 constexpr Duration kWorkSavedFor = 10s;
@@ -18,34 +18,42 @@ constexpr uint64_t kScarceBytesPerSecond = 4000;
 
 }  // namespace
 
-Quotas::Ration& Quotas::ration_of(const Address& source) {
+bool Quotas::take(const Address& source, RateLimit Commons::Ration::*ration, Duration cost,
+                  Duration burst) {
   const ByteView ip = source.ip;
   const ByteView network = is_ipv4(source) ? ip : ip.first(kV6NetworkBytes);
-  return rations_[context_.suite.short_hash(context_.config.entropy, network) % kRations];
+  const auto hash = static_cast<uint32_t>(context_.suite.short_hash(key_, network) % kRations);
+  Commons::Rations& rations = context_.commons->rations[hash % context_.commons->rations.size()];
+  const std::lock_guard lock(rations.mutex);
+  return (rations.by_hash[hash].*ration).take(context_.now, cost, burst);
 }
 
 Refusal Quotas::take_new_call(const Address& source) {
   const Limits& limits = context_.config.limits;
-  if (short_of_room_ || context_.journal.meta().records >= limits.records) {
+  uint64_t records = context_.journal.meta().records;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (shard != context_.shard) records += context_.commons->records[shard];
+  }
+  if (short_of_room_ || records >= limits.records) {
     return Refusal::kServerFull;
   }
   const Duration cost = Duration(1h) / limits.new_calls_per_hour;
-  const bool allowed = ration_of(source).calls.take(context_.now, cost, 1h - cost);
+  const bool allowed = take(source, &Commons::Ration::calls, cost, 1h - cost);
   return allowed ? Refusal::kNone : Refusal::kTooManyNewCalls;
 }
 
 bool Quotas::take_bytes(const Address& source, size_t bytes) {
   const uint64_t rate =
       short_of_room_ ? kScarceBytesPerSecond : context_.config.limits.bytes_per_second;
-  return ration_of(source).bytes.take(context_.now, Duration(1s) * bytes / rate, kBytesSavedFor);
+  return take(source, &Commons::Ration::bytes, Duration(1s) * bytes / rate, kBytesSavedFor);
 }
 
 bool Quotas::take_handshake(const Address& source) {
-  return ration_of(source).work.take(context_.now, kHandshakeCost, kWorkSavedFor);
+  return take(source, &Commons::Ration::work, kHandshakeCost, kWorkSavedFor);
 }
 
 bool Quotas::take_read(const Address& source) {
-  return ration_of(source).work.take(context_.now, kReadCost, kWorkSavedFor);
+  return take(source, &Commons::Ration::work, kReadCost, kWorkSavedFor);
 }
 
 bool Quotas::has_room_for_chat(const Record& record) const {

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <map>
-
-#include "core/base/rate_limit.h"
 #include "core/keeper/server/context.h"
 
 namespace lanternhall::keeper {
@@ -24,17 +21,12 @@ class Quotas {
   bool has_room(const Record& record, MemberId member) const;
 
  private:
-  struct Ration {
-    RateLimit calls;
-    RateLimit bytes;
-    RateLimit work;
-  };
-
-  Ration& ration_of(const Address& source);
+  bool take(const Address& source, RateLimit Commons::Ration::*ration, Duration cost,
+            Duration burst);
 
   ServerContext& context_;
   bool short_of_room_ = false;
-  std::map<uint32_t, Ration> rations_;  // by a hash, so that their number is bounded
+  Secret key_ = context_.suite.derive(context_.config.secret, "lanternhall 1 rations");
 };
 
 }  // namespace lanternhall::keeper

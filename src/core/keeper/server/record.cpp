@@ -23,7 +23,7 @@ void Record::replay(RowId id, const Row& row) {
 
 void Record::append_row(const Row& row) {
   const Bytes bytes = encode(row);
-  head_.through = journal_.append(bytes);
+  head_.through = journal_.append(id_, bytes);
   head_.bytes += bytes.size();
   batch_ = journal_.open_batch();
 }

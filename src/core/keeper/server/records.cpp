@@ -5,16 +5,17 @@ namespace {
 
 constexpr Duration kReviewEvery = 1min;
 // After a start, every review falls due at once. This spreads them among the commits.
-constexpr size_t kReviewsAtOnce = 64;
+constexpr size_t kReviewsAtOnce = 16;
 constexpr Duration kBetweenReviews = 5ms;
+constexpr size_t kMostUnwrittenHeads = 64;
 constexpr size_t kRowsExpiredAtOnce = 256;
 constexpr size_t kMostUnwrittenBytes =
     1'000'000;  // so that erasing keeps live calls' commits short
 
 }  // namespace
 
-Records::Records(const CipherSuite& suite, Journal& journal, Time now)
-    : suite_(suite), journal_(journal) {
+Records::Records(const CipherSuite& suite, Journal& journal, Time now, uint64_t seed)
+    : suite_(suite), journal_(journal), loaded_(0, SeededHash<RecordId>(seed)) {
   const RowId checkpoint = journal.meta().checkpoint;
   for (RowId id = checkpoint + 1; id <= journal.meta().last && !journal.is_damaged(); ++id) {
     const auto row = journal.row<Row>(id);
@@ -72,15 +73,16 @@ void Records::expire(uint32_t days, Time now, Alarm& alarm) {
 }
 
 void Records::poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use) {
+  if (now < review_at_) return alarm.no_later_than(review_at_);
   for (size_t n = 0; n < kReviewsAtOnce && !reviews_.empty() && reviews_.front().due <= now; ++n) {
+    review_at_ = now + kBetweenReviews;
+    if (journal_.unwritten_heads() >= kMostUnwrittenHeads) break;
     const RecordId id = reviews_.front().id;
     Loaded& loaded = loaded_.at(id);
     // The checkpoint waits for this, so a restart takes it up again.
-    if (now < erase_at_) break;
     if (loaded.record.head().erased < loaded.record.access().deleted_through() &&
         (journal_.unwritten_bytes() > kMostUnwrittenBytes || loaded.record.erase_deleted_text())) {
       loaded.saved_through = 0;
-      erase_at_ = now + kBetweenReviews;
       break;
     }
     reviews_.pop_front();

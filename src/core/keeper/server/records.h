@@ -2,8 +2,9 @@
 
 #include <deque>
 #include <functional>
-#include <map>
+#include <unordered_map>
 
+#include "core/base/shards.h"
 #include "core/keeper/server/record.h"
 
 namespace lanternhall::keeper {
@@ -13,7 +14,7 @@ namespace lanternhall::keeper {
 class Records {
  public:
   // Replays the journal.
-  Records(const CipherSuite& suite, Journal& journal, Time now);
+  Records(const CipherSuite& suite, Journal& journal, Time now, uint64_t seed);
 
   // Null if there is none. Both results are valid until poll().
   Record* find(const RecordId& id, Time now);
@@ -41,10 +42,10 @@ class Records {
 
   const CipherSuite& suite_;
   Journal& journal_;
-  std::map<RecordId, Loaded> loaded_;
+  std::unordered_map<RecordId, Loaded, SeededHash<RecordId>> loaded_;
   std::deque<Review> reviews_;
   Bytes scratch_;
-  Time erase_at_ = kLongAgo;
+  Time review_at_ = kLongAgo;
   Time expire_at_ = kLongAgo;
 };
 

@@ -1,6 +1,7 @@
 #include "core/keeper/server/server.h"
 
 #include <deque>
+#include <utility>
 
 #include "core/keeper/server/elections.h"
 #include "core/keeper/server/partner.h"
@@ -38,6 +39,7 @@ class Server::Parts {
     for (size_t index = 0; index < context.servers(); ++index) {
       if (index != config.server) partners_.emplace_back(context, index);
     }
+    share_with_other_shards();
   }
 
   void set_time(Time now) {
@@ -57,7 +59,9 @@ class Server::Parts {
   void on_datagram(const Address& from, const Address& source, ByteView datagram) {
     ++context.counters.datagrams;
     const std::optional<Header> header = header_of(datagram);
-    if (!header) return void(++context.counters.malformed);
+    if (!header || (context.config.shard && shard_of(header->connection) != context.shard))
+      return void(++context.counters.malformed);
+    learn_from_other_shards();
     if (header->type == Type::kPartner) return on_partner_datagram(*header, datagram);
     // What is said while the first batch is written is held back until then.
     if (condition() > Condition::kServing || !trusted_ || journal.meta().distrusted) return;
@@ -70,6 +74,8 @@ class Server::Parts {
   void poll() {
     alarm.clear();
     if (condition() > Condition::kServing) return;
+    share_with_other_shards();
+    learn_from_other_shards();
     for (Partner& partner : partners_) partner.poll(alarm);
     review_trust();
     if (!journal.meta().distrusted) elections_.poll(alarm);
@@ -92,6 +98,39 @@ class Server::Parts {
   Alarm alarm;
 
  private:
+  // Others read these with each datagram, so they are written only if they differ.
+  void share_with_other_shards() {
+    Commons& commons = *context.commons;
+    const Meta& meta = journal.meta();
+    if (auto& era = commons.eras[context.shard]; era != meta.era) era = meta.era;
+    if (auto& records = commons.records[context.shard]; records != meta.records)
+      records = meta.records;
+    if (meta.distrusted && !std::exchange(was_distrusted_, true)) commons.distrusted = true;
+  }
+
+  void learn_from_other_shards() {
+    for (const Run era : context.commons->eras) {
+      if (era <= context.era()) continue;
+      journal.commit_meta().era = era;
+      ++context.counters.times_forgotten;
+    }
+    if (context.commons->distrusted && !std::exchange(was_distrusted_, true))
+      journal.commit_meta().distrusted = true;
+  }
+
+  // A call that is under way needs neither to be created nor to be read from its start.
+  bool must_wait(const Visitor& visitor, const Request& request) {
+    if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
+        connections.held_replies() > kMostHeldReplies)
+      return true;
+    if (const auto* read = std::get_if<Read>(&request.body)) {
+      return (context.is_behind && read->after == 0 && !read->from) ||
+             !quotas.take_read(visitor.source);
+    }
+    const auto* ballot = std::get_if<Ballot>(&request.body);
+    return context.is_behind && ballot && ballot->purpose == Purpose::kCreate;
+  }
+
   void on_partner_datagram(const Header& header, ByteView datagram) {
     const size_t sender = PartnerLink::sender_of(datagram);
     for (Partner& partner : partners_) {
@@ -122,13 +161,17 @@ class Server::Parts {
     }
   }
 
+  Record* record_of(Visitor& visitor) {
+    if (!visitor.record) visitor.record = context.records.find(visitor.shown.record, context.now);
+    return visitor.record;
+  }
+
   void on_request(Visitor& visitor, const Request& request) {
     if (const auto* stance = std::get_if<Stance>(&request.body)) {
       return elections_.on_stance(visitor, *stance);
     }
-    if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
-        connections.held_replies() > kMostHeldReplies ||
-        (std::holds_alternative<Read>(request.body) && !quotas.take_read(visitor.source))) {
+    if (must_wait(visitor, request)) {
+      if (std::holds_alternative<Append>(request.body)) ++context.counters.shed_writes;
       return void(++context.counters.shed);
     }
     Report::Answer answer;
@@ -137,7 +180,7 @@ class Server::Parts {
     } else if (const auto* append = std::get_if<Append>(&request.body)) {
       answer = on_append(visitor, *append);
     }
-    const Record* record = context.records.find(visitor.shown.record, context.now);
+    const Record* record = record_of(visitor);
     if (const auto* read = std::get_if<Read>(&request.body)) {
       return desk_.answer_read(visitor, record, request.serial, *read);
     }
@@ -165,13 +208,13 @@ class Server::Parts {
     return true;
   }
 
-  Progress on_append(const Visitor& visitor, const Append& append) {
+  Progress on_append(Visitor& visitor, const Append& append) {
     using enum Progress::State;
     const Reign& reign = append.reign;
     if (append.certificate && !take_certificate(visitor, *append.certificate)) {
       return {reign, kOutbid};
     }
-    Record* record = context.records.find(visitor.shown.record, context.now);
+    Record* record = record_of(visitor);
     if (!record || record->certified() < reign) return {reign, kUnclaimed};
     if (record->certified() > reign) return {reign, kUnseated};
     const Promises::Host& host = record->promises().host;
@@ -192,6 +235,7 @@ class Server::Parts {
       record->write(append.previous, append.items);
     } else if (bytes > 0) {
       ++context.counters.shed;
+      ++context.counters.shed_writes;
     }
     if (const std::optional<Link> reached = record->reached()) return {reign, kFollows, *reached};
     for (Partner& partner : partners_) partner.copier().want(record->id(), host.base, std::nullopt);
@@ -204,6 +248,7 @@ class Server::Parts {
   std::deque<Partner> partners_;
   bool trusted_ = false;
   bool is_restored_ = false;
+  bool was_distrusted_ = false;  // in this run
 };
 
 Server::Server(const ServerConfig& config, Storage& storage, Output& output, Time now) {
@@ -217,7 +262,8 @@ Server::Server(const ServerConfig& config, Storage& storage, Output& output, Tim
 Server::~Server() = default;
 
 void Server::handle_datagram(Time now, const Address& from, const Address& source,
-                             ByteView datagram) {
+                             ByteView datagram, Pace pace) {
+  parts_->context.is_behind = pace == Pace::kBehind;
   parts_->set_time(now);
   parts_->on_datagram(from, source, datagram);
 }
@@ -237,6 +283,19 @@ Time Server::deadline() const { return parts_->alarm.due(); }
 void Server::set_short_of_room(bool is_short) { parts_->quotas.set_short_of_room(is_short); }
 
 Condition Server::condition() const { return parts_->condition(); }
+
+void Counters::add(const Counters& other) {
+  for (const auto counter :
+       {&Counters::datagrams, &Counters::malformed, &Counters::handshakes, &Counters::votes,
+        &Counters::objections, &Counters::certificates, &Counters::rows, &Counters::commits,
+        &Counters::failed_commits, &Counters::pages_read, &Counters::pages_copied,
+        &Counters::denied, &Counters::refused_calls, &Counters::shed, &Counters::shed_writes,
+        &Counters::records, &Counters::loaded_records, &Counters::connections,
+        &Counters::journal_bytes}) {
+    this->*counter += other.*counter;
+  }
+  times_forgotten = std::max(times_forgotten, other.times_forgotten);
+}
 
 Counters Server::counters() const {
   Counters counters = parts_->context.counters;

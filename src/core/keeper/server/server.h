@@ -3,15 +3,18 @@
 #include <memory>
 #include <vector>
 
+#include "core/base/shards.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/keeper/server/storage.h"
 #include "core/keeper/wire/encoding.h"
 
 namespace lanternhall::keeper {
 
+struct Commons;
+
 struct Limits {
   uint64_t records = 10'000'000;
-  size_t connections = 1'000'000;
+  size_t connections = 250'000;  // of one shard
   // Past this a call's host refuses chat. Joins and orders may use the reserve, and a moderator who
   // hosts may use it twice, so that a guest cannot fill a record beyond repair.
   uint64_t record_bytes = 64'000'000;
@@ -19,6 +22,9 @@ struct Limits {
   // What one address may use. A school or an office has many calls behind one.
   uint64_t new_calls_per_hour = 1200;
   uint64_t bytes_per_second = 512'000;
+  // After a restart a whole fleet connects again. A shard lets in those that can wait this far
+  // apart.
+  Duration between_welcomes = 250us;
   uint32_t chat_days = 0;  // after which the text of a line is erased. 0: never
 };
 
@@ -32,6 +38,10 @@ struct ServerConfig {
   // The operator's word that this disk is the best that is left, though it may lack something.
   bool restore = false;
   Limits limits;
+  // A server may be kShards of these, each with its own journal and entropy. All must be
+  // constructed before any is used.
+  std::optional<size_t> shard;
+  std::shared_ptr<Commons> commons;
 };
 
 // Totals since the server started, and what it holds now.
@@ -50,11 +60,15 @@ struct Counters {
   uint64_t denied = 0;         // requests of those who are banned or shut out
   uint64_t refused_calls = 0;  // new ones
   uint64_t shed = 0;           // requests that a full queue or a ration has put off
+  uint64_t shed_writes = 0;    // of those
   uint64_t times_forgotten = 0;
   uint64_t records = 0;
   uint64_t loaded_records = 0;
   uint64_t connections = 0;
   uint64_t journal_bytes = 0;
+
+  // Another shard's.
+  void add(const Counters& other);
 };
 
 enum class Condition : uint8_t {
@@ -82,7 +96,8 @@ class Server {
   ~Server();
 
   // `source` is where the sender really is, which for a page is not its address.
-  void handle_datagram(Time now, const Address& from, const Address& source, ByteView datagram);
+  void handle_datagram(Time now, const Address& from, const Address& source, ByteView datagram,
+                       Pace pace = Pace::kKeepingUp);
   void handle_write_done(Time now, bool durable);
   void poll(Time now);
   Time deadline() const;

@@ -14,7 +14,8 @@ Bytes Sealer::seal(Bytes datagram, ByteView text) {
   LANTERNHALL_REQUIRE(datagram.size() <= kMaxBytes);
   const std::span<uint8_t> whole(datagram);
   Writer(whole.subspan(clear - sizeof number)).fixed(number);
-  suite_->seal(key_, number, whole.first(clear), text, whole.subspan(clear));
+  TrafficKey key{secret_, {}};
+  suite_->seal(key, number, whole.first(clear), text, whole.subspan(clear));
   return datagram;
 }
 
@@ -25,7 +26,8 @@ std::optional<Opener::Opened> Opener::open(ByteView datagram, size_t clear) {
   if (in.remaining() < kTagBytes || !window_.is_fresh(opened.number)) return std::nullopt;
   const ByteView sealed = in.rest();
   opened.text.assign(sealed.begin(), sealed.end());
-  if (!suite_->open(key_, opened.number, datagram.first(clear + sizeof opened.number), opened.text))
+  TrafficKey key{secret_, {}};
+  if (!suite_->open(key, opened.number, datagram.first(clear + sizeof opened.number), opened.text))
     return std::nullopt;
   window_.record(opened.number);
   opened.text.resize(sealed.size() - kTagBytes);

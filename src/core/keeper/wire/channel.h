@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/shards.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/crypto/replay_window.h"
 #include "core/keeper/wire/encoding.h"
@@ -28,9 +29,12 @@ enum class Type : uint8_t {
 };
 
 enum class ConnectionId : uint64_t {};
-inline ConnectionId id_of(const PublicKey& exchange) {
-  return Reader(exchange).fixed<ConnectionId>();
+// Its lowest bits name a shard, so that a server can sort datagrams without opening them.
+inline ConnectionId id_of(const PublicKey& exchange, size_t shard) {
+  return ConnectionId{Reader(exchange).fixed<uint64_t>() / kShards * kShards + shard};
 }
+constexpr size_t shard_of(ConnectionId id) { return static_cast<uint64_t>(id) % kShards; }
+constexpr size_t shard_of(const RecordId& record) { return record[0] % kShards; }
 
 // What every datagram begins with.
 struct Header {
@@ -47,9 +51,10 @@ struct Header {
 
 struct Hello {
   PublicKey exchange{};
-  std::array<uint8_t, 192> padding{};
+  bool can_wait = false;  // the client has a quorum without this server
+  std::array<uint8_t, 191> padding{};
 
-  static void fields(auto& self, auto& codec) { codec.fixed(self.exchange, self.padding); }
+  static void fields(auto& self, auto& codec) { codec(self.exchange, self.can_wait, self.padding); }
 };
 
 struct Welcome {
@@ -80,19 +85,20 @@ struct Enter {
   static void fields(auto& self, auto& codec) { codec.fixed(self.exchange, self.cookie); }
 };
 
-// One direction of a connection. It adds a number and a tag to what it seals.
+// One direction of a connection. It adds a number and a tag to what it seals. It expands its key
+// for each datagram, which costs a server less than to fetch a kilobyte from memory.
 class Sealer {
  public:
   // A later sealer with the same secret must begin above every number that this one uses.
   Sealer(const CipherSuite& suite, const Secret& secret, uint64_t first_number)
-      : suite_(&suite), key_{secret, {}}, next_(first_number) {}
+      : suite_(&suite), secret_(secret), next_(first_number) {}
 
   // `datagram` is what goes before, in the clear.
   Bytes seal(Bytes datagram, ByteView text);
 
  private:
   const CipherSuite* suite_;
-  TrafficKey key_;
+  Secret secret_;
   uint64_t next_;
 };
 
@@ -103,14 +109,14 @@ class Opener {
     Bytes text;
   };
 
-  Opener(const CipherSuite& suite, const Secret& secret) : suite_(&suite), key_{secret, {}} {}
+  Opener(const CipherSuite& suite, const Secret& secret) : suite_(&suite), secret_(secret) {}
 
   // Nothing if it is forged or replayed. `clear` bytes come before the number.
   std::optional<Opened> open(ByteView datagram, size_t clear = Header::kBytes);
 
  private:
   const CipherSuite* suite_;
-  TrafficKey key_;
+  Secret secret_;
   ReplayWindow window_;
 };
 

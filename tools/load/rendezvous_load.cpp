@@ -1,7 +1,8 @@
 // Plays the anchors of many calls, and a stream of newcomers, against running rendezvous servers.
-// Each is the peers' own RendezvousClient. Prints one JSON line a second until it is killed.
+// Each is the peers' own RendezvousClient. Prints four JSON lines a second until it is killed,
+// and ends with an error at the first wrong answer. BLOCK is one of loopback addresses.
 //
-//   rendezvous_load CALLS JOINS_A_SECOND LOCAL_IP SERVER...
+//   rendezvous_load CALLS JOINS_A_SECOND BLOCK SERVER...
 
 #include <fmt/format.h>
 
@@ -12,7 +13,7 @@
 #include <utility>
 
 #include "core/rendezvous/client.h"
-#include "runtime/net/udp_socket.h"
+#include "homes.h"
 #include "runtime/os/entropy.h"
 
 namespace lanternhall {
@@ -22,16 +23,18 @@ using namespace rendezvous;
 
 constexpr size_t kNoteBytes = 200;  // a usual card, sealed
 constexpr size_t kSealedIdentityBytes = 160;
-constexpr size_t kNewcomerSockets = 16;
-constexpr size_t kSocketsForAnAnchor = 8;
 // Anchors start evenly over one refresh, and newcomers after that.
 constexpr Duration kWarmUp = kSlowRefresh;
-constexpr Duration kGiveUpAfter = 3s;
+constexpr Duration kGiveUpAfter = 2s;
+// People arrive together as a meeting begins, and a server lets only the first of those in
+// unchecked.
+constexpr uint64_t kArriveTogether = 4;
 
 // What a note says here, so that every answer can be checked.
 struct Note {
   uint64_t call = 0;
   uint64_t newcomer = 0;  // 0 for an anchor
+  uint64_t home = 0;
 };
 
 class NoDriver final : public Driver {
@@ -43,13 +46,13 @@ class NoDriver final : public Driver {
 
 class Load {
  public:
-  Load(uint64_t calls, double joins_a_second, const Address& local, std::vector<Address> servers)
-      : calls_(calls), mean_join_gap_(1e6 / joins_a_second) {
+  Load(uint64_t calls, double joins_a_second, uint32_t block, std::vector<Address> servers)
+      : calls_(calls),
+        mean_join_gap_(1e6 / joins_a_second),
+        homes_(loop_, block, [this](uint32_t home, const Address&, ByteView datagram) {
+          receive(home, datagram);
+        }) {
     context_.config.rendezvous = std::move(servers);
-    for (size_t i = 0; i < kAnchorsPerCall * kSocketsForAnAnchor + kNewcomerSockets; ++i) {
-      sockets_.emplace_back(buffers_, local,
-                            [this](const Address&, ByteView datagram) { receive(datagram); });
-    }
     arrivals_.set(started_);
     report_.set(started_ + kWarmUp + 2s);
   }
@@ -58,14 +61,12 @@ class Load {
 
  private:
   struct Member {
-    Member(Load& load, const Note& its_note, UdpSocket& its_socket)
+    Member(Load& load, const Note& its_note)
         : note(its_note),
-          socket(its_socket),
           client(load.context_, load.call_id(note.call), load.key_of(note.call)),
           timer(load.loop_, [&load, this] { load.poll(*this); }) {}
 
     Note note;
-    UdpSocket& socket;
     RendezvousClient client;
     Timer timer;
     std::vector<uint64_t> tokens;
@@ -100,14 +101,15 @@ class Load {
       refresh_context();
       const uint64_t call = anchors_.size() % calls_;
       const size_t rank = anchors_.size() / calls_;
-      UdpSocket& socket = sockets_[rank * kSocketsForAnAnchor + call % kSocketsForAnAnchor];
-      start(anchors_.emplace_back(*this, Note{call}, socket), {.anchor = true, .rank = rank});
+      start(anchors_.emplace_back(*this, Note{call, 0, anchors_.size()}),
+            {.anchor = true, .rank = rank});
     }
     while (next_join_ <= loop_.now()) {
       refresh_context();
-      const Note note{context_.random.below(calls_), ++joins_};
-      UdpSocket& socket = sockets_[sockets_.size() - 1 - joins_ % kNewcomerSockets];
-      Member& newcomer = newcomers_.try_emplace(joins_, *this, note, socket).first->second;
+      if (joins_ % kArriveTogether == 0) beginning_ = context_.random.below(calls_);
+      ++joins_;
+      const Note note{beginning_, joins_, all + joins_ % (Homes::kCount - all)};
+      Member& newcomer = newcomers_.try_emplace(joins_, *this, note).first->second;
       newcomer.arrived = next_join_;
       start(newcomer, {.seeking = true});
       next_join_ += scaled(1us, 0.5 - mean_join_gap_ * std::log1p(-context_.random.unit()));
@@ -128,34 +130,39 @@ class Load {
       std::array<uint8_t, kMaxBytes> buffer;
       Writer out(buffer);
       write(out, outgoing->request);
-      member.socket.send(outgoing->server, out.written());
-      ++requests_;
+      homes_.send(member.note.home, outgoing->server, out.written());
     }
     member.timer.set(member.client.deadline());
   }
 
-  Member* owner(uint64_t token) {
+  static void require(bool is_right) {
+    if (!is_right) throw std::runtime_error("a server gave a wrong answer");
+  }
+
+  Member* owner(uint64_t token, uint32_t home) {
     const auto found = by_token_.find(token);
-    return found == by_token_.end() ? nullptr : found->second;
+    if (found == by_token_.end()) return nullptr;
+    require(found->second->note.home == home);
+    return found->second;
   }
 
   Note checked(const Member& receiver, const Entry& entry) {
     const auto note = Reader(entry.note).fixed<Note>();
-    wrong_ += note.call != receiver.note.call;
+    require(note.call == receiver.note.call && entry.address.ip == homes_.address_of(note.home).ip);
     return note;
   }
 
-  void receive(ByteView datagram) {
+  void receive(uint32_t home, ByteView datagram) {
     context_.now = loop_.now();
     if (const auto introduction = read_introduction(datagram)) {
-      const Member* anchor = owner(introduction->token);
+      const Member* anchor = owner(introduction->token, home);
       if (anchor == nullptr || anchor->note.newcomer != 0) return;
       const auto newcomer = newcomers_.find(checked(*anchor, introduction->entry).newcomer);
       if (newcomer == newcomers_.end()) return;
       newcomer->second.introduced = true;
       finish_if_joined(newcomer->second);
     } else if (const auto reply = read_reply(datagram)) {
-      Member* member = owner(reply->token);
+      Member* member = owner(reply->token, home);
       if (member == nullptr) return;
       member->client.on_reply(member->client.server_of(reply->token).value_or(0), *reply);
       member->timer.set(member->client.deadline());
@@ -164,17 +171,20 @@ class Load {
       }
       finish_if_joined(*member);
     } else {
-      ++wrong_;
+      require(false);
     }
   }
 
   // A join takes both halves of a hole punch: the newcomer knows an anchor, and an anchor knows it.
   void finish_if_joined(Member& member) {
-    if (member.listed && member.introduced) finish(member);
+    if (!member.listed || !member.introduced) return;
+    const Duration took = loop_.now() - member.arrived;
+    if (took >= kGiveUpAfter) return;
+    joins_ms_.push_back(to_ms(took));
+    finish(member);
   }
 
   void finish(Member& newcomer) {
-    join_us_.push_back((loop_.now() - newcomer.arrived).count());
     for (const uint64_t token : newcomer.tokens) by_token_.erase(token);
     newcomers_.erase(uint64_t{newcomer.note.newcomer});
   }
@@ -186,13 +196,10 @@ class Load {
       if (loop_.now() - oldest.arrived < kGiveUpAfter) break;
       finish(oldest);
     }
-    fmt::print(R"({{"requests":{},"wrong":{},"failed":{},"join_us":[{}]}})"
-               "\n",
-               std::exchange(requests_, 0), std::exchange(wrong_, 0), failed,
-               fmt::join(join_us_, ","));
+    fmt::print("{{\"failed\":{},\"joins_ms\":[{:.2f}]}}\n", failed, fmt::join(joins_ms_, ","));
     std::fflush(stdout);
-    join_us_.clear();
-    report_.set(loop_.now() + 1s);
+    joins_ms_.clear();
+    report_.set(loop_.now() + 250ms);
   }
 
   uint64_t calls_;
@@ -207,17 +214,15 @@ class Load {
                    Random(Reader(random_secret()).fixed<uint64_t>())};
   uint64_t fleet_ = context_.random.next();        // keeps apart the calls of several processes
   std::unordered_map<uint64_t, SigningKey> keys_;  // by call
-  UdpBuffers buffers_{loop_};
-  std::deque<UdpSocket> sockets_;
+  Homes homes_;
   std::deque<Member> anchors_;
   std::map<uint64_t, Member> newcomers_;
   std::unordered_map<uint64_t, Member*> by_token_;
   Timer arrivals_{loop_, [this] { admit_arrivals(); }};
   Timer report_{loop_, [this] { report(); }};
   uint64_t joins_ = 0;
-  uint64_t requests_ = 0;
-  uint64_t wrong_ = 0;
-  std::vector<int64_t> join_us_;
+  uint64_t beginning_ = 0;  // the call that newcomers are coming to
+  std::vector<double> joins_ms_;
 };
 
 }  // namespace
@@ -225,13 +230,11 @@ class Load {
 
 int main(int count, char** words) try {
   using namespace lanternhall;
-  if (count < 5) throw std::runtime_error("takes CALLS JOINS_A_SECOND LOCAL_IP SERVER...");
+  if (count < 5) throw std::runtime_error("takes CALLS JOINS_A_SECOND BLOCK SERVER...");
   std::vector<Address> servers;
   for (const char* server : std::span(words + 4, count - 4))
     servers.push_back(parse_address(server));
-  Load(std::stoul(words[1]), std::stod(words[2]), parse_address(words[3] + std::string(":0")),
-       std::move(servers))
-      .run();
+  Load(std::stoul(words[1]), std::stod(words[2]), std::stoul(words[3]), std::move(servers)).run();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "rendezvous_load: %s\n", error.what());
   return 1;

@@ -1,4 +1,0 @@
-.PHONY: bench-keeper
-
-bench-keeper: everything
-	$(call benchmark,keeper)

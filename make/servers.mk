@@ -1,0 +1,4 @@
+.PHONY: bench-servers
+
+bench-servers: everything
+	$(call benchmark,servers)

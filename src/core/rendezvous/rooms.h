@@ -1,0 +1,140 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <list>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "core/base/rate_limit.h"
+#include "core/base/shards.h"
+#include "core/rendezvous/protocol.h"
+
+// What a rendezvous server holds, and when it is full.
+namespace lanternhall::rendezvous {
+
+// A signature that is yet to be checked.
+struct Claim {
+  uint64_t cookie = 0;
+  Signature signature{};
+};
+
+struct Slot {
+  Time expires = kLongAgo;
+  uint64_t token = 0;
+  Address address;
+  bool anchor = false;
+  bool introduced = true;  // to its room, as a new anchor
+  Bytes note;
+  Bytes sealed_identity;  // empty in the room of earlier releases
+  // With one, its room neither lists it nor tells it of anyone. Other rooms may, since anyone can
+  // have that by opening a room of its own.
+  std::unique_ptr<Claim> claim;
+
+  bool is_listed(Time now) const { return expires > now && !claim; }
+};
+
+using RoomKey = std::optional<PublicKey>;
+
+struct Room {
+  CallId call{};
+  RoomKey key;
+  bool is_visitors = false;
+  std::list<Room>::iterator age;                   // among its shard's
+  std::list<Room*>::iterator place;                // among its call's
+  std::optional<std::list<Room*>::iterator> turn;  // among those that never had an anchor
+  Time stored_at;
+  std::optional<std::pair<Address, uint64_t>> kept_for;  // and its token, until anyone is stored
+  RateLimit introductions;
+  RateLimit unchecked;  // of those
+  std::array<Slot, kEntriesPerCall> slots;
+};
+
+struct Call {
+  std::list<Room*> rooms;  // oldest first
+  size_t own_rooms = 0;    // those that are no visitor's
+  RateLimit crossings;     // from one room to another
+};
+
+inline RoomKey key_of(const Request& request) {
+  return request.warrant ? RoomKey(request.warrant->key) : std::nullopt;
+}
+
+inline Warrant::Wish wish_of(const Request& request) {
+  return request.warrant ? request.warrant->wish : Warrant::Wish::kPlace;
+}
+
+inline bool is_visit(const Request& request) { return wish_of(request) == Warrant::Wish::kVisit; }
+
+// Whatever concerns a call needs a Hold on its shard.
+class Rooms {
+ public:
+  class Hold {
+   public:
+    Hold(Rooms& rooms, size_t shard);
+    Hold(const Hold&) = delete;
+    ~Hold();
+
+    // Takes every shard if the request may need others: a call changes its id with its invite, and
+    // a full server looks for room anywhere. Nothing that was found before stays valid.
+    void widen_for(const Request& request);
+
+    // These need widen_for() first.
+    bool is_full_for(const Request& request) const;
+    // A server cannot tell a member that has missed an invite from a stranger, so on a full server
+    // those who wait at a call's door take turns in the rooms that no anchor needs.
+    Room* room_to_take_over(const Request& request) const;
+
+   private:
+    Rooms& rooms_;
+    size_t first_;
+    size_t end_;
+    // As they were when it was decided which shards to take.
+    bool has_all_calls_ = false;
+    bool has_all_rooms_ = false;
+    bool has_all_visitors_ = false;
+  };
+
+  Rooms(size_t shards, size_t max_calls, uint64_t seed);
+
+  size_t calls_held() const { return calls_held_; }
+
+  Call* find_call(const CallId& call);
+  Room* find(const CallId& call, const RoomKey& key);
+  // `waits`: it may be taken over until it has had an anchor.
+  Room& open(const Request& request, bool waits);
+  void close(Room& room);
+  void renew(Room& room, Time now, bool by_anchor);
+  void expire(size_t shard, Time now, size_t most);
+  void note_move(const CallId& from, const CallId& to);
+  // False if it is known already, since a call's members keep asking.
+  bool note_refusal(const CallId& call);
+
+ private:
+  struct Shard {
+    explicit Shard(uint64_t seed) : calls(0, SeededHash<CallId>(seed)) {}
+
+    Mutex mutex;
+    std::list<Room> rooms;     // least recently stored first
+    std::list<Room*> waiting;  // those that never had an anchor, oldest first
+    std::unordered_map<CallId, Call, SeededHash<CallId>> calls;
+    // Those that were not their call's first.
+    std::map<std::pair<CallId, RoomKey>, Room*> later_rooms;
+    std::set<CallId> refused;
+    std::map<CallId, CallId> moved_to;
+  };
+
+  Shard& shard_of(const CallId& call) { return shards_[call[kShardByte] % shards_.size()]; }
+  // Under that id or a later one. A member that has missed a new invite calls under the old id.
+  bool is_held(CallId id);
+  void end_turn(Room& room);
+
+  size_t max_calls_;
+  std::deque<Shard> shards_;
+  std::atomic<size_t> calls_held_ = 0;  // those that have a room of their own
+  std::atomic<size_t> own_rooms_ = 0;
+  std::atomic<size_t> visitors_rooms_ = 0;
+};
+
+}  // namespace lanternhall::rendezvous

@@ -1,0 +1,115 @@
+#include <gmock/gmock.h>
+
+#include "core/keeper/server/commons.h"
+#include "core/keeper/wire/channel.h"
+#include "keeper/bed.h"
+
+// What lets a server carry many calls: its shards, and whom it puts off.
+namespace lanternhall::keeper::testing {
+namespace {
+
+// Each bed plays one shard of the same servers.
+struct Shard {
+  Shard(size_t servers, uint8_t number) : bed(servers) {
+    ClientConfig config = bed.config_of(1);
+    config.record[0] = number;
+    host = &bed.add(config);
+    for (size_t server = 0; server < servers; ++server) {
+      bed.server(server).config().shard = number;
+      bed.restart(server);
+    }
+    EXPECT_TRUE(host->create());
+    bed.run_for(2s);
+  }
+
+  void restart(const std::shared_ptr<Commons>& commons, bool loses_a_write) {
+    const Time backup = bed.now;
+    EXPECT_TRUE(host->say("one"));
+    bed.run_for(2s);
+    bed.server().config().commons = commons;
+    bed.restart(0, loses_a_write ? backup : kNever);
+  }
+
+  Bed bed;
+  Member* host = nullptr;
+};
+
+TEST(Shards, OfALoneServerAllLearnThatOneHasForgotten) {
+  const auto commons = std::make_shared<Commons>();
+  Shard exposed(1, 1);
+  Shard other(1, 2);
+  other.restart(commons, false);
+  ASSERT_TRUE(other.host->say("two"));
+  exposed.restart(commons, true);
+  exposed.bed.run_for(3s);
+  other.bed.run_for(3s);
+  EXPECT_EQ(other.host->client.office(), Office::kUnseated);
+}
+
+TEST(Shards, AreNotVouchedForOnceOneHasFoundTheDiskOld) {
+  const auto commons = std::make_shared<Commons>();
+  Shard exposed(3, 1);
+  Shard other(3, 2);
+  for (Shard* shard : {&exposed, &other}) {
+    shard->restart(commons, shard == &exposed);
+    shard->bed.server(2).stop();
+    shard->bed.run_for(10s);
+    EXPECT_FALSE(shard->bed.serves(0));
+  }
+  other.bed.restart(2);
+  EXPECT_TRUE(other.bed.run_until([&] { return other.bed.serves(0); }));
+}
+
+TEST(AServerThatIsBehind, StoresWritesAndElectsDeputiesButPutsNewcomersOff) {
+  Bed bed(1);
+  Member& ada = bed.add(1);
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(ada.create() && ada.say("joins", {Change::admit(bo.id())}) && bo.look() && bo.read());
+  bed.server().set_pace(Pace::kBehind);
+  EXPECT_TRUE(ada.say("one"));
+  ada.is_up = false;
+  bo.commit = bo.last();
+  EXPECT_TRUE(bo.host() && bo.say("two"));
+  Member& late = bed.add(3);
+  EXPECT_FALSE(late.look());
+  bed.server().set_pace(Pace::kKeepingUp);
+  EXPECT_TRUE(late.look());
+  EXPECT_EQ(bed.counters().shed_writes, 0);
+}
+
+TEST(AReturningServer, IsCalledSeldomByAHostWithAQuorumAndAtOnceByOneWithout) {
+  Bed bed(3);
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  bed.set_cut(ada.address, Bed::address_of(0));
+  bed.run_for(15s);
+  std::vector<bool> can_wait;
+  bed.tap = [&](const Address& /*from*/, const Address& /*to*/, ByteView datagram) {
+    if (header_of(datagram).value_or(Header{}).type == Type::kHello)
+      can_wait.push_back(
+          decode<Hello>(datagram.subspan(Header::kBytes)).value_or(Hello{}).can_wait);
+    return true;
+  };
+  bed.run_for(1min);
+  EXPECT_THAT(can_wait, ::testing::Each(true));
+  EXPECT_LE(can_wait.size(), 30);
+  bed.heal();
+  bed.server(1).stop();
+  const Time began = bed.now;
+  EXPECT_TRUE(ada.say("one"));
+  EXPECT_LT(bed.now - began, 2s);
+}
+
+TEST(AnIdleHost, StaysConfirmedWhicheverServerDies) {
+  for (size_t dead = 0; dead < kMaxServers; ++dead) {
+    Bed bed(3);
+    Member& ada = bed.add(1);
+    ASSERT_TRUE(ada.create());
+    bed.run_for(5500ms);
+    bed.server(dead).stop();
+    EXPECT_FALSE(bed.run_until([&] { return bed.now - ada.client.confirmed_at() > 1300ms; }));
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::keeper::testing

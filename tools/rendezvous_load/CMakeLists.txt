@@ -1,4 +1,0 @@
-add_executable(rendezvous_load main.cpp)
-target_compile_options(rendezvous_load PRIVATE ${lanternhall_warnings})
-target_link_libraries(rendezvous_load PRIVATE lanternhall_runtime)
-set_target_properties(rendezvous_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
