@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from tests.outside.trials import (duties, figures, histories, inputs, invites, kicks, limits,
-                                  lives, meetings, moderators, order, outages, paths, senders,
-                                  wire)
+from tests.outside.trials import (door, duties, figures, histories, inputs, invites, kicks,
+                                  limits, lives, meetings, moderators, order, outages, paths,
+                                  senders, wire)
 from tests.outside.trials.fault import (Fault, clear_text, forgotten, hasty_sleep, lax_invite,
                                         leaked_invite, lost_identity, option, printed, read_as,
                                         without_field)
@@ -40,6 +40,8 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(moderators.stand_in, read_as("di was let promote", b'"promote"', b'"unmute"')),
     Trial(moderators.stand_in_for_the_dead, printed("too soon", "bo", 0, kind="leave"), False),
     Trial(moderators.leaving_escapes_nothing, read_as("troll got in", b'"kick"', b'"mute"')),
+    Trial(door.lobby_outlasts_its_host, read_as("past the door", b'"lobby"', b'"open"'), False),
+    Trial(door.stranger_comes_first, read_as("past the door", b'"lobby"', b'"open"'), False),
     Trial(order.one_queue_of_hands, printed("another queue", "late", 0, event="meeting"), False),
     Trial(order.missed_mute_of_all, read_as("escaped the mute", b'"mute_all"', b'"hand"'), False),
     Trial(order.limits_outlast_hosts, read_as("let chat", b'"moderators"', b'"everyone"'), False),
@@ -81,12 +83,13 @@ TRIALS = {trial.play.__name__: trial for trial in (
 OF_MEMBERS = {
     histories.empty_companion, meetings.too_few_survivors, outages.full_disk_never_counts,
     outages.full_disk, outages.restarted_rendezvous, outages.spare_rendezvous,
-    duties.replaced_voter, duties.lost_region,
+    duties.replaced_voter, duties.lost_region, kicks.host_dies_after_kicks,
 }
 OF_BOTH = {
     histories.right_disk, histories.old_disk_in_company, histories.old_disk_alone,
     histories.forked_call, meetings.next_meeting, meetings.kick_by_the_last_leaver,
-    order.one_queue_of_hands, order.end_for_all,
+    order.one_queue_of_hands, order.end_for_all, door.lobby_outlasts_its_host,
+    door.stranger_comes_first, invites.invite_after_host_dies,
 }
 
 

@@ -64,7 +64,8 @@ def invite_after_kicking_host(stage: Stage) -> None:
 def invite_after_host_dies(stage: Stage) -> None:
     """The same when the host dies as it acknowledges, and the kicked member was frozen."""
     ada, *rest, eve = stage.call("ada", "bo", "cy", "di", "fay", "eve")
-    wait("five vote", lambda: sum(each.stats()["voter"] for each in (ada, *rest, eve)) == 5)
+    if stage.council == "members":
+        wait("five vote", lambda: sum(each.stats()["voter"] for each in (ada, *rest, eve)) == 5)
     eve.process.send_signal(signal.SIGSTOP)
     ada.do("kick", target="eve")
     ada.do("replace_invite")

@@ -57,8 +57,10 @@ def returning_members(stage: Stage) -> None:
     assert_whole([ada, cyril, bo])
     for peer in (cyril, bo, ada):
         peer.leave()
-    stage.start("ada")
-    assert stage.invite != invite, "the folder of a run that left resumed a call that was over"
+    stage.start("ada").leave()
+    assert stage.invite == invite, "it did not return to a call that everyone had left"
+    stage.start("ada", state_dir=stage.folder / "new")
+    assert stage.invite != invite, "a new folder did not begin a new call"
 
 
 def switched_off(stage: Stage) -> None:

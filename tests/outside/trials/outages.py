@@ -84,7 +84,9 @@ def spare_rendezvous(stage: Stage) -> None:
     """Whichever one of three servers is left, it admits newcomers."""
     addresses = [f"127.0.0.1:{port}" for port in (7101, 7102, 7103)]
     servers = [stage.rendezvous(each) for each in addresses]
-    peers = [stage.start("ada", ",".join(addresses))]
+    peers = [stage.start("ada", ",".join(addresses)), stage.join("bo")]
+    wait("both vote", lambda: all(each.stats()["voter"] for each in peers))
+    assert_whole(peers)
     for number, address in enumerate(addresses):
         for server in servers:
             server.kill()
