@@ -34,7 +34,7 @@ It does not model letters or timing.
 
 ## Smaller choices
 
-- A name is not checked until the join. Refusing a taken name in the lobby would tell a stranger who is inside.
+- A member's name is not refused until the join, or a stranger could ask who is inside. So an admission holds only for the name that the moderator saw. Two cannot wait under one name.
 - A refusal holds for one run. If it held for the identity, a slip of the mouse would need an undo, and a pest has new identities anyway.
 - The keeper is not told of an admission, only of the join. Otherwise someone whose admission had lapsed could read there while the ledger had it wait.
 - A stand-in may admit. Otherwise a meeting without its chair could take no newcomer after any kick.
@@ -44,3 +44,5 @@ It does not model letters or timing.
 
 - Any ban used to make strangers suspect until they showed a code. With the door open again there is none to show, so only bans that the log lacks count now.
 - Members' letters first failed to say that their senders were inside. Strangers said `waiting` on the keeper's word and were never listed. The search showed it in 54 of 600 calls.
+- They also failed to say so after a whole call had restarted, since the servers kept the older sealed identities: 3 of 2,500 calls.
+- Knocking at a random member, ever more slowly, kept a returning member out for 6 s while dead runs were still listed. One that has not been tried is now tried at once.

@@ -55,7 +55,8 @@ class CallObserver::Parts {
         if (call.members[seat].disconnected || call.members[kicked].shunned)
           call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
       }
-      const bool shunned = call.now < call.members[seat].shunned_until;
+      const bool shunned =
+          call.now < call.members[seat].shunned_until && !call.members[seat].outside;
       if (shunned == call.members[seat].shunned) continue;
       if (shunned && call.members[seat].local)
         ++call.results.excused["owed no media or host, since its kick waits to be saved"];

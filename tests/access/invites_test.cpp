@@ -253,6 +253,7 @@ TEST_F(ClosedDoor, ShowsNoAddressForAnyInviteThatWasEverPassedOn) {
     count_addresses_given_to(stranger);
     call.run_for(20s);
     EXPECT_EQ(stranger.state(), PeerState::kWaiting);
+    stranger.leave();
     EXPECT_THAT(stranger.disk.records, IsEmpty());
   }
   EXPECT_EQ(leaks, 0);
@@ -305,6 +306,45 @@ TEST_F(ClosedDoor, PartsTwoStrangersWhoMetBeforeAnyMemberCame) {
   EXPECT_TRUE(guest.connects(2s));
   call.run_for(30s);
   EXPECT_EQ(leaks, 0);
+}
+
+TEST_F(ClosedDoor, TellsOneWhoWaitsThatTheInviteWasReplaced) {
+  gather(2);
+  order(RequestKind::kDoor, "lobby");
+  Device& stranger = stranger_with(first);
+  call.run_for(3s);
+  replace();
+  EXPECT_TRUE(stranger.stops(3s));
+  EXPECT_THAT(stranger.turned_away, HasSubstr("the invite was replaced"));
+}
+
+TEST_F(ClosedDoor, ListsEachNameOnceAndDoesNotSayWhichAreInside) {
+  gather(2);
+  order(RequestKind::kDoor, "lobby");
+  const auto come_as = [&](const std::string& name) -> Device& {
+    Device& device = call.add(name);
+    device.invite = first;
+    device.start();
+    call.run_for(4s);
+    return device;
+  };
+  EXPECT_EQ(come_as("m1").state(), PeerState::kWaiting);
+  EXPECT_THAT(come_as("m1").turned_away, HasSubstr("someone else who is waiting"));
+}
+
+TEST_F(ClosedDoor, AdmitsOnlyUnderTheNameThatTheModeratorSaw) {
+  gather(2);
+  order(RequestKind::kDoor, "lobby");
+  Device& stranger = stranger_with(first);
+  call.run_for(3s);
+  stranger.kill();
+  order(RequestKind::kAdmit, stranger.name);
+  stranger.name = "rude";
+  stranger.start();
+  EXPECT_FALSE(stranger.connects());
+  EXPECT_EQ(stranger.state(), PeerState::kWaiting);
+  order(RequestKind::kAdmit, "rude");
+  EXPECT_TRUE(stranger.connects());
 }
 
 TEST_F(ClosedDoor, ForgetsAnAdmissionThatWasNotUsedInItsMeeting) {

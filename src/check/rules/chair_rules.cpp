@@ -29,7 +29,7 @@ void ChairRules::on_started(Seat seat) {
 
 bool ChairRules::is_outside(Seat seat) const {
   const SeatState& state = seats_[seat];
-  return !state.has_joined && (state.is_kept_out || state.has_waited);
+  return !state.has_joined && (state.is_kept_out || (state.has_waited && has_had_lobby_));
 }
 
 void ChairRules::on_event(Seat seat, const Event& event) {
@@ -40,8 +40,7 @@ void ChairRules::on_event(Seat seat, const Event& event) {
     for (uint64_t index = gone->first; index <= gone->last; ++index) on_applied(seat, {index});
   } else if (const auto* changed = std::get_if<StateChanged>(&event)) {
     state.has_connected |= changed->state == PeerState::kConnected;
-    state.says_it_waits = changed->state == PeerState::kWaiting;
-    state.has_waited |= state.says_it_waits && has_had_lobby_;
+    state.has_waited |= changed->state == PeerState::kWaiting;
   } else if (const auto* meeting = std::get_if<MeetingState>(&event)) {
     on_received(seat, "the meeting's state");
     state.hands = meeting->hands;
@@ -110,8 +109,6 @@ void ChairRules::on_datagram(Seat seat, Seat from) {
 void ChairRules::tick() {
   for (Seat seat = 0; seat < call_.seats(); ++seat) {
     SeatState& state = seats_[seat];
-    // The keeper may know of the door before any member has applied it.
-    state.has_waited |= state.says_it_waits && has_had_lobby_;
     const Member& member = call_.members[seat];
     if (!member.local || !member.live() || !state.has_connected || state.last_index == 0 ||
         state.last_index > followed_)

@@ -34,7 +34,6 @@ class ChairRules {
     bool is_admitted = false;
     // The rest are of its present run.
     bool is_kept_out = false;  // ever since it began
-    bool says_it_waits = false;
     bool has_waited = false;
     // A member who knew nothing of the closed door may have met it.
     bool may_know_addresses = false;

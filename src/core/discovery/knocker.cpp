@@ -1,5 +1,6 @@
 #include "core/discovery/knocker.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace lanternhall::discovery {
@@ -9,6 +10,7 @@ constexpr Duration kSoonestKnock = 150ms;
 // A full lobby's knocks and answers then leave a third of a server's letters to returning members.
 constexpr Duration kSlowestKnock = 2500ms;
 constexpr int kMostDoublings = 5;
+constexpr size_t kKnocksRemembered = 32;
 // Longer than a seeker ever waits between two requests.
 constexpr Duration kClosedFor = 5s;
 
@@ -25,29 +27,42 @@ void Knocker::on_listed(const Letters::Envelope& envelope, const LetterBody& sea
   if (!sealed_identity.is_inside || letters_.is_kicked(sealed_identity.key)) return;
   if (!context_.config.invite_code && !letters_.holds_own_code(sealed_identity))
     found_closed_at_ = context_.now;
-  listed_.push_back(envelope);
+  listed_.push_back({envelope, sealed_identity.boot});
 }
 
-// Any of them may have died since it was listed.
+int Knocker::vain_knocks_at(const Listed& member) const {
+  return static_cast<int>(std::ranges::count(unanswered_, member.run));
+}
+
+// Any of them may have died since it was listed, so one that has not been tried is tried at once.
 void Knocker::on_reply(bool seeking) {
   if (listed_.empty()) return;
   inside_ = std::exchange(listed_, {});
-  if (!seeking || !is_outside() || context_.now < next_knock_) return;
-  letters_.knock(inside_[context_.random.below(inside_.size())]);
-  next_knock_ = context_.now + std::min(kSoonestKnock * (1 << unanswered_), kSlowestKnock);
-  unanswered_ = std::min(unanswered_ + 1, kMostDoublings);
+  if (!seeking || !is_outside()) return;
+  const Listed* next = &inside_[context_.random.below(inside_.size())];
+  for (const Listed& member : inside_) {
+    if (vain_knocks_at(member) < vain_knocks_at(*next)) next = &member;
+  }
+  const Duration retry = kSoonestKnock * (1 << std::min(vain_knocks_at(*next), kMostDoublings));
+  const bool is_listed = is_told_to_wait_ && unanswered_.empty();
+  if (context_.now - knocked_at_ < (is_listed ? kSlowestKnock : std::min(retry, kSlowestKnock)))
+    return;
+  letters_.knock(next->envelope);
+  knocked_at_ = context_.now;
+  if (unanswered_.size() == kKnocksRemembered) unanswered_.erase(unanswered_.begin());
+  unanswered_.push_back(next->run);
 }
 
 void Knocker::on_answer(const LetterBody& letter) {
   const bool must_wait = letter.kind == LetterBody::Kind::kMustWait;
   if (!must_wait && letter.kind != LetterBody::Kind::kOffer) return;
-  if (std::exchange(unanswered_, 0) > 0 || !must_wait)
-    next_knock_ = context_.now + (must_wait ? kSlowestKnock : kSoonestKnock);
+  is_told_to_wait_ = must_wait;
+  unanswered_.clear();
 }
 
 void Knocker::on_left() {
   if (!is_outside()) return;
-  for (const Letters::Envelope& member : inside_) letters_.say_goodbye(member);
+  for (const Listed& member : inside_) letters_.say_goodbye(member.envelope);
 }
 
 }  // namespace lanternhall::discovery

@@ -22,14 +22,22 @@ class Knocker {
   void on_left();
 
  private:
+  struct Listed {
+    Letters::Envelope envelope;
+    BootId run;
+  };
+
+  int vain_knocks_at(const Listed& member) const;
+
   Context& context_;
   const link::Directory& directory_;
   Letters& letters_;
-  std::vector<Letters::Envelope> listed_;  // those inside, in the reply that is being read
-  std::vector<Letters::Envelope> inside_;  // in the last reply that had any
+  std::vector<Listed> listed_;  // those inside, in the reply that is being read
+  std::vector<Listed> inside_;  // in the last reply that had any
   Time found_closed_at_ = kLongAgo;
-  Time next_knock_ = kLongAgo;
-  int unanswered_ = 0;
+  Time knocked_at_ = kLongAgo;
+  std::vector<BootId> unanswered_;  // the latest knocks since any answer
+  bool is_told_to_wait_ = false;    // in answer to one
 };
 
 }  // namespace lanternhall::discovery

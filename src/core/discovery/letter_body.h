@@ -19,6 +19,7 @@ struct LetterBody {
     kMustWait,
     kLocked,
     kLobbyFull,
+    kNameWaits,
     kTurnedAway,
   };
 

@@ -21,6 +21,8 @@ std::optional<Rejection::Why> rejection_in(Kind kind) {
       return Rejection::Why::kLocked;
     case Kind::kLobbyFull:
       return Rejection::Why::kLobbyFull;
+    case Kind::kNameWaits:
+      return Rejection::Why::kNameWaits;
     case Kind::kTurnedAway:
       return Rejection::Why::kTurnedAway;
     default:
@@ -125,11 +127,16 @@ void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_ide
   }
 }
 
-Kind Letters::answer_for(const control::Seat& run) const {
+Kind Letters::answer_for(const control::Seat& run, std::string_view name) const {
   const DoorTable& door = directory_.guests().door;
   if (std::ranges::count(door.turned_away, run) > 0) return Kind::kTurnedAway;
   if (door.state == DoorState::kLocked) return Kind::kLocked;
-  const bool has_place = !door.lobby_is_full || std::ranges::count(door.waiting, run.member) > 0;
+  // A member's name is refused only at the join, or a stranger could ask who is inside.
+  bool has_place = !door.lobby_is_full;
+  for (const MeetingState::Visitor& visitor : door.waiting) {
+    if (visitor.name == name && visitor.id != run.member) return Kind::kNameWaits;
+    has_place |= visitor.id == run.member;
+  }
   return has_place ? Kind::kMustWait : Kind::kLobbyFull;
 }
 
@@ -144,7 +151,7 @@ void Letters::attend_to(Caller& caller) {
   const Time since = calling_since(caller.envelope);
   if (guests.door.state == DoorState::kOpen || guests.kicks_known_at < since) return;
   const control::Seat run{sender_of(caller.letter), caller.letter.boot};
-  const Kind answer = answer_for(run);
+  const Kind answer = answer_for(run, caller.letter.name);
   if (std::exchange(caller.told, answer) == answer) return;
   send(caller.envelope, {.kind = answer});
   if (answer == Kind::kMustWait && caller.letter.kind == Kind::kKnock)

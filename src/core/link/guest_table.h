@@ -42,7 +42,7 @@ enum class Reception : uint8_t {
 struct DoorTable {
   DoorState state = DoorState::kOpen;
   bool lobby_is_full = false;
-  std::vector<MemberId> waiting;
+  std::vector<MeetingState::Visitor> waiting;
   std::vector<control::Seat> turned_away;
 };
 

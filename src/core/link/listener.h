@@ -12,6 +12,7 @@ struct Rejection {
     kMustWait,
     kLocked,
     kLobbyFull,
+    kNameWaits,
     kTurnedAway,
   };
   Why why = Why::kKicked;

@@ -13,6 +13,7 @@ constexpr Duration kBelieveKeepersLockAfter = 3s;
 
 Verdict verdict_of(Rejection::Why why) {
   if (why == Rejection::Why::kLocked) return Verdict::kLocked;
+  if (why == Rejection::Why::kNameWaits) return Verdict::kNameWaits;
   return why == Rejection::Why::kLobbyFull ? Verdict::kLobbyFull : Verdict::kTurnedAway;
 }
 
@@ -47,10 +48,17 @@ void ControlLog::on_welcomed() {
 // With nobody in the call, only the keeper can say how the door stands.
 void ControlLog::follow_keepers_door() {
   const keeper::Client* client = replica_.keeper.client();
-  if (!client || replica_.store.last() > 0 || guests_.was_just_welcomed()) return;
+  if (!client || guests_.was_just_welcomed()) return;
   const keeper::Standing standing = client->view().standing;
+  if (standing < keeper::Standing::kShutOut || standing > keeper::Standing::kMustWait ||
+      replica_.whole_ledger().account(replica_.id())) {
+    return;
+  }
   if (standing == keeper::Standing::kMustWait) {
+    keeper_knew_invite_ = true;
     on_told_to_wait();
+  } else if (standing == keeper::Standing::kShutOut && keeper_knew_invite_) {
+    stop(Standing::kRefused, explain(Verdict::kReplacedInvite), false);
   } else if (standing == keeper::Standing::kLockedOut) {
     if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter)
       on_rejected({Rejection::Why::kLocked});

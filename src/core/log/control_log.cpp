@@ -303,10 +303,10 @@ void ControlLog::report_changes() {
   };
   if (reported_term_ != replica_.host.term() && knows_name_of_host() && !awaits_earlier_host())
     report_host(replica_.host.id(), replica_.host.term());
-  if (caught_up_ &&
+  if ((is_current() || role_.has_led()) &&
       std::exchange(reported_revision_, replica_.revision.number()) != replica_.revision.number()) {
-    report_invite();
-    report_moderators();
+    if (caught_up_) report_invite();
+    if (caught_up_) report_moderators();
     report_meeting();
   }
   const bool prepared = transfer_prepared();

@@ -236,6 +236,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   Intent seen_intent_ = Intent::kStaying;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
   bool may_vote_ = false;
+  bool keeper_knew_invite_ = false;  // so if it no longer does, it is not just behind
   bool told_of_expiry_ = false;
   bool told_of_lone_servers_ = false;
   bool was_prepared_ = false;

@@ -39,6 +39,8 @@ std::string_view explain(Verdict verdict) {
       return "the meeting is locked. Ask a moderator to unlock it";
     case Verdict::kLobbyFull:
       return "the meeting's lobby is full. Try again in a few minutes";
+    case Verdict::kNameWaits:
+      return "the name is taken by someone else who is waiting";
     case Verdict::kTurnedAway:
       return "a moderator did not let you in";
     case Verdict::kBadName:

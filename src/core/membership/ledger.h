@@ -44,6 +44,7 @@ enum class Verdict : uint8_t {
   kLocked,
   kLobbyFull,
   kTurnedAway,
+  kNameWaits,
 };
 
 std::string_view explain(Verdict verdict);

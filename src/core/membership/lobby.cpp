@@ -35,7 +35,11 @@ const Visitor* Lobby::waiting(std::string_view name) const {
   return nullptr;
 }
 
-bool Lobby::is_admitted(MemberId member) const { return find(member, Stage::kAdmitted) != nullptr; }
+bool Lobby::may_enter(const Seat& run, std::string_view name) const {
+  const Visitor* namesake = waiting(name);
+  if (namesake && namesake->name == name && namesake->run.member != run.member) return false;
+  return !is_admitted(run.member) && !is_turned_away(run) && (waiting(run.member) || !is_full());
+}
 
 bool Lobby::is_turned_away(const Seat& run) const {
   const Visitor* visitor = find(run.member, Stage::kTurnedAway);
@@ -48,25 +52,27 @@ bool Lobby::is_full() const {
 }
 
 void Lobby::enter(const Seat& run, std::string_view name) {
-  if (is_admitted(run.member) || is_turned_away(run)) return;
+  if (!may_enter(run, name)) return;
   const auto known = std::ranges::find(visitors_, run.member, id_of);
   if (waiting(run.member)) {
     *known = {run, std::string(name)};
-  } else if (!is_full()) {
+  } else {
     if (known != visitors_.end()) visitors_.erase(known);
     visitors_.push_back({run, std::string(name)});
   }
 }
 
 void Lobby::give_up(const Seat& run) {
-  std::erase_if(visitors_,
-                [&](const Visitor& one) { return one.run == run && one.stage == Stage::kWaiting; });
+  std::erase_if(visitors_, [&](const Visitor& one) {
+    return one.run == run && one.stage != Stage::kTurnedAway;
+  });
 }
 
 void Lobby::answer(MemberId member, Stage answer) {
   const auto visitor = std::ranges::find(visitors_, member, id_of);
   if (visitor == visitors_.end()) return;
-  *visitor = {visitor->run, {}, answer};
+  visitor->stage = answer;
+  if (answer == Stage::kTurnedAway) visitor->name.clear();
   std::rotate(visitor, visitor + 1, visitors_.end());
   if (std::cmp_greater(std::ranges::count(visitors_, answer, &Visitor::stage), kMostAnswers))
     visitors_.erase(std::ranges::find(visitors_, answer, &Visitor::stage));

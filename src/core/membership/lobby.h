@@ -16,26 +16,30 @@ struct Visitor {
   enum class Stage : uint8_t { kWaiting, kAdmitted, kTurnedAway };
 
   Seat run;
-  std::string name;  // while it waits
+  std::string name;  // until it is turned away
   Stage stage = Stage::kWaiting;
 };
 
 // The part of the ledger that knows who waits, and what moderators have answered. An admission
-// holds for the identity until it has joined. A refusal holds for one run, so it is no ban.
+// holds for the identity under that name, until it has joined. A refusal holds for one run, so it
+// is no ban.
 class Lobby {
  public:
   // Those who wait are in the order of their coming.
   std::span<const Visitor> visitors() const { return visitors_; }
   // Null unless it waits.
   const Visitor* waiting(MemberId member) const;
-  // The first who waits under that name, or else under one that looks alike.
+  // The one who waits under that name, or else the first under one that looks alike.
   const Visitor* waiting(std::string_view name) const;
-  bool is_admitted(MemberId member) const;
+  const Visitor* admitted(MemberId member) const { return find(member, Visitor::Stage::kAdmitted); }
+  bool is_admitted(MemberId member) const { return admitted(member) != nullptr; }
   bool is_turned_away(const Seat& run) const;
   bool is_full() const;
+  bool may_enter(const Seat& run, std::string_view name) const;
 
   // Another run of one who waits keeps its place.
   void enter(const Seat& run, std::string_view name);
+  // Its place, or its admission.
   void give_up(const Seat& run);
   void answer(MemberId member, Visitor::Stage answer);
   // For all who wait. The answers stay.

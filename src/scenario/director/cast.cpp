@@ -266,7 +266,7 @@ void Cast::watch_links() {
 void Cast::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) {
     actors_[seat].last_applied = applied->index;
-    actors_[seat].was_member = true;
+    actors_[seat].was_member |= applied->kind == EventKind::kJoin && applied->from == name(seat);
     on_applied(*applied);
   }
   if (const auto* acked = std::get_if<Acked>(&event)) on_answered(seat, acked->request);

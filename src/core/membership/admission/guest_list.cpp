@@ -108,7 +108,8 @@ DoorTable GuestList::door() const {
   const Lobby& lobby = replica_.ledger().lobby();
   DoorTable door{.state = replica_.ledger().door(), .lobby_is_full = lobby.is_full()};
   for (const Visitor& visitor : lobby.visitors()) {
-    if (visitor.stage == Visitor::Stage::kWaiting) door.waiting.push_back(visitor.run.member);
+    if (visitor.stage == Visitor::Stage::kWaiting)
+      door.waiting.push_back({visitor.run.member, visitor.name});
     if (visitor.stage == Visitor::Stage::kTurnedAway) door.turned_away.push_back(visitor.run);
   }
   return door;

@@ -65,6 +65,12 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   // A leader that has slept may have been replaced, and would judge by an old ledger.
   if (replication_.confirmed_at() < replica_.now() - kPatience - replica_.slowest_round_trip())
     return std::nullopt;
+  // The moderator answered another name.
+  if (const Visitor* admitted = replica_.ledger().lobby().admitted(from.id);
+      admitted && verdict == Verdict::kMustWait) {
+    replication_.append({.kind = EntryKind::kStoppedWaiting, .author = admitted->run});
+    return std::nullopt;
+  }
   // Nobody else may be able to lead, and so to drop the leader's earlier run.
   if (account && verdict == Verdict::kOtherName && run == replica_.seat()) {
     verdict = judge_name(join);
@@ -131,8 +137,9 @@ Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
       !account || (ledger.has_lapsed(join.author.member) && account->boot != join.author.boot);
   if (const auto& secret = ledger.secret(); secret && needs_secret && !knock.shows(pass(*secret)))
     return Verdict::kReplacedInvite;
+  const Visitor* admitted = ledger.lobby().admitted(join.author.member);
   if (const auto& code = ledger.invite_code();
-      code && !account && !ledger.lobby().is_admitted(join.author.member)) {
+      code && !account && !(admitted && admitted->name == join.name)) {
     if (ledger.ordered_door() == DoorState::kLocked) return Verdict::kLocked;
     if (ledger.ordered_door() == DoorState::kLobby || knock.pass != pass(*code))
       return Verdict::kMustWait;

@@ -27,10 +27,8 @@ void WaitingList::on_visit(const Seat& run, const Visit& visit) {
     if (gives_up) replication_.append({.kind = EntryKind::kStoppedWaiting, .author = run});
     return;
   }
-  const bool is_answered =
-      ledger.account(run.member) || lobby.is_admitted(run.member) || lobby.is_turned_away(run);
-  const bool has_place = ledger.door() == DoorState::kLobby && (listed || !lobby.is_full());
-  if (!gives_up && !is_answered && has_place &&
+  const bool must_wait = ledger.door() == DoorState::kLobby && !ledger.account(run.member);
+  if (!gives_up && must_wait && lobby.may_enter(run, visit.name) &&
       arrivals_.take(replica_.now(), kBetweenArrivals, kBurstOfArrivals)) {
     heard_at_.erase(run.member);
     replication_.append({.kind = EntryKind::kWaiting, .author = run, .name = visit.name});
