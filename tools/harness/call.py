@@ -22,6 +22,10 @@ REGIONS = 5
 UPLINK_KBPS = 20_000
 
 
+def name_of(number: int) -> str:
+    return NAMES[number] if number < len(NAMES) else f"peer{number}"
+
+
 @dataclass
 class Rendezvous:
     machine: Host
@@ -102,7 +106,7 @@ class Call:
     def add(self, name: str | None = None, read_output: bool = True, **options: object) -> Peer:
         """The first peer starts the call and later ones join it. See also `settle`."""
         number = len(self.peers)
-        name = name or (NAMES[number] if number < len(NAMES) else f"peer{number}")
+        name = name or name_of(number)
         peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
         self.peers[name] = peer
         defaults = {"region": f"region{number % REGIONS}", "uplink_kbps": UPLINK_KBPS}

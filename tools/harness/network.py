@@ -15,6 +15,7 @@ from typing import IO, Any, Protocol, Self
 from .programs import BUILD
 
 _EVERY_HOST = range(256)
+_HOSTS_IN_A_BLOCK = 254
 _NEW_NAMESPACE = ["unshare", "--user", "--map-root-user", "--net"]
 # Packets are held on their way in, so that a sender sees neither errors nor a full buffer.
 # No ICMP crosses it, because a dead machine would not say that its port is closed.
@@ -97,14 +98,23 @@ class Network:
 
 
 class Loopback(Network):
-    """A perfect network, on its own block of 127/8 so that parallel tests share no port."""
+    """A perfect network, on its own blocks of 127/8 so that parallel tests share no port."""
 
     def __init__(self) -> None:
-        claim = socket.socket(socket.AF_UNIX)
+        super().__init__("", "")
+        self._take_block()
+
+    def add_host(self) -> Host:
+        if self._hosts == _HOSTS_IN_A_BLOCK:
+            self._take_block()
+        return super().add_host()
+
+    def _take_block(self) -> None:
+        claim = self._cleanup.enter_context(socket.socket(socket.AF_UNIX))
         blocks = itertools.product(range(16, 255), range(0, 256, 2))
         second, third = next(each for each in blocks if _take_name(claim, f"lanternhall {each}"))
-        super().__init__(f"127.{second}.{third}", f"127.{second}.{third + 1}")
-        self._cleanup.enter_context(claim)
+        self._subnet, self._local_subnet = f"127.{second}.{third}", f"127.{second}.{third + 1}"
+        self._hosts = 0
 
 
 def _take_name(claim: socket.socket, name: str) -> bool:

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from .browser import Browser
-from .call import NAMES, Call, Rendezvous
+from .call import Call, Rendezvous, name_of
 from .clock import now, wait_until
 from .firefox import Firefox
 from .media import Ledger
@@ -284,7 +284,7 @@ class TabCall(Call):
 
     def open_browser(self, kind: str, network: Network | None = None, name: str = "") -> Tab:
         """`kind` is "chromium" or "firefox". It joins nothing yet."""
-        tab = Tab(name or NAMES[len(self.tabs)], kind, self.folder, network or self.network,
+        tab = Tab(name or name_of(len(self.tabs)), kind, self.folder, network or self.network,
                   self._pump, self._ledger, self.server.url, self.camera)
         self.tabs.append(tab)
         return tab
