@@ -21,11 +21,12 @@ void DeviceBoard::review(const link::Directory& directory, const Roster& roster,
     if (now != Entry{member.id}) unusual.push_back(now);
   }
   unusual_ = std::move(unusual);
+  index_.rebuild(unusual_, &Entry::member);
 }
 
 DeviceBoard::Entry DeviceBoard::of(MemberId member) const {
-  const auto found = std::ranges::find(unusual_, member, &Entry::member);
-  return found != unusual_.end() ? *found : Entry{member};
+  const Entry* found = index_.find(unusual_, member, &Entry::member);
+  return found != nullptr ? *found : Entry{member};
 }
 
 }  // namespace lanternhall

@@ -27,6 +27,7 @@ class DeviceBoard {
 
  private:
   std::vector<Entry> unusual_;  // only those who have a device off, or are not all there
+  IdIndex index_;
 };
 
 }  // namespace lanternhall

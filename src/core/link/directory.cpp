@@ -117,7 +117,7 @@ void Directory::make_current(Link& link) {
   contact(link) = {link.id, link.boot(), link.card.credentials.key, link.profile()};
   current_ids_[link.contact] = link.id;
   current_links_[link.contact] = &link;
-  current_by_id_[link.id] = &link;
+  current_index_.extend(current_ids_, std::identity{});
 }
 
 void Directory::forget(MemberId member) {
@@ -202,7 +202,6 @@ void Directory::set_stage(Link& link, Stage stage) {
   if (link.stage == Stage::kCurrent) {
     contact(link).path = Path::kNone;
     current_ids_[link.contact] = kNobody;
-    current_by_id_.erase(link.id);
   }
   if (stage != Stage::kCurrent) {
     link.probe_due = link.doubt_due = kNever;
@@ -232,6 +231,7 @@ void Directory::tidy() {
   contacts_.resize(kept);
   current_ids_.resize(kept);
   current_links_.resize(kept);
+  current_index_.rebuild(current_ids_, std::identity{});
 
   tags_.clear();
   for (auto& link : links_) {

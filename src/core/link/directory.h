@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <unordered_map>
 #include <vector>
 
+#include "core/base/id_index.h"
 #include "core/boundary/context.h"
 #include "core/link/identity.h"
 #include "core/link/link.h"
@@ -62,13 +62,14 @@ class Directory {
   }
 
   Link* current(MemberId member) const {
-    if (current_ids_.size() > kLargestMesh) [[unlikely]] {
-      const auto indexed = current_by_id_.find(member);
-      return indexed != current_by_id_.end() ? indexed->second : nullptr;
-    }
-    const auto found = std::ranges::find(current_ids_, member);
-    if (found == current_ids_.end() || member == kNobody) return nullptr;
-    return current_links_[found - current_ids_.begin()];
+    const MemberId* found = current_index_.find(current_ids_, member, std::identity{});
+    if (found == nullptr || member == kNobody) return nullptr;
+    return current_links_[found - current_ids_.data()];
+  }
+  const Contact* contact_of(MemberId member) const {
+    const MemberId* found = current_index_.find(current_ids_, member, std::identity{});
+    if (found == nullptr || member == kNobody) return nullptr;
+    return &contacts_[found - current_ids_.data()];
   }
   // The run that was accepted last, though the member may have left since.
   Link* incumbent(MemberId member) const;
@@ -140,7 +141,7 @@ class Directory {
   std::vector<Contact> contacts_;
   std::vector<MemberId> current_ids_;  // these two in the order of contacts_
   std::vector<Link*> current_links_;
-  std::unordered_map<MemberId, Link*> current_by_id_;  // a short list is quicker to search
+  IdIndex current_index_;
   std::vector<Ban> bans_;
   std::vector<BootId> tombstones_;  // runs whose links were freed, oldest first
   uint64_t unused_number_ = 0;      // above all that any freed session has sent

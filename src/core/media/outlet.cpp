@@ -76,10 +76,13 @@ Hop& Outlet::open(MemberId to, Direction direction) {
 void Outlet::expect_the_usual(Hop& hop) const {
   float loss = 0;
   float count = 0;
-  for (const Contact& contact : transport_.contacts()) loss += (contact.loss - loss) / ++count;
+  for (const Contact& contact : transport_.contacts()) {
+    if (contact.last_heard != kLongAgo) loss += (contact.loss - loss) / ++count;
+  }
   Audience audience;
   if (hop.direction == Direction::kUpload) {
-    audience = {static_cast<uint8_t>(count), kUsualReach};
+    const size_t listeners = std::min<size_t>(transport_.contacts().size(), UINT8_MAX);
+    audience = {static_cast<uint8_t>(listeners), kUsualReach};
   }
   hop.sender.expect(loss, audience);
 }

@@ -515,10 +515,12 @@ void Ledger::publish(const Account& account) {
   const auto listed = std::ranges::find(members, id, &Member::id);
   if (listed == members.end()) {
     if (account.presence == Presence::kPresent) members.push_back(account.member);
+    roster_.index_.extend(members, &Member::id);
   } else if (account.presence == Presence::kPresent) {
     *listed = account.member;
   } else {
     members.erase(listed);
+    roster_.index_.rebuild(members, &Member::id);
   }
 }
 

@@ -7,8 +7,7 @@
 namespace lanternhall {
 
 const Member* Roster::find(MemberId member) const {
-  const auto found = std::ranges::find(members_, member, &Member::id);
-  return found == members_.end() ? nullptr : &*found;
+  return index_.find(members_, member, &Member::id);
 }
 
 const Member* Roster::find(std::string_view name) const {

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/base/ids.h"
+#include "core/base/id_index.h"
 
 namespace lanternhall {
 
@@ -42,6 +42,7 @@ class Roster {
   friend class control::Ledger;
 
   std::vector<Member> members_;  // in order of joining
+  IdIndex index_;
   std::vector<MemberId> silenced_;
 };
 

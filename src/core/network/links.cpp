@@ -535,10 +535,7 @@ Time Links::clear_at(MemberId to, Priority priority) const {
 
 const Contact& Links::self() const { return identity_.contact(); }
 
-const Contact* Links::find(MemberId member) const {
-  const Link* link = directory_.current(member);
-  return link != nullptr ? &directory_.contacts()[link->contact] : nullptr;
-}
+const Contact* Links::find(MemberId member) const { return directory_.contact_of(member); }
 
 std::span<const Contact> Links::contacts() const { return directory_.contacts(); }
 

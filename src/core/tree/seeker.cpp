@@ -413,8 +413,10 @@ std::vector<Candidate> Seeker::rank() const {
     return other.id != root && (slots_.feeds(other.id) || slots_.draws_in(map, other.id));
   });
   // The map may be wrong about our subtree, too.
+  IdIndex index;
+  index.extend(ranked, &Candidate::id);
   for (const Contact& contact : around_.transport.contacts()) {
-    if (std::ranges::find(ranked, contact.id, &Candidate::id) == ranked.end()) {
+    if (index.find(ranked, contact.id, &Candidate::id) == nullptr) {
       ranked.push_back({.id = contact.id, .unlikely = true});
     }
   }

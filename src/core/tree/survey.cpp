@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <set>
 #include <utility>
 
 namespace lanternhall::tree {
@@ -35,18 +36,11 @@ uint32_t one_way_ms(const Contact* contact) {
 }  // namespace
 
 const Survey::Entry* Survey::entry_of(MemberId member) const {
-  const auto found = entry_at_.find(member);
-  return found != entry_at_.end() ? &entries_[found->second] : nullptr;
+  return index_.find(entries_, member, &Entry::member);
 }
 
 Survey::Entry* Survey::entry_of(MemberId member) {
-  const auto found = entry_at_.find(member);
-  return found != entry_at_.end() ? &entries_[found->second] : nullptr;
-}
-
-void Survey::index_entries() {
-  entry_at_.clear();
-  for (size_t i = 0; i < entries_.size(); ++i) entry_at_.emplace(entries_[i].member, i);
+  return index_.find(entries_, member, &Entry::member);
 }
 
 Report Survey::own_report() {
@@ -141,7 +135,7 @@ void Survey::tick() {
     return around_.now() - entry.heard_at > (heard && !entry.inherited ? 8 : 4) * kReportInterval ||
            (entry.member != around_.self() && around_.path_to(entry.member) == Path::kNone);
   });
-  if (dropped > 0) index_entries();
+  if (dropped > 0) index_.rebuild(entries_, &Entry::member);
   name_backup();
   changed_ |= dropped > 0 || newest_.epoch != upstream_.epoch() || rows_.has_unsent_rows();
   if (predecessor_ != predecessor()) forget_predecessor();
@@ -149,7 +143,7 @@ void Survey::tick() {
 }
 
 // After the backup come the voters, who are spread over failure domains.
-std::vector<MemberId> Survey::line() const {
+std::vector<MemberId> Survey::line(size_t most) const {
   std::vector<const Contact*> members{&around_.transport.self()};
   for (const Contact& contact : around_.transport.contacts()) {
     if (contact.profile.max_children > 0 && around_.call.roster().find(contact.id) != nullptr) {
@@ -157,11 +151,14 @@ std::vector<MemberId> Survey::line() const {
     }
   }
   const auto succession = around_.call.succession;
-  std::ranges::sort(members, {}, [&](const Contact* member) {
+  // The root may be among them.
+  const auto end = members.begin() + static_cast<ptrdiff_t>(std::min(most + 1, members.size()));
+  std::ranges::partial_sort(members, end, {}, [&](const Contact* member) {
     return std::tuple(member->id != backup_, member->profile.last_resort,
                       std::ranges::find(succession, member->id), ~member->profile.uplink_kbps,
                       member->id);
   });
+  members.erase(end, members.end());
   std::vector<MemberId> line;
   for (const Contact* member : members) {
     if (member->id != upstream_.root() || member->id == around_.self()) line.push_back(member->id);
@@ -295,8 +292,8 @@ void Survey::record(MemberId member, const Report& report) {
     return;
   }
   if (entries_.size() == kMaxMembers) return;
-  entry_at_[member] = entries_.size();
   entries_.push_back({member, report, around_.now(), false, 0, boot});
+  index_.extend(entries_, &Entry::member);
   changed_ = true;
 }
 
@@ -364,10 +361,9 @@ void Survey::on_became_root() {
   });
   entries_.insert(entries_.begin(), {around_.self(), own_report(), around_.now(), false, domain});
   // A map that is partly out of date may show a member twice.
-  entry_at_.clear();
-  std::erase_if(entries_,
-                [&](const Entry& entry) { return !entry_at_.emplace(entry.member, 0).second; });
-  index_entries();
+  std::set<MemberId> seen;
+  std::erase_if(entries_, [&](const Entry& entry) { return !seen.insert(entry.member).second; });
+  index_.rebuild(entries_, &Entry::member);
   successor_ = backup_ = kNobody;
   changed_ = true;
   // Until the orphans report, the old map is the better guide for them.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
+#include "core/base/id_index.h"
 #include "core/tree/map_rows.h"
 #include "core/tree/planning/tree_map.h"
 #include "core/tree/slots.h"
@@ -46,7 +46,7 @@ class Survey {
   // The member that the root has named to take over from it.
   MemberId backup() const { return backup_; }
   // Those who may follow the present root, in their order, this peer included.
-  std::vector<MemberId> line() const;
+  std::vector<MemberId> line(size_t most = kMaxMembers) const;
 
   // For the root.
   bool has_reported(MemberId member) const;
@@ -82,7 +82,6 @@ class Survey {
 
   const Entry* entry_of(MemberId member) const;
   Entry* entry_of(MemberId member);
-  void index_entries();
   Report own_report();
   uint32_t measure_edge() const;
   BootId run_of(MemberId member) const;
@@ -133,7 +132,7 @@ class Survey {
   Time reported_at_ = kLongAgo;
 
   std::vector<Entry> entries_;  // the root's own, newer than what it has published
-  std::unordered_map<MemberId, size_t> entry_at_;
+  IdIndex index_;
   bool changed_ = false;
   Time published_at_ = kLongAgo;
 };

@@ -274,7 +274,7 @@ void Tree::keep_links() {
   Place& place = around_.context.place;
   if (around_.now() - line_read_at_ >= kReportInterval) {
     line_read_at_ = around_.now();
-    const std::vector<MemberId> line = survey_.line();
+    const std::vector<MemberId> line = survey_.line(3);
     const auto next = std::ranges::find_if(
         line, [&](MemberId member) { return member != place.root && member != place.backup; });
     place.next_in_turn = next != line.end() && survey_.backup() != kNobody ? *next : kNobody;

@@ -20,6 +20,8 @@ constexpr Duration kEntriesUnwantedAfter = 1s;
 // What a new host gives any member to answer, however long the last one had missed it.
 constexpr Duration kLastCall = 2s;
 
+MemberId id_of(const Progress& member) { return member.run.member; }
+
 }  // namespace
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
@@ -77,9 +79,7 @@ Absences Replication::absences() const {
 }
 
 const Progress* Replication::find(MemberId member) const {
-  const auto found = std::ranges::find_if(
-      members_, [&](const Progress& known) { return known.run.member == member; });
-  return found == members_.end() ? nullptr : &*found;
+  return index_.find(members_, member, id_of);
 }
 
 Progress* Replication::find(MemberId member) {
@@ -109,6 +109,7 @@ void Replication::update_members() {
   std::erase_if(members_, [&](const Progress& member) {
     return !ledger.roster().find(member.run.member) && !seat_of(council, member.run.member);
   });
+  index_.rebuild(members_, id_of);
   for (Progress& member : members_) {
     const Account* account = ledger.account(member.run.member);
     if (account && ledger.replaced(member.run)) turn_to_run(member, account->boot);
@@ -123,6 +124,7 @@ void Replication::update_members() {
                         .sent_through = resume_after,
                         .missed_before = is_inherited ? missed_before_ : Duration{},
                         .urgent = true});
+    index_.extend(members_, id_of);
   };
   for (const Seat& seat : council) {
     include(seat, replica_.commit());

@@ -126,6 +126,7 @@ class Replication {
   const Position first_position_;
   KeeperSeat keeper_;
   std::vector<Progress> members_;
+  IdIndex index_;
   Duration missed_before_{};  // for each member whose join is older than this term
   Time awaiting_commit_since_ = kNever;
   Position durable_at_last_poll_ = 0;
