@@ -146,7 +146,7 @@ def main() -> None:
     parser.add_argument("--within-s", type=float, default=5, help="in which the programs start")
     parser.add_argument("--video-kbps", type=int, default=300)
     parser.add_argument("--kills", type=int, default=2)
-    parser.add_argument("--transcript", type=Path, help="where to write what each member said")
+    parser.add_argument("--transcript", help="where to write what each member said")
     options = parser.parse_args()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -157,7 +157,7 @@ def main() -> None:
         call = TabCall(folder, with_lan(network)) if options.pages else Call(folder, network)
         stack.enter_context(call)
         if options.transcript:
-            stack.callback(lambda: options.transcript.write_text(call.transcript()))
+            stack.callback(lambda: Path(options.transcript).write_text(call.transcript()))
         findings = meet(call, options)
         lost = sum(bool(peer.events("state", state="disconnected")) for peer in call.live())
     print(f"{lost} ever said `disconnected`.", *findings or ["Every promise held."], sep="\n")

@@ -14,7 +14,7 @@ set(slow_tests
     "BusyChat"
     "Random(Copies|Meetings)|DevicesAtRandom|ACappedUplink.DrainsAQueue"
     "SilentCrowd"
-    "ALargeGallery|ASharedLink.IsNotOverfilled"
+    "ALargeCall.OfTabs|ALargeGallery|ASharedLink.IsNotOverfilled"
     "HomeLinks.ACallBehindOneBottleneck"
     "KnownIssue.(AThinHouse|ChildrenLeave)"
     "Homes\\.")

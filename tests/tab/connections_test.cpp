@@ -214,6 +214,13 @@ TEST_F(TwoPages, OpenNoMoreConnectionsThanABrowserAllows) {
   EXPECT_EQ(ada.web_rtc.open_now(), Connections::kMostPages);
 }
 
+TEST_F(TwoPages, HaveRoomAgainAsSoonAsAConnectionIsClosed) {
+  for (uint32_t ip = 10; ip < 400; ++ip) ada.connections.want(ada.now(), Address::v4(ip, 1), true);
+  ada.connections.close(Address::v4(10, 1));
+  ada.connections.want(ada.now(), Address::v4(400, 1), true);
+  EXPECT_EQ(ada.web_rtc.open_now(), Connections::kMostPages);
+}
+
 TEST(Tickets, ThatAreLostLateOrOvertakenStillPairUpAndSettle) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     SCOPED_TRACE(seed);

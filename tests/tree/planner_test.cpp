@@ -160,7 +160,7 @@ TEST(Advice, ReachesEveryMemberOfALargeCallInTurn) {
   for (uint32_t round = 0; round < 10; ++round) {
     const auto moves = plan_improvements(
         map, [](MemberId, MemberId) { return true; }, kMoveCost, round);
-    EXPECT_LT(moves.size(), 30U);
+    EXPECT_LT(moves.size(), 80U);
     for (const PlannedMove& move : moves) map.move(map.index_of(move.child), map.index_of(move.to));
   }
   for (int node = 0; node < map.size(); ++node) EXPECT_FALSE(map[node].dark) << node;

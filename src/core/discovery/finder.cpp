@@ -18,6 +18,7 @@ constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
 // Its sender does not stay for an answer.
 constexpr int kCopiesOfAWithdrawal = 2;
+constexpr size_t kCrowd = 8;  // of newcomers between two reviews
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
 // can reach a member without a NAT, and few can reach one behind a symmetric NAT.
@@ -32,6 +33,23 @@ bool has_family(const link::Details& details, bool ipv4) {
     return link::is_public(address) && is_ipv4(address) == ipv4;
   };
   return fits(details.outside) || std::ranges::any_of(details.locals, fits);
+}
+
+bool is_open_door(const std::unique_ptr<link::Link>& link) {
+  return link->stage == link::Stage::kStranger && link->listed_at != kLongAgo &&
+         link->profile().nat == Nat::kOpen;
+}
+
+bool knows_most(const link::Directory& directory) {
+  return 4 * directory.contacts().size() >=
+         3 * std::max(directory.members(), link::Directory::kLargestMesh);
+}
+
+// A page can hold only so many connections, and newcomers must leave some for the tree.
+bool is_busy_page(const Contact& self, const link::Directory& directory) {
+  constexpr int kMostConnections = 80;
+  const auto is_open = [](const auto& link) { return link->demand.sought; };
+  return self.profile.page && std::ranges::count_if(directory.links(), is_open) >= kMostConnections;
 }
 
 }  // namespace
@@ -170,9 +188,16 @@ void Finder::review_role(bool alone, bool settled) {
   follow_door();
   role_.seeking = alone || context_.now - sought_at_ < kSoughtFor;
   // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
-  const bool only_door =
-      identity_.details().profile.nat == Nat::kOpen && !directory_.knows_open_member();
-  if (!alone && (settled || only_door)) {
+  const bool only_door = identity_.details().profile.nat == Nat::kOpen &&
+                         !directory_.knows_open_member() &&
+                         std::ranges::none_of(directory_.links(), is_open_door);
+  // Among the few that it knows, a newcomer in a crowd may take itself for an anchor, and push the
+  // root off the list.
+  const size_t known = directory_.contacts().size();
+  if (std::exchange(known_, known) + kCrowd <= known && context_.place.is_root) client_.hurry();
+  if (!alone && directory_.is_large() && !knows_most(directory_)) {
+    role_.anchor = false;
+  } else if (!alone && (settled || only_door)) {
     role_.rank = anchor_place();
     role_.anchor = role_.rank < rendezvous::kAnchorsPerCall;
     check_on_open_anchors();
@@ -306,6 +331,8 @@ void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting
     found_own_identity_at_ = context_.now;
     if (!it_is_looking) return;
   }
+  // It goes on asking, and is introduced again.
+  if (it_is_looking && is_busy_page(self, directory_)) return;
   link::Link* link = directory_.enter(card);
   if (link == nullptr) return;
   if (link->stage == link::Stage::kBanned) {

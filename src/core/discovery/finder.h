@@ -89,6 +89,7 @@ class Finder {
   std::vector<bool> shows_nobody_;  // likewise
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
+  size_t known_ = 0;  // contacts, at the last review
   Time sought_at_ = kLongAgo;
   Time found_own_identity_at_ = kLongAgo;
   Time found_other_code_at_ = kLongAgo;

@@ -65,9 +65,16 @@ void Gossip::on_timer() {
 link::Link* Gossip::pick_informant() {
   link::Link* chosen = directory_.current(std::exchange(differing_, kNobody));
   if (chosen != nullptr && tries_left_ == 0) return chosen;
+  // In a large call, cards spread down the tree. Everyone has a link to the hubs, so they come
+  // last.
+  const Place& place = context_.place;
+  const bool spares_hubs = directory_.is_large() && place.source != kNobody;
+  link::Link* parent = spares_hubs ? directory_.current(place.parent) : nullptr;
+  if (parent != nullptr && context_.random.chance(0.5)) return parent;
   uint64_t seen = 0;
   for (const auto& link : directory_.links()) {
     if (!directory_.in_touch(*link) || !link->route.direct() || link->unanswered > 1) continue;
+    if (parent != nullptr && place.is_hub(link->id)) continue;
     if (context_.random.below(++seen) == 0) chosen = link.get();
   }
   return chosen;
@@ -139,6 +146,28 @@ void Gossip::on_ask_by_name(link::Link& link, Reader& body) {
   const Duration cost =
       kAnswerCost * static_cast<int>(std::min(news.size(), kMostNames)) / int{kMostNames};
   if (answers_.take(context_.now, cost, kAnswerBurst)) send_cards(link, news);
+}
+
+void Gossip::introduce(MemberId member, MemberId to) {
+  const link::Link* other = directory_.current(member);
+  link::Link* link = directory_.current(to);
+  if (!directory_.is_large() || other == nullptr || link == nullptr ||
+      directory_.trust_in(to) != Trust::kFull || !may_pass_on(*other, *link)) {
+    return;
+  }
+  link::LinkMessage message(link::Kind::kIntroduction);
+  Encoder{message}(other->card);
+  for (int copy = 0; copy < 2; ++copy) sender_.send(*link, link->route, message);
+}
+
+void Gossip::on_introduction(const link::Link& link, Reader& body) {
+  const auto card = read_as<link::Card>(body);
+  link::Link* other = body.ok() ? directory_.enter_passed_on(card) : nullptr;
+  if (other == nullptr || directory_.in_touch(*other)) return;
+  directory_.update(*other, card.details);
+  other->introducer = link.id;
+  other->last_used = context_.now;
+  paths_.need_direct(*other);
 }
 
 bool Gossip::may_pass_on(const link::Link& other, const link::Link& to) const {

@@ -29,6 +29,8 @@ class Gossip {
   void look_for_missing();
 
   void on_ask(link::Link& link, Reader& body);
+  void introduce(MemberId member, MemberId to);
+  void on_introduction(const link::Link& link, Reader& body);
   void on_ask_by_name(link::Link& link, Reader& body);
   void on_cards(const link::Link& link, Reader& body);
 

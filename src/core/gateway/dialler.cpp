@@ -26,7 +26,12 @@ bool is(const std::unique_ptr<End>& end, ConnectionId id) { return end && end->i
 }  // namespace
 
 Dialler::Other* Dialler::enter(Time now, const Address& address) {
-  if (others_.size() == most_others_ && !others_.contains(address)) return nullptr;
+  if (others_.size() == most_others_ && !others_.contains(address)) {
+    const auto closed = std::ranges::find_if(
+        others_, [](const auto& entry) { return !entry.second.live && !entry.second.attempt; });
+    if (closed == others_.end()) return nullptr;
+    others_.erase(closed);
+  }
   Other& other = others_[address];
   other.last_used = now;
   return &other;

@@ -94,6 +94,10 @@ class Directory {
   }
   // All are.
   bool is_large() const { return call_size() > kLargestMesh; }
+  // See tree_routes.h.
+  bool routes_along_tree() const {
+    return is_large() && (has_pages_ || identity_.details().profile.page);
+  }
   bool is_on_demand(const Profile& a, const Profile& b) const {
     return call_size() > (a.page || b.page ? kLargestMeshOfAPage : kLargestMesh);
   }

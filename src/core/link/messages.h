@@ -11,7 +11,7 @@ enum class Kind : uint8_t {
   kProbe,
   kAsk,      // the member most wanted, then the tags of the runs that the sender knows
   kCards,    // cards that the asker lacks
-  kForward,  // a member, a priority, then a datagram to pass on to that member
+  kForward,  // a member, a Passage, then a datagram to pass on to that member
   kForwarded,
   kBanned,
   kPiece,
@@ -25,10 +25,17 @@ enum class Kind : uint8_t {
   kDownlinkCar,   // one datagram of a train that measures the receiver's downlink
   kTicket,        // from one carrier to another
   kClose,         // the sender has given up the direct route
-  kForwardAgain,  // as kForward, from a member that has no direct route either
+  kIntroduction,  // the card of a member that the receiver is about to need
   kAskByName,     // members whose cards the sender lacks
   kChanges,       // of others' details
   kChangesWanted,
+};
+
+// How a datagram is being relayed.
+struct Passage {
+  Priority priority : 4;
+  uint8_t relays : 3;        // that have passed it on so far
+  uint8_t names_sender : 1;  // whose id then follows, so that later relays learn the way back
 };
 
 // Keepalive, hole punch and handshake in one. It may both answer a probe and ask for an answer.

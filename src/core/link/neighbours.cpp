@@ -53,15 +53,25 @@ void Neighbours::review() {
   }
   if (const size_t held = needed + spares.size(); held > kept) {
     close_spares(std::move(spares), held - kept);
-  } else if (hopeful < fewest) {
+  } else if (hopeful < fewest && !is_arriving()) {
     open_spares(std::min(fewest - hopeful, kept - held));
   }
+}
+
+// Each new link costs the hubs some relaying, which a crowd of newcomers needs for getting in.
+bool Neighbours::is_arriving() const {
+  return directory_.routes_along_tree() && directory_.contacts().size() < directory_.members() / 2;
 }
 
 void Neighbours::follow_demand(Link& link) {
   Demand& demand = link.demand;
   if (link.stage > Stage::kCurrent) demand.until = kLongAgo;
   if (!directory_.in_touch(link)) demand.there = false;
+  // A page can take few newcomers at a time, so they keep their anchors only until they are fed.
+  if (directory_.routes_along_tree() && link.listed_at != kLongAgo && is_direct(link) &&
+      (context_.place.epoch == Epoch{} || demand.until == link.listed_at + Demand::kLasts)) {
+    demand.until = context_.now + kIdleAfter / 2;
+  }
   // A port hunt goes by the two cards, which must therefore be kept up to date.
   if (identity_.details().profile.partners.names(link.boot()) && link.stage <= Stage::kCurrent)
     paths_.need_direct(link);

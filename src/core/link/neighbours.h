@@ -29,6 +29,7 @@ class Neighbours {
   bool is_direct(const Link& link) const {
     return directory_.in_touch(link) && link.route.direct();
   }
+  bool is_arriving() const;
   void follow_demand(Link& link);
   void note_outcome(Link& link);
   void close_spares(std::vector<Link*> spares, size_t count);

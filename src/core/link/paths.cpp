@@ -11,6 +11,8 @@ constexpr Duration kKeepalive = 11500ms;
 constexpr Duration kDoubtDirectAfter = 1500ms;
 constexpr Duration kDoubtStreamAfter = 500ms;
 constexpr Duration kDoubtRelayedAfter = 250ms;
+// The root of a large call answers no report, and could not answer a probe for each.
+constexpr Duration kDoubtRootAfter = 3500ms;
 constexpr Duration kInUseFor = 1s;
 
 // Counts of unanswered probes.
@@ -47,6 +49,8 @@ constexpr size_t kEnoughRelays = 3;
 constexpr Duration kProbeCost = 4ms;
 constexpr Duration kSearchCost = 16ms;
 constexpr Duration kProbeBurst = 160ms;
+// In a large call it may have to greet a hundred newcomers a second.
+constexpr int kRootIsFaster = 8;
 constexpr Duration kSpreadDetailsEach = 30ms;
 // Between tries of a link that nothing uses, for each member beyond a small call's.
 constexpr Duration kIdleRetryEach = 50ms;
@@ -81,7 +85,9 @@ void Paths::on_timer() {
       continue;
     }
     if (sender_.clear_at(nullptr, priority_) > context_.now) return;
-    if (!pace_.take(context_.now, searching(*link) ? kSearchCost : kProbeCost, kProbeBurst)) return;
+    Duration cost = searching(*link) ? kSearchCost : kProbeCost;
+    if (context_.place.is_root && directory_.is_large()) cost /= kRootIsFaster;
+    if (!pace_.take(context_.now, cost, kProbeBurst)) return;
     if (!give_up(*link)) probe(*link);
   }
 }
@@ -121,7 +127,8 @@ void Paths::probe(Link& link) {
   if (search && !(first_try && !link.route.known() && link.profile().nat == Nat::kOpen)) {
     // The introducer is sure to know the link, but must not end up carrying every relayed path.
     const bool introduced = first_try && !link.route.known() && link.introducer != kNobody &&
-                            directory_.contacts().size() < kEnoughRelays;
+                            (directory_.contacts().size() < kEnoughRelays ||
+                             (directory_.is_large() && context_.place.source == kNobody));
     const MemberId relay = introduced ? link.introducer : sender_.pick_relay(link);
     if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
   }
@@ -207,8 +214,10 @@ Duration Paths::retry_wait(const Link& link) {
   // Once one answer is overdue, a long path must not put off finding that the member is lost.
   const bool in_doubt =
       link.stage == Stage::kCurrent && link.unanswered > 1 && link.unanswered <= kLostAfter;
-  const Duration cap = in_doubt ? kLostAfterSilence / kLostAfter
-                                : std::clamp(silence / 10, kEarlyRetryCap, kLateRetryCap);
+  // A large call always has some members who have died lately, and its root calls on them all.
+  const Duration slowed = silence / (context_.place.is_root && directory_.is_large() ? 2 : 10);
+  const Duration cap =
+      in_doubt ? kLostAfterSilence / kLostAfter : std::clamp(slowed, kEarlyRetryCap, kLateRetryCap);
   // A page's connection is made without probes. They would only load the member who relays them.
   const bool is_dialled = (link.profile().page || identity_.details().profile.page) &&
                           (!link.route.direct() || !link.route.known());
@@ -250,6 +259,8 @@ void Paths::on_used(Link& link) {
   }
   Duration patience = streaming ? kDoubtStreamAfter : kDoubtDirectAfter;
   if (!link.route.direct()) patience = kDoubtRelayedAfter;
+  if (link.id == context_.place.source && !streaming && directory_.is_large())
+    patience = kDoubtRootAfter;
   if (now - std::max(link.route_heard, link.last_probed) < patience) return;
   // Most messages are answered, which makes the probe needless.
   link.doubt_due = std::min(link.doubt_due, now + answer_time(link));
@@ -269,6 +280,11 @@ void Paths::on_wanted(Link& link) {
 // Where NATs are what is in the way, any member that both can meet will do. So a relay that has
 // gone quiet is swapped, without asking, for one that is being heard, such as this peer's parent.
 void Paths::follow_live_relay(Link& link) {
+  if (directory_.routes_along_tree()) {
+    const MemberId next = sender_.tree_routes().next_hop(link.id);
+    if (next != kNobody) link.route.relay = next;
+    return;
+  }
   const Time live_since = context_.now - kRelayLiveFor;
   const Link* relay = directory_.current(link.route.relay);
   if (relay != nullptr && relay->route_heard >= live_since) return;
@@ -287,6 +303,10 @@ void Paths::follow_live_relay(Link& link) {
 void Paths::on_heard(Link& link, const Route& route) {
   const Time now = context_.now;
   const bool lost = !directory_.in_touch(link);
+  if (!route.direct() && directory_.routes_along_tree()) [[unlikely]] {
+    sender_.tree_routes().learn(link.id, route.relay);
+    if (!link.route.direct() && !link.rests()) link.route = route;
+  }
   if (route != link.route || lost) [[unlikely]] {
     const Duration silence = now - link.route_heard;
     if (route.direct()) link.hint = route.address;
@@ -526,7 +546,7 @@ void Paths::on_closed(Link& link) {
 
 bool Paths::may_rest(const Link& link) const {
   return !directory_.is_in_demand(link) && !link.route.direct() && directory_.in_touch(link) &&
-         !in_use(link) && directory_.is_listed(link);
+         !in_use(link) && directory_.is_listed(link) && link.id != context_.place.source;
 }
 
 void Paths::rest(Link& link) {

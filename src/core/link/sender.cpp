@@ -7,7 +7,7 @@ namespace lanternhall::link {
 namespace {
 
 constexpr size_t kForwardBytes =
-    sizeof(Kind) + sizeof(MemberId) + sizeof(Priority) + Sender::kSealBytes;
+    sizeof(Kind) + sizeof(MemberId) + sizeof(Passage) + Sender::kSealBytes;
 constexpr size_t kHelloBytes = 3 + Identity::kMaxNoteBytes;
 // Nobody knows the second leg of a relayed route, so it gets the least of the worst case.
 constexpr size_t kRelayedBytes = flow::kIpv6AndUdpBytes + kForwardBytes;
@@ -22,6 +22,9 @@ constexpr uint32_t kAmpleUplinkKbps = 20'000;
 constexpr Duration kOwnFirst = 280ms;
 
 constexpr Duration kAskCarrierAgain = 10ms;
+
+// Up to the root and down again, with some to spare while a member has yet to link to the root.
+constexpr uint8_t kMostRelays = 7;
 
 constexpr Duration kBanNoticeCost = 50ms;
 constexpr Duration kBanNoticeBurst = 200ms;
@@ -118,7 +121,7 @@ void Sender::send_whole(Link& link, const Route& route, const Message& message,
   const Priority priority = message.priority();
   std::array<uint8_t, kMaxDatagramBytes> buffer;
   Writer out(buffer);
-  if (!route.direct()) Encoder{out}(Kind::kForward, link.id, priority);
+  if (!route.direct()) Encoder{out}.fixed(Kind::kForward, link.id, Passage{priority, 0, 0});
   if (manner.wrapping == Wrapping::kHello) {
     std::array<uint8_t, Identity::kMaxNoteBytes> storage;
     Writer note(storage);
@@ -195,25 +198,40 @@ void Sender::tell_banned(Link& link, const Route& route) {
   send(link, route, notice);
 }
 
-void Sender::on_forward(Reader& body, bool may_pass_on) {
-  Link* target = directory_.current(body.fixed<MemberId>());
-  const auto asked = body.fixed<Priority>();
+Link* Sender::next_relay(MemberId to, MemberId from, uint8_t relays) {
+  if (!directory_.is_sparse() || relays >= kMostRelays) return nullptr;
+  if (directory_.routes_along_tree()) return direct_link(tree_routes_.next_hop(to, from));
+  const Link* target = directory_.current(to);
+  if (target == nullptr || relays > 0) return nullptr;
+  return direct_link(target->rests() ? pick_relay(*target) : target->route.relay);
+}
+
+void Sender::on_forward(MemberId from, Reader& body) {
+  const auto to = body.fixed<MemberId>();
+  auto passage = body.fixed<Passage>();
+  const Priority asked = passage.priority;
+  const MemberId sender = passage.names_sender != 0 ? body.fixed<MemberId>()
+                          : passage.relays == 0     ? from
+                                                    : kNobody;
   const ByteView datagram = body.rest();
   if (datagram.size() > kMostForwardedBytes || asked > Priority::kTrain) body.fail();
-  if (!body.ok() || target == nullptr || context_.thawing()) return;
-  Link* next = target;
-  if (!target->route.direct()) {
-    if (!may_pass_on || !directory_.is_sparse()) return;
-    next = direct_link(target->rests() ? pick_relay(*target) : target->route.relay);
-    if (next == nullptr) return;
-  }
+  if (!body.ok() || context_.thawing()) return;
+  const bool learns = directory_.routes_along_tree() && sender != kNobody;
+  if (learns) tree_routes_.learn(sender, from);
+  Link* const target = direct_link(to);
+  Link* const next = target != nullptr ? target : next_relay(to, from, passage.relays++);
+  if (next == nullptr) return;
   const Time clear = asked <= Priority::kAudio ? clear_at(next, Priority::kControl) + kOwnFirst
                                                : clear_at(next, Priority::kForwarded);
   if (clear > context_.now) return;
 
-  LinkMessage message(next == target ? Kind::kForwarded : Kind::kForwardAgain,
+  LinkMessage message(next == target ? Kind::kForwarded : Kind::kForward,
                       asked == Priority::kTrain ? Priority::kBulk : asked);
-  if (next != target) Encoder{message}(target->id, asked);
+  if (next != target) {
+    passage.names_sender = learns && datagram.size() + sizeof(sender) <= kMostForwardedBytes;
+    Encoder{message}.fixed(to, passage);
+    if (passage.names_sender != 0) message.fixed(sender);
+  }
   message.raw(datagram);
   next->last_used = context_.now;
   if (cargo_of(asked) == Cargo::kMedia) other_bytes_ += datagram.size() + kRelayedBytes;
@@ -229,10 +247,18 @@ bool Sender::is_linked(const Contact& relay, const Link& target) const {
 
 bool Sender::may_time_trains(const Link& link) const {
   if (!directory_.is_large()) return true;
-  return context_.place.source != kNobody && link.route.direct() && !context_.place.is_hub(link.id);
+  const Place& place = context_.place;
+  // Every newcomer has a link to those whom the rendezvous names.
+  const bool is_everyones = place.is_hub(link.id) || link.listed_at != kLongAgo;
+  return place.source != kNobody && link.route.direct() &&
+         (!is_everyones || std::ranges::count(place.children, link.id) > 0);
 }
 
 MemberId Sender::pick_relay(const Link& target) {
+  if (directory_.routes_along_tree()) {
+    const MemberId next = tree_routes_.next_hop(target.id);
+    if (next != kNobody && next != target.route.relay) return next;
+  }
   MemberId best = kNobody;
   double best_score = 0;
   for (const auto& link : directory_.links()) {
@@ -247,6 +273,8 @@ MemberId Sender::pick_relay(const Link& target) {
     // A link is mostly woken because one of these two has died.
     if (target.rests() && (link->id == context_.place.root || link->id == context_.place.parent))
       weight /= 16;
+    // The other hubs can do this as well, and have less else to do.
+    if (directory_.is_large() && link->id == context_.place.root) weight /= 8;
     // A hub knows a way to everyone, if only through one more member.
     if (!is_linked(contact, target))
       weight /= directory_.is_sparse() && context_.place.is_hub(link->id) ? 4 : 100;

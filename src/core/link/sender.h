@@ -2,7 +2,7 @@
 
 #include "core/base/rate_limit.h"
 #include "core/link/carrier.h"
-#include "core/link/directory.h"
+#include "core/link/tree_routes.h"
 
 namespace lanternhall::link {
 
@@ -32,8 +32,7 @@ class Sender {
   // As in Carrier.
   bool takes_padding(const Link& link, size_t datagrams);
   void tell_banned(Link& link, const Route& route);
-  // One that has come by a member already is not passed to another.
-  void on_forward(Reader& body, bool may_pass_on);
+  void on_forward(MemberId from, Reader& body);
 
   static uint16_t largest_whole_message(const Link& link);
   // `link` is null if only the uplink is of interest.
@@ -44,6 +43,7 @@ class Sender {
   // Of control and of others' datagrams, since the last call.
   size_t take_other_bytes() { return std::exchange(other_bytes_, 0); }
   flow::Downlink& downlink() { return downlink_; }
+  TreeRoutes& tree_routes() { return tree_routes_; }
 
   // In a large call, hundreds of newcomers would otherwise all measure their links at the hubs.
   bool may_time_trains(const Link& link) const;
@@ -60,6 +60,7 @@ class Sender {
   };
 
   Link* direct_link(MemberId member) const;
+  Link* next_relay(MemberId to, MemberId from, uint8_t relays);
   bool passes_uplink(const Link& link) const;
   void split(Link& link, const Route& route, const Message& message, Wrapping wrapping);
   void probe_size(Link& link);
@@ -74,6 +75,7 @@ class Sender {
   Identity& identity_;
   Directory& directory_;
   Carrier& carrier_;
+  TreeRoutes tree_routes_{context_, directory_};
   flow::Bottleneck uplink_;
   flow::Downlink downlink_;
   size_t other_bytes_ = 0;

@@ -166,6 +166,12 @@ class Transport {
 
   // A large call leaves most links out. This opens one, and keeps it for the next few seconds.
   virtual void need_direct(MemberId /*member*/) {}
+  // It has more members than can all link to each other, so nothing should go to each in turn.
+  virtual bool is_large_call() const { return false; }
+  // False if this peer can reach that hub along the tree, and a link would be dear for either end.
+  virtual bool must_link_to_hub(MemberId /*hub*/) const { return true; }
+  // Sends the member's card to one that will need it at once, and in a large call may lack it.
+  virtual void introduce(MemberId /*member*/, MemberId /*to*/) {}
 
   virtual const Budget& budget() const = 0;
   // Call a few times a second. Trains measure the uplink, unless it is known to carry this much.

@@ -11,6 +11,13 @@ namespace {
 
 constexpr Duration kOverslept = 5s;
 
+// The roles look at every member, and every member writes to the host. So in a large call they run
+// at a fixed pace, and not after each message.
+Time next_turn(Time after) {
+  constexpr Duration kTurn = 15ms;
+  return after + kTurn - after.time_since_epoch() % kTurn;
+}
+
 }  // namespace
 
 ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
@@ -97,6 +104,8 @@ void ControlLog::receive(const Contact& from, Reader& in) {
   const HistoryId history = in.varint();
   if (in.ok() && !heeds(history, Body::kType)) return;
   if (!in.ok() || !handle(from, body)) in.fail();
+  if (leader() && replica_.transport.is_large_call() && !replica_.has_seat(from.id))
+    return alarm_.no_later_than(next_turn(replica_.now()));
   settle();
 }
 
@@ -214,6 +223,11 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
 
 void ControlLog::settle() {
   run_roles();
+  if (const Time due = alarm_.due();
+      leader() && due != kNever && replica_.transport.is_large_call()) {
+    alarm_.clear();
+    alarm_.no_later_than(next_turn(std::max(due, replica_.now())));
+  }
   role_.check();
   publish();
   report_unsaved_mutes();

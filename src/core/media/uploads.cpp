@@ -44,6 +44,10 @@ void Uploads::review() {
   if (std::abs(sent_.kbps() - kbps_) > kRateMargin * kbps_) {
     kbps_ = static_cast<uint32_t>(sent_.kbps());
   }
+  if (kbps_ > 0) {
+    transport_.need_direct(context_.place.root);
+    transport_.need_direct(context_.place.backup);
+  }
   retarget();
 }
 

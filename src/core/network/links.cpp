@@ -261,6 +261,8 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
   } else if (kind == Kind::kCards) {
     gossip_.on_cards(link, body);
     accept_listed();
+  } else if (kind == Kind::kIntroduction) {
+    gossip_.on_introduction(link, body);
   } else if (kind == Kind::kAskByName) {
     gossip_.on_ask_by_name(link, body);
   } else if (kind == Kind::kChanges) {
@@ -288,9 +290,8 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     downlink_trains_.on_car(link, body);
   } else if (kind == Kind::kTrainResult) {
     uplink_trains_.on_result(link, body);
-  } else if ((kind == Kind::kForward || kind == Kind::kForwardAgain) && route.direct()) {
-    if (directory_.trust_in(link.id) == Trust::kFull)
-      sender_.on_forward(body, kind == Kind::kForward);
+  } else if (kind == Kind::kForward && route.direct()) {
+    if (directory_.trust_in(link.id) == Trust::kFull) sender_.on_forward(link.id, body);
   } else if (kind == Kind::kForwarded && route.direct()) {
     on_member_datagram({.relay = link.id}, opened.text.last(body.remaining()));
   } else if (kind != Kind::kReceipt) {
@@ -519,6 +520,13 @@ bool Links::send(MemberId to, const Message& message) {
 
 void Links::need_direct(MemberId member) {
   if (Link* link = directory_.current(member)) paths_.need_direct(*link);
+}
+
+// An anchor passes on what newcomers have for the host.
+bool Links::must_link_to_hub(MemberId hub) const {
+  if (!directory_.routes_along_tree() || finder_.is_anchor()) return true;
+  const Contact* contact = find(hub);
+  return contact != nullptr && !contact->profile.page && !self().profile.page;
 }
 
 void Links::send_to_run(MemberId member, BootId boot, const Message& message) {

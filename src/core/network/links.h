@@ -46,6 +46,9 @@ class Links final : public Transport {
   std::span<const Contact> contacts() const override;
   Time anyone_heard_at() const { return last_heard_; }
   void need_direct(MemberId member) override;
+  bool is_large_call() const override { return directory_.is_large(); }
+  bool must_link_to_hub(MemberId hub) const override;
+  void introduce(MemberId member, MemberId to) override { gossip_.introduce(member, to); }
   void make_way_until(Time time) override { sender_.make_way_until(time); }
   const Budget& budget() const override { return congestion_.budget(); }
   void measure_up_to(uint32_t kbps) override { uplink_trains_.send_if_due(kbps); }

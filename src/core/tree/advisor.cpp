@@ -100,6 +100,7 @@ void Advisor::plan(const TreeMap& map) {
     if (!repairs && ration_ < 1) continue;
     ration_ -= repairs ? 0 : 1;
     pending_.push_back({move, around_.now()});
+    around_.transport.introduce(move.to, move.child);
   }
 }
 

@@ -339,10 +339,16 @@ struct MapChanges {
   }
 };
 
-// From a newcomer to a large call, which has no parent to tell what it lacks.
-struct MapAsk {
-  MapVersion has;
-  static void fields(auto& self, auto& codec) { codec(self.has.epoch, self.has.number); }
+// From the root of a large call to a newcomer: this member has room for it.
+struct Referral {
+  MemberId seat = kNobody;
+  static void fields(auto& self, auto& codec) { codec(self.seat); }
+};
+
+// The newcomer still wants its seat, or another if that is the one which has failed.
+struct SeatAsk {
+  MemberId failed = kNobody;
+  static void fields(auto& self, auto& codec) { codec(self.failed); }
 };
 
 // A plan's word to one member, from the root or from a peer above it. Its feed goes on meanwhile.
@@ -413,10 +419,11 @@ struct TransferRefusal {
 };
 
 // A message's position here is its first byte on Channel::kTree.
-using TreeMessage = std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release,
-                                 Renew, Report, MapUpdate, Advice, TransferAsk, TransferRefusal,
-                                 Hail, HailReply, Dismiss, Reserve, Pulse, Proclaim, Crown,
-                                 Stranded, Accuse, Booking, CrownRefusal, MapChanges, MapAsk>;
+using TreeMessage =
+    std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
+                 MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
+                 Pulse, Proclaim, Crown, Stranded, Accuse, Booking, CrownRefusal, MapChanges,
+                 Referral, SeatAsk>;
 
 ByteView probe_padding();
 

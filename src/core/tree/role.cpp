@@ -19,6 +19,7 @@ static_assert(kTimeForMoves + kYieldFor < kLongestOverlap);
 constexpr double kShareForTelling = 0.1;
 constexpr size_t kMapBytes = 100;
 constexpr size_t kMapBytesForAMember = 8;
+constexpr size_t kMostProclaimedTo = 40;  // in one round, in a large call
 
 }  // namespace
 
@@ -265,12 +266,33 @@ void Role::originate() {
       proclaim_to(rival);
       if (reigning_successor() == kNobody) speakers = around_.media.uploaders();
     }
+    std::vector<MemberId> apart;
     for (const Contact& other : around_.transport.contacts()) {
-      const bool apart = !survey_.has_reported(other.id) || std::ranges::count(speakers, other.id);
-      if (apart && other.id != rival) proclaim_to(other.id);
+      const bool follows =
+          survey_.has_reported(other.id) && !std::ranges::count(speakers, other.id);
+      if (!follows && other.id != rival) apart.push_back(other.id);
     }
+    keep_most_concerned(apart);
+    for (const MemberId member : apart) proclaim_to(member);
   }
   if (reign_.proclaim_at > now) around_.alarm.no_later_than(reign_.proclaim_at);
+}
+
+// Most members of a large call learn of a new root from their feed. Speakers and orphans cannot
+// wait for that, and the lot picks among the rest.
+void Role::keep_most_concerned(std::vector<MemberId>& members) {
+  if (!around_.transport.is_large_call() || members.size() <= kMostProclaimedTo) return;
+  const std::vector<MemberId> speakers = around_.media.uploaders();
+  std::vector<std::tuple<bool, bool, uint64_t, MemberId>> order;
+  order.reserve(members.size());
+  for (const MemberId member : members) {
+    order.emplace_back(survey_.is_listed(survey_.parent_of(member)),
+                       std::ranges::count(speakers, member) == 0, around_.context.random.next(),
+                       member);
+  }
+  std::ranges::sort(order);
+  members.resize(kMostProclaimedTo);
+  for (size_t i = 0; i < members.size(); ++i) members[i] = std::get<MemberId>(order[i]);
 }
 
 void Role::proclaim_to(MemberId member) {

@@ -122,6 +122,7 @@ class Role {
   bool winner_lives();
   Audience audience() const;
   void originate();
+  void keep_most_concerned(std::vector<MemberId>& members);
   void proclaim_to(MemberId member);
   bool departing() const { return around_.intent() != Intent::kStaying; }
   bool takes_children() const { return around_.context.config.max_children > 0; }

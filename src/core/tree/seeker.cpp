@@ -58,6 +58,12 @@ void Seeker::tick(bool seeks) {
     }
     begin_search();
   }
+  if (upstream_.epoch() == Epoch{} && arrival_.is_guided()) {
+    const MemberId seat = arrival_.tick();
+    if (seat != kNobody && around_.call.incarnation != 0 && handoff_.attempt_at(seat) == nullptr)
+      ask({seat, true});
+    return;
+  }
   // A newcomer is an orphan that has no generation to ask under yet.
   if (around_.call.generations_after != Generation{}) ask_next();
   if (around_.has_come(search_->next_hail)) hail();
@@ -286,6 +292,7 @@ void Seeker::on_aborted(const Attempt& attempt, AbortReason reason, const Refusa
     start(refusal->try_instead, attempt.plea);
   }
   if (!search_ || reason == AbortReason::kSuperseded) return;
+  arrival_.on_failed(attempt.candidate);
   if (refusal != nullptr) {
     ++search_->refusals;
     search_->ask_first = refusal->try_instead;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/tree/arrival.h"
 #include "core/tree/handoff.h"
 #include "core/tree/leads.h"
 
@@ -39,6 +40,7 @@ class Seeker {
 
   void on(MemberId from, const HailReply& reply);
   void on(MemberId from, const Advice& advice);
+  void on(MemberId from, const Referral& referral) { arrival_.on(from, referral); }
   // The active parent's datagram was admitted.
   void on_heard();
   void on_swapped();
@@ -101,6 +103,7 @@ class Seeker {
   const Standby& standby_;
   const Slots& slots_;
   const Survey& survey_;
+  Arrival arrival_{around_};
   Leads leads_{around_};
   std::optional<Search> search_;
   MemberId last_parent_ = kNobody;

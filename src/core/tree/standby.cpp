@@ -164,7 +164,11 @@ void Standby::tick(bool settled) {
     drop(AbortReason::kCandidateGone);
   }
   if (awaited_ != kNobody && around_.path_to(awaited_) == Path::kDirect) choose_again();
-  const Duration rest = survey_.version() == chosen_on_ ? kStandbyLease : kStandbyLease / 6;
+  // A large map changes all the time, but seldom near a peer that has long had its place.
+  const bool holds =
+      survey_.version() == chosen_on_ || (around_.transport.is_large_call() && lease_ &&
+                                          chosen_at_ - upstream_.attached_at() > kStandbyLease);
+  const Duration rest = holds ? kStandbyLease : kStandbyLease / 6;
   if (settled && upstream_.parent() != kNobody && upstream_.fed() && now - chosen_at_ >= rest &&
       survey_.version().epoch == upstream_.epoch()) {
     if (const MemberId best = choose(); !lease_ || best != lease_->member) open(best);

@@ -18,6 +18,7 @@ constexpr uint32_t kUnknownAccessMs = 25;
 constexpr Duration kNearRoundTrip = media::kPlayable / 2;
 constexpr uint32_t kMostComfortable = 127;
 constexpr uint32_t kUsualRelayKbps = 15'000;
+constexpr size_t kFirstMet = 4;
 
 uint8_t clamp_byte(uint64_t value) { return std::min<uint64_t>(value, UINT8_MAX); }
 
@@ -217,15 +218,18 @@ void Survey::ask_for_first_map() {
     return;
   }
   next_map_ask_ = around_.now() + std::min(2 * kHeartbeatInterval * ++map_asks_, kReportInterval);
-  if (map_source_ != kNobody) {
-    next_map_ask_ = around_.now() + 2 * around_.answer_time(map_source_);
-    return around_.send(std::exchange(map_source_, kNobody), MapAsk{version()});
-  }
-  around_.send(contacts[around_.context.random.below(contacts.size())].id, Hail{});
+  if (!around_.transport.is_large_call())
+    return around_.send(contacts[around_.context.random.below(contacts.size())].id, Hail{});
+  next_map_ask_ = std::min(next_map_ask_, around_.now() + kPublishInterval);
+  if (around_.call.host != kNobody) return around_.send(around_.call.host, Hail{});
+  // Those whom it met first were named by the rendezvous, and the root is among them.
+  for (const Contact& first : contacts.first(std::min(contacts.size(), kFirstMet)))
+    around_.send(first.id, Hail{});
 }
 
 void Survey::on(MemberId from, const Hail& hail) {
-  if (hail.position.label.epoch == Epoch{} && upstream_.fed()) send_map(from, rows_.number());
+  if (hail.position.label.epoch == Epoch{} && upstream_.fed() && !rows_.is_large())
+    send_map(from, rows_.number());
 }
 
 void Survey::report_to_root() {
@@ -447,7 +451,7 @@ void Survey::on(MemberId /*from*/, const MapUpdate& update) {
 }
 
 // The heading counts even beyond a gap in the changes, since a transfer may depend on it.
-void Survey::on(MemberId from, const MapChanges& changes) {
+void Survey::on(MemberId /*from*/, const MapChanges& changes) {
   const auto& [update, since, through] = changes;
   if (!follows(update.version)) return;
   const bool is_news = update.version.epoch != newest_.epoch || update.version > newest_;
@@ -455,11 +459,6 @@ void Survey::on(MemberId from, const MapChanges& changes) {
   if (is_news) take_heading(update);
   const uint64_t before = rows_.number();
   if (since <= before && through > before) rows_.read_changes(since, through, update.entries);
-  if (upstream_.epoch() == Epoch{} && around_.path_to(from) == Path::kDirect &&
-      std::exchange(map_source_, from) == kNobody && !std::exchange(asked_for_rows_, true)) {
-    next_map_ask_ = around_.now();
-    around_.run_soon();
-  }
   if (is_news || rows_.number() > before) send_map_to_children(before);
 }
 
@@ -531,12 +530,12 @@ std::vector<Survey::Entry> Survey::unpack() const {
   return entries;
 }
 
-// A newcomer to a large call chooses its parent before it has everyone's card. A relay that it does
+// A member of a large call chooses its standby before it has everyone's card. A relay that it does
 // not know then goes by its tag, and takes no child, so that those below still hang from the root.
 std::vector<Contact> Survey::stand_in_for_relays(std::vector<Entry>& entries) const {
   std::vector<Contact> unknown;
   const std::span<const MapRow> rows = rows_.rows();
-  if (!rows_.is_large() || upstream_.epoch() != Epoch{}) return unknown;
+  if (!rows_.is_large() || upstream_.is_root()) return unknown;
   for (size_t i = 0; i < rows.size(); ++i) {
     if (rows[i].parent >= rows.size() || rows[rows[i].parent].tag == 0) continue;
     Entry& relay = entries[rows[i].parent];

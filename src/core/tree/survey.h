@@ -24,7 +24,6 @@ class Survey {
   void on(MemberId from, const Report& report);
   void on(MemberId from, const MapUpdate& update);
   void on(MemberId from, const MapChanges& changes);
-  void on(MemberId from, const MapAsk& ask) { on_child_has(from, ask.has); }
   void on(MemberId from, const Hail& hail);
   void on(MemberId from, const CrownRefusal& refusal);
   void on_child_has(MemberId child, MapVersion version);
@@ -49,6 +48,7 @@ class Survey {
   std::vector<MemberId> line(size_t most = kMaxMembers) const;
 
   // For the root.
+  bool is_listed(MemberId member) const { return entry_of(member) != nullptr; }
   bool has_reported(MemberId member) const;
   bool pinned(MemberId member) const { return report_of(member).pinned; }
   bool has_children(MemberId member) const;
@@ -127,8 +127,6 @@ class Survey {
   Epoch reported_in_;
   Time next_map_ask_ = kLongAgo;
   int64_t map_asks_ = 0;
-  MemberId map_source_ = kNobody;  // of a newcomer
-  bool asked_for_rows_ = false;
   Time reported_at_ = kLongAgo;
 
   std::vector<Entry> entries_;  // the root's own, newer than what it has published

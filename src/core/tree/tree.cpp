@@ -10,6 +10,7 @@ constexpr Duration kTickInterval = 100ms;
 // A relay renews often, so that its parent can soon give a dead one's slot to the orphans.
 constexpr Duration kRelayRenewal = 200ms;
 constexpr Duration kLeafRenewal = 500ms;
+constexpr uint32_t kMostBelowAnUnlinkedRelay = 12;
 
 }  // namespace
 
@@ -20,6 +21,7 @@ Tree::Tree(Context& context, Transport& transport, const CallView& call, HostRol
       slots_(around_, upstream_, *this),
       grants_(around_, upstream_, slots_),
       survey_(around_, upstream_, slots_),
+      referrals_(around_, upstream_, survey_),
       standby_(around_, upstream_, slots_, survey_),
       handoff_(around_, upstream_, standby_, easing_, *this),
       seeker_(around_, upstream_, handoff_, standby_, slots_, survey_),
@@ -51,6 +53,7 @@ void Tree::route(MemberId from, const auto& message) {
     if (slots_.holds(from, message.generation)) give_way_to_arrivals();
   }
   if constexpr (requires { seeker_.on(from, message); }) seeker_.on(from, message);
+  if constexpr (requires { referrals_.on(from, message); }) referrals_.on(from, message);
   if constexpr (requires { dismissal_.on(from, message); }) dismissal_.on(from, message);
   if constexpr (requires { transfer_request_.on(from, message); }) {
     transfer_request_.on(from, message);
@@ -272,20 +275,29 @@ void Tree::on_timer() {
 // Whatever a repair needs is connected before it is needed.
 void Tree::keep_links() {
   Place& place = around_.context.place;
+  const std::vector<MemberId>& voters = around_.call.succession;
   if (around_.now() - line_read_at_ >= kReportInterval) {
     line_read_at_ = around_.now();
     const std::vector<MemberId> line = survey_.line(3);
     const auto next = std::ranges::find_if(
         line, [&](MemberId member) { return member != place.root && member != place.backup; });
-    place.next_in_turn = next != line.end() && survey_.backup() != kNobody ? *next : kNobody;
+    // Members of a large call know different others, and agree only on the host's successors.
+    const bool is_agreed =
+        next != line.end() && survey_.backup() != kNobody &&
+        (!around_.transport.is_large_call() || std::ranges::count(voters, *next) > 0);
+    place.next_in_turn = is_agreed ? *next : kNobody;
   }
   Transport& transport = around_.transport;
-  for (const MemberId member : {place.parent, place.standby, place.root, place.backup,
-                                place.next_in_turn, around_.call.host}) {
-    transport.need_direct(member);
+  transport.need_direct(place.parent);
+  transport.need_direct(place.standby);
+  const bool is_voter = std::ranges::count(voters, around_.self()) > 0;
+  // Everyone else is then only a hop or two below a member that has these links.
+  const bool is_high = is_voter || place.is_hub(around_.self()) || place.parent == place.root ||
+                       slots_.descendants() > kMostBelowAnUnlinkedRelay;
+  for (const MemberId hub : {place.root, place.backup, place.next_in_turn, around_.call.host}) {
+    if (is_high || transport.must_link_to_hub(hub)) transport.need_direct(hub);
   }
-  const std::vector<MemberId>& voters = around_.call.succession;
-  if (std::ranges::count(voters, around_.self()) == 0) return;
+  if (!is_voter) return;
   for (const MemberId voter : voters) transport.need_direct(voter);
 }
 
@@ -356,20 +368,6 @@ void Tree::announce_root() {
     announced_epoch_ = upstream_.epoch();
     around_.context.driver.notify(RootChanged{std::move(name), upstream_.epoch()});
   }
-}
-
-// The second best now and then, so that those refused together do not meet again.
-MemberId Tree::refer(MemberId child) {
-  const TreeMap map = survey_.map();
-  const int node = map.index_of(child);
-  if (node == TreeMap::kNone) return kNobody;
-  std::vector<Candidate> ranked = rank_new_parents(map, child, {}, upstream_.root());
-  std::erase_if(ranked, [&](const Candidate& other) {
-    return !other.has_room || !other.trip || other.id == around_.self() ||
-           map.index_of(other.id) == map[node].parent;
-  });
-  if (ranked.empty()) return kNobody;
-  return ranked[ranked.size() > 1 && around_.context.random.chance(0.3) ? 1 : 0].id;
 }
 
 void Tree::submit(const Request& request) {

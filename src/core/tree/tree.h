@@ -5,6 +5,7 @@
 #include "core/tree/departure.h"
 #include "core/tree/dismissal.h"
 #include "core/tree/move_request.h"
+#include "core/tree/referrals.h"
 #include "core/tree/role.h"
 #include "core/tree/standby_grants.h"
 #include "core/tree/transfer_request.h"
@@ -59,7 +60,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   void on_transfer_failed(MemberId successor, bool crowned) override {
     transfer_.on_failed(successor, crowned);
   }
-  MemberId refer(MemberId child) override;
+  MemberId refer(MemberId child) override { return referrals_.refer(child); }
   void before_slot_granted(MemberId child) override { grants_.make_way(child); }
   bool will_be_above(MemberId member) const override;
 
@@ -86,6 +87,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   Slots slots_;
   StandbyGrants grants_;
   Survey survey_;
+  Referrals referrals_;
   Standby standby_;
   Handoff handoff_;
   Seeker seeker_;

@@ -42,6 +42,7 @@ constexpr Duration kAwaitTicketFor = 10s;
 constexpr Duration kConnectWithin = 5s;
 constexpr Duration kReplaceAfterDoubt = 1500ms;
 constexpr Duration kForgetAfter = 40s;
+constexpr size_t kMostConnectionsOfAPage = 100;
 
 struct Ticket {
   uint32_t number = 0;
@@ -90,6 +91,10 @@ link::Link* ModelCarrier::link_of(BootId boot) const {
   return nullptr;
 }
 
+bool ModelCarrier::has_room_for(const link::Link& link) const {
+  return udp_ || pairs_.size() < kMostConnectionsOfAPage || pairs_.contains(link.boot());
+}
+
 ModelCarrier::Pair& ModelCarrier::enter(const link::Link& link) {
   Pair& pair = pairs_[link.boot()];
   pair.other = {world_.seats.at(link.boot()), link.boot()};
@@ -99,6 +104,7 @@ ModelCarrier::Pair& ModelCarrier::enter(const link::Link& link) {
 
 link::Carrier::Addresses ModelCarrier::connect(link::Link& link) {
   if (goes_by_udp(link)) return udp_->connect(link);
+  if (!has_room_for(link)) return {};
   Pair& pair = enter(link);
   pair.doubted_since = std::min(pair.doubted_since, now());
   if (!pair.attempt && (!pair.live || now() - pair.doubted_since >= kReplaceAfterDoubt))
@@ -155,7 +161,7 @@ void ModelCarrier::send_ticket(const Pair& pair, Connection& attempt) {
 void ModelCarrier::on_ticket(link::Link& link, ByteView bytes) {
   const auto ticket = Reader(bytes).fixed<Ticket>();
   uint32_t& newest = newest_tickets_[link.boot()];
-  if (ticket.number <= newest) return;
+  if (ticket.number <= newest || !has_room_for(link)) return;
   newest = ticket.number;
   Pair& pair = enter(link);
   Connection& attempt =

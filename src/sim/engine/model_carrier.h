@@ -76,6 +76,7 @@ class ModelCarrier final : public link::Carrier {
   Time now() const { return parts_.context.now; }
   bool goes_by_udp(const link::Link& link) const { return udp_ && !link.profile().page; }
   link::Link* link_of(BootId boot) const;
+  bool has_room_for(const link::Link& link) const;
   Pair& enter(const link::Link& link);
   Connection& begin_attempt(Pair& pair);
   Duration time_to_prepare();

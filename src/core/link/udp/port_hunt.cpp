@@ -76,6 +76,12 @@ PortHunt::PortHunt(Context& context, const Identity& identity, Directory& direct
       mapped_at_(std::min<size_t>(context.config.earlier_mappings.count, kMostMappings),
                  context.now + kKeptAheadFor - context.config.earlier_mappings.age) {}
 
+// A hub of a large call also needs a mapping for each member, and more may be coming.
+size_t PortHunt::mappings_left() const {
+  const size_t most = kMostMappings - (directory_.is_large() ? kMaxMembers : 0);
+  return most - std::min(most, mapped_at_.size());
+}
+
 bool PortHunt::opens_for(const Link& link) const {
   return may_be_symmetric(identity_.details().profile.nat) && may_be_cone(link.profile().nat);
 }

@@ -63,7 +63,7 @@ class PortHunt {
   void send(const Link& link, const Address& to);
   void count_mapping();
   void forget_old_mappings();
-  size_t mappings_left() const { return kMostMappings - mapped_at_.size(); }
+  size_t mappings_left() const;
   void close_idle_sockets();
 
   Context& context_;

@@ -70,7 +70,9 @@ void Domains::review() {
     guessed_[sampled_[site]] = sampler_->domains()[site];
   }
   sampler_.reset();
-  next_guess_ = replica_.now() + 2 * kQuickestReports;
+  // The cost of a guess grows with the square of the call.
+  next_guess_ = replica_.now() +
+                2 * (replica_.transport.is_large_call() ? kSlowestReports : kQuickestReports);
 }
 
 void Domains::begin_guessing() {

@@ -116,6 +116,8 @@ void EventPush::tell_muted(MemberId member) {
 void EventPush::repeat_orders(Alarm& alarm) {
   if (!replica_.leader.is_self()) return;
   const bool due = replica_.now() >= orders_due_;
+  if (!due && untold_of_mutes_.empty() && replica_.transport.is_large_call())
+    return alarm.no_later_than(orders_due_);
   const bool begins_round = due && untold_of_mutes_.empty();
   if (due) orders_due_ = replica_.now() + kSlowRepeatOfOrders;
   for (const Member& member : replica_.ledger().roster().members()) {
@@ -156,12 +158,19 @@ void EventPush::spread(Position after, Position through) {
   const bool leading = replica_.leader.is_self();
   const std::vector<MemberId>& children = replica_.tree.children();
   const std::span<const Member> members = replica_.ledger().roster().members();
+  // The tree alone then tells most members. Their answers to heartbeats show whom it has missed.
+  const bool is_large = replica_.transport.is_large_call();
   Position order = 0;
   bool eventful = false;  // changes of council alone are no reason to tell everyone
   for (Position position = after + 1; position <= through; ++position) {
     const Entry entry = store.entry_at(position);
     eventful |= entry.kind != EntryKind::kCouncil;
     if (is_order(entry.kind)) order = position;
+    if (const Account* target = leading && is_large && order == position
+                                    ? replica_.ledger().target_of(entry)
+                                    : nullptr) {
+      enlist(target->member.id, after, kRepeatsOfAnOrder).order = order;
+    }
     if (!leading || store.term_at(position) != store.term() || entry.author == replica_.seat())
       continue;
     if (is_request(entry.kind)) answer(entry.author.member);
@@ -173,7 +182,7 @@ void EventPush::spread(Position after, Position through) {
   }
   if (order != 0) {
     newest_order_ = order;
-    orders_due_ = replica_.now() + kSlowRepeatOfOrders;
+    orders_due_ = replica_.now() + (is_large ? kIdlePatience : kSlowRepeatOfOrders);
   }
   const size_t bytes = store.bytes_between(after, through) + kHeadersAndRepeatsBytes;
   if (eventful) note_cost(bytes * (leading ? members.size() : children.size()));
@@ -181,7 +190,12 @@ void EventPush::spread(Position after, Position through) {
     Listener& listener = enlist(child, after, copies_for(child));
     listener.order = std::max(listener.order, order);
   }
-  if (!leading || !eventful || (order == 0 && !calm_)) return;
+  if (const MemberId root = replica_.tree.root();
+      leading && is_large && root != kNobody && root != replica_.id()) {
+    Listener& listener = enlist(root, after, order ? kRepeatsOfAnOrder : kRepeatsOfAnEvent);
+    listener.order = std::max(listener.order, order);
+  }
+  if (!leading || is_large || !eventful || (order == 0 && !calm_)) return;
   for (const Member& member : members) {
     if (member.id == replica_.id()) continue;
     Listener& listener =

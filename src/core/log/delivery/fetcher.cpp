@@ -210,7 +210,8 @@ std::optional<Fetch> Fetcher::next_question() const {
 MemberId Fetcher::choose_source() const {
   const MemberId parent = replica_.tree.parent();
   if (failures_ == 0 && goal_ > replica_.commit()) {
-    return event_push_.commit_of(parent) > replica_.commit() ? parent : ahead_;
+    const bool spares_host = parent != kNobody && replica_.transport.is_large_call();
+    return spares_host || event_push_.commit_of(parent) > replica_.commit() ? parent : ahead_;
   }
   std::array upstream{replica_.leader.id(), parent};
   if (failures_ % 4 == 1) std::ranges::reverse(upstream);

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kIdleInterval = 2s;  // between messages to a member that does not vote
 // The keeper's word is up to a second old as it is passed on, so it must come sooner.
 constexpr Duration kIdleIntervalUnderKeeper = 1500ms;
+// A member whose word of the host grows old meanwhile asks its parent.
+constexpr Duration kIdleIntervalInALargeCall = 2400ms;
 constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A voter that lacks more of what is committed fetches it, from whoever can spare it.
@@ -294,7 +296,9 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   }
   take_progress(*member, reply);
   if (member->close || member->urgent) return;
-  const Duration idle = replica_.store.is_kept() ? kIdleIntervalUnderKeeper : kIdleInterval;
+  const Duration idle = replica_.transport.is_large_call() ? kIdleIntervalInALargeCall
+                        : replica_.store.is_kept()         ? kIdleIntervalUnderKeeper
+                                                           : kIdleInterval;
   member->due = member->notice < newest_heir_notice_
                     ? std::min(member->due, now + replica_.post.timeout(from.id))
                     : member->last_sent + replica_.context.random.jittered(idle);

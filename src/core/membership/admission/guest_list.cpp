@@ -31,11 +31,10 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
   const PeerConfig& config = replica_.context.config;
   const bool lapsed = replica_.ledger().has_lapsed(from.id);
   if (replica_.ledger().account(from.id) && !lapsed) return;
-  ++knocks_;
   // Its log may end before those voters joined. Only a member has a join to name.
   if (knock.replaces > 0) {
     if (claim_to_be_members_.size() >= kMaxMembers) claim_to_be_members_.clear();
-    claim_to_be_members_.insert(from.id);
+    knocks_ += claim_to_be_members_.insert(from.id).second;
   }
   if (!knock.shows(pass_for(*config.suite, config.call_secret, from.key)) ||
       (config.invite_code && !lapsed &&
@@ -43,7 +42,8 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
     return;
   }
   if (invites_shown_.size() >= kMaxMembers) invites_shown_.clear();
-  invites_shown_[from.id] = {config.call_secret, config.invite_code};
+  const std::pair shown(config.call_secret, config.invite_code);
+  knocks_ += std::exchange(invites_shown_[from.id], shown) != shown;
 }
 
 bool GuestList::is_unknown(MemberId member) const {

@@ -131,7 +131,9 @@ void Joiner::poll(Alarm& alarm) {
     if (in_touch) knock_around();
     // A member's new host announces itself. A newcomer has only its own knocks.
     const int slowing = !replica_.attendance.has_joined() ? 24 : 8;
-    const Duration wait = in_touch ? std::clamp(waited / slowing, kFastestRepeat, kSlowestRepeat)
+    // Hundreds may be knocking at once.
+    const Duration fastest = kFastestRepeat * (replica_.transport.is_large_call() ? 3 : 1);
+    const Duration wait = in_touch ? std::clamp(waited / slowing, fastest, kSlowestRepeat)
                                    : std::clamp(waited / 50, kLookForContactsEvery, kSlowestRepeat);
     next_knock_ = now + replica_.context.random.jittered(wait);
   }

@@ -69,19 +69,21 @@ std::tuple<int, int, MemberId> merit(const TreeMap& map, int node) {
           map[node].delay, map[node].id};
 }
 
-// Everyone in a call of up to about 90. In a larger one the members take turns, and in every other
-// round those without video go first.
-std::vector<int> movers_in(const TreeMap& map, uint32_t round) {
-  const auto slices = static_cast<uint32_t>((map.size() - 1) / most_placed(map) + 1);
+// Where there are more than that, the members take turns. In every other round those without video
+// go first, and then those whose subtrees lose the most time.
+std::vector<int> movers_in(const TreeMap& map, int most, uint32_t round) {
+  const auto slices = static_cast<uint32_t>((map.size() - 1) / most + 1);
   std::vector<int> nodes = all_nodes(map);
   std::erase_if(nodes, [&](int node) {
     return !map.attached(node) || node == map.root() || node == map.backup();
   });
+  const bool by_need = round % 2 == 1;
   std::ranges::stable_sort(nodes, {}, [&](int node) {
     const uint32_t wait = (node + round / 2) % slices;
-    return std::pair(!map[node].dark || round % 2 == 0, wait);
+    return std::tuple(!map[node].dark || !by_need,
+                      by_need && slices > 1 ? -map[node].delay * map[node].weight : 0, wait);
   });
-  nodes.resize(std::min<size_t>(nodes.size(), most_placed(map)));
+  nodes.resize(std::min<size_t>(nodes.size(), most));
   return nodes;
 }
 
@@ -246,6 +248,11 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
   return candidates;
 }
 
+int plan_arrival(const TreeMap& map, int newcomer, int except) {
+  return best_parent(map, newcomer,
+                     [&](int parent) { return parent != except && map.has_slot(parent); });
+}
+
 Plan plan_replacement(const TreeMap& map, int member, int heir, bool stays) {
   TreeMap next = map;
   std::vector<int> orphans = map.children(member);
@@ -338,10 +345,15 @@ std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor) {
 
 std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter& allowed,
                                            int move_cost, uint32_t round) {
-  const std::vector<int> movers = movers_in(map, round);
+  auto counts = map.layered() ? std::span<const int>(kLayeredPromotionCounts) : kPromotionCounts;
+  int most = most_placed(map);
+  // A large call spends its time on more members, and tries one count in each round.
+  if (most < map.size()) {
+    most *= static_cast<int>(counts.size());
+    counts = counts.subspan(round % 2 == 1 ? 0 : counts.size() - 1 - round / 2 % 3, 1);
+  }
+  const std::vector<int> movers = movers_in(map, most, round);
   Plan best = compare(map, map);
-  const auto counts =
-      map.layered() ? std::span<const int>(kLayeredPromotionCounts) : kPromotionCounts;
   for (const int promotions : counts) {
     Plan plan =
         compare(map, Rearrangement(map, allowed, move_cost, movers, promotions).map(), move_cost);

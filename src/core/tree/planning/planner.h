@@ -28,6 +28,9 @@ struct Candidate {
 std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self, std::span<const MemberId> gone,
                                         MemberId root);
 
+// The best parent but one for a member that has none, or kNone.
+int plan_arrival(const TreeMap& map, int newcomer, int except);
+
 struct PlannedMove {
   MemberId child = kNobody;
   MemberId from = kNobody;

@@ -199,6 +199,14 @@ void TreeMap::move(int child, int parent) {
   derive();
 }
 
+void TreeMap::reserve(std::span<const std::pair<int, int>> children_and_parents) {
+  for (const auto& [child, parent] : children_and_parents) {
+    set_parent(child, parent);
+    nodes_[child].profile.max_children = 0;
+  }
+  derive();
+}
+
 void TreeMap::remove(int node) {
   for (const int child : children(node)) nodes_[child].parent = kNone;
   nodes_[node].comfortable = nodes_[node].most = nodes_[node].profile.max_children = 0;

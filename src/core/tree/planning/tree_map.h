@@ -93,6 +93,8 @@ class TreeMap {
   int total_cost() const;
 
   void move(int child, int parent);
+  // These children are on their way to those parents, and can adopt nobody yet.
+  void reserve(std::span<const std::pair<int, int>> children_and_parents);
   // The member adopts nobody from now on, and its children are left without a parent.
   void remove(int node);
   void make_root(int node);

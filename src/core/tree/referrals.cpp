@@ -1,0 +1,75 @@
+#include "core/tree/referrals.h"
+
+#include "core/tree/planning/planner.h"
+
+namespace lanternhall::tree {
+namespace {
+
+constexpr Duration kMapServesFor = 100ms;
+// By then a newcomer has reported its parent, or has asked again.
+constexpr Duration kArrivesWithin = 1s;
+
+}  // namespace
+
+// The second best now and then, so that those refused together do not meet again.
+MemberId Referrals::refer(MemberId child) {
+  const TreeMap map = survey_.map();
+  const int node = map.index_of(child);
+  if (node == TreeMap::kNone) return kNobody;
+  std::vector<Candidate> ranked = rank_new_parents(map, child, {}, upstream_.root());
+  std::erase_if(ranked, [&](const Candidate& other) {
+    return !other.has_room || !other.trip || other.id == around_.self() ||
+           map.index_of(other.id) == map[node].parent;
+  });
+  if (ranked.empty()) return kNobody;
+  return ranked[ranked.size() > 1 && around_.context.random.chance(0.3) ? 1 : 0].id;
+}
+
+void Referrals::on(MemberId from, const Hail& hail) {
+  if (hail.position.label.epoch == Epoch{}) on(from, SeatAsk{});
+}
+
+void Referrals::on(MemberId from, const SeatAsk& ask) {
+  if (!upstream_.is_root() || !around_.transport.is_large_call()) return;
+  const MemberId seat = seat_for(from, ask.failed);
+  if (seat == kNobody) return;
+  around_.transport.introduce(seat, from);
+  around_.send(from, Referral{seat});
+}
+
+// A hundred newcomers may ask before the map shows the first, so the root counts the seats that it
+// has given away.
+MemberId Referrals::seat_for(MemberId newcomer, MemberId failed) {
+  const Time now = around_.now();
+  std::erase_if(promised_, [&](const Promised& old) {
+    return now - old.at >= kArrivesWithin || (old.child == newcomer && old.seat == failed);
+  });
+  if (const auto known = std::ranges::find(promised_, newcomer, &Promised::child);
+      known != promised_.end()) {
+    known->at = now;
+    return known->seat;
+  }
+  if (now - map_read_at_ >= kMapServesFor || map_->index_of(newcomer) == TreeMap::kNone) read_map();
+  TreeMap& map = *map_;
+  const int node = map.index_of(newcomer);
+  if (node == TreeMap::kNone) return kNobody;
+  const int seat = plan_arrival(map, node, map.index_of(failed));
+  if (seat == TreeMap::kNone) return kNobody;
+  map.reserve(std::array{std::pair(node, seat)});
+  promised_.push_back({newcomer, map[seat].id, now});
+  return map[seat].id;
+}
+
+void Referrals::read_map() {
+  map_read_at_ = around_.now();
+  TreeMap& map = map_.emplace(survey_.map());
+  std::vector<std::pair<int, int>> moves;
+  for (const Promised& referral : promised_) {
+    const int child = map.index_of(referral.child);
+    if (child != TreeMap::kNone && !map.attached(child))
+      moves.emplace_back(child, map.index_of(referral.seat));
+  }
+  map.reserve(moves);
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/tree/survey.h"
+
+namespace lanternhall::tree {
+
+// Names another parent to a member for which this peer has no room.
+class Referrals {
+ public:
+  Referrals(Surroundings& around, const Upstream& upstream, const Survey& survey)
+      : around_(around), upstream_(upstream), survey_(survey) {}
+
+  // Or kNobody.
+  MemberId refer(MemberId child);
+  void on(MemberId from, const Hail& hail);
+  void on(MemberId from, const SeatAsk& ask);
+
+ private:
+  struct Promised {
+    MemberId child = kNobody;
+    MemberId seat = kNobody;
+    Time at;
+  };
+
+  MemberId seat_for(MemberId newcomer, MemberId failed);
+  void read_map();
+
+  Surroundings& around_;
+  const Upstream& upstream_;
+  const Survey& survey_;
+  std::vector<Promised> promised_;  // to newcomers
+  std::optional<TreeMap> map_;      // as it will be once they have arrived
+  Time map_read_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::tree
