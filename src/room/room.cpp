@@ -99,8 +99,9 @@ void Room::on_event(const CallEvent& event) {
         show("files", {{"minutes", files("minutes")}, {"quality", files("quality")}});
       break;
     case Type::kPost:
-      // Those from before this member came are history.
-      if (view_["state"] == "connected" && reactions_.take(event))
+      // Those that this member is catching up on are history.
+      if ((view_["state"] == "connected" || view_["state"] == "recovering") &&
+          reactions_.take(event))
         show("reactions", reactions_.latest());
       break;
     case Type::kMeeting:
