@@ -6,6 +6,7 @@ import { fit } from "../gallery.js";
 
 const WIDTH = 1280;
 const HEIGHT = 720;
+const STILL_EVERY_MS = 1000;
 
 export class Stage {
   #canvas = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
@@ -14,6 +15,7 @@ export class Stage {
   #clock = new Worker(new URL("worker/clock.js", import.meta.url), { type: "module" });
   #own = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
   #tiles;
+  #drawnAt = -Infinity;
   track = this.#canvas.captureStream().getVideoTracks()[0];
 
   /** @param {() => Tile[]} tiles */
@@ -43,6 +45,9 @@ export class Stage {
 
   #draw() {
     const tiles = this.#tiles();
+    const moves = tiles.some(({ track, canvas }) => track || canvas);
+    if (!moves && performance.now() - this.#drawnAt < STILL_EVERY_MS) return;
+    this.#drawnAt = performance.now();
     const { width, height, columns } = fit(tiles.length, WIDTH, HEIGHT, 0);
     const top = (HEIGHT - height * Math.ceil(tiles.length / columns)) / 2;
     const left = (WIDTH - width * columns) / 2;
