@@ -9,3 +9,7 @@ One machine cannot answer these, so thirteen were borrowed: ten for peers, which
 That run raised a third. Its 400 calls sent each server 1,000 to 2,000 datagrams a second, so 40,000 would send up to 200,000.
 
 3. How many datagrams a second reach one eight-core machine through the tunnel, from many senders, and get their answers? Thirty one-core senders and one server answer that.
+
+The answer was too few, so traffic with the servers is now bundled. Thirteen machines were borrowed again.
+
+4. Do calls still match the simulator on that longer path, does it survive the same faults, and what does a front cost at a full run's rate?

@@ -2,15 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "core/gateway/stun.h"
+
 namespace lanternhall::swarm {
 namespace {
 
-// Calls are played this much at a time, once it has passed. Most of a peer's cost is fetching it
-// from memory, which is then done once for several steps. Few paths of the model are shorter, so
-// what is sent in one turn is seldom due before the next.
-constexpr Duration kTurn = 10ms;
 // No step is dated back further than this, so peers feel any longer lag as a stall.
-constexpr Duration kMostBackdating = 20ms;
+constexpr Duration kMostBackdating = 2 * kTurn;
 // A turn reads its sockets after so much work, or their buffers would have to hold all of it.
 constexpr Duration kBetweenReads = 1ms;
 // After its calls end: how long a thread waits for a silent neighbour, and for one that talks, and
@@ -18,10 +16,6 @@ constexpr Duration kBetweenReads = 1ms;
 constexpr Duration kLastSilence = 3s;
 constexpr Duration kLongestWait = 20s;
 constexpr Duration kLinger = 6 * Neighbour::kBeat;
-
-// Beyond these, the machine's own delays would show in the gaps.
-constexpr Duration kTolerableLagP99 = 20ms;
-constexpr Duration kTolerableLag = 200ms;
 
 // Begins a heartbeat, where an envelope has its mark. The last byte is the version.
 constexpr std::array<uint8_t, 8> kHeartbeatTag = {'L', 'N', 'H', 'L', 'S', 'W', 'M', 2};
@@ -37,12 +31,11 @@ Duration cpu_time(clockid_t clock) {
 Lane::Lane(Machine& machine, uint16_t thread)
     : facilities_(machine), timer_(facilities_.loop, [this] { take_turn(); }) {
   facilities_.thread = thread;
-  const uint16_t first_port = machine.addresses[machine.index].port;
   facilities_.socket = std::make_unique<UdpSocket>(
-      facilities_.buffers,
-      listening_address(
-          facilities_.address_of(machine.index, first_port == 0 ? 0 : first_port + thread)),
-      [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); });
+      facilities_.buffers, listening_address(facilities_.address_of(machine.index)),
+      std::bind_front(&Lane::on_datagram, this));
+  for (const Address& front : machine.fronts)
+    facilities_.trunks.push_back(open_trunk(machine, *facilities_.socket, front));
 }
 
 void Lane::add_call(const scenario::CallPlan& plan, Placement placement) {
@@ -83,10 +76,13 @@ void Lane::read_clock() {
   for (const auto& call : calls_) call->on_stall(played_until_, now);
 }
 
-// Turns end at the same instants on all machines.
 void Lane::take_turn() {
   read_clock();
-  if (next_call_ == 0) turn_ends_ = now_ - (now_.time_since_epoch() % kTurn + kTurn) % kTurn;
+  if (next_call_ == 0) {
+    turn_ends_ = turn_before(now_);
+    // Only now, when the neighbours' last turn has added to them.
+    for (Bundler& trunk : facilities_.trunks) trunk.flush();
+  }
   for (const Time pause = now_ + kBetweenReads; next_call_ < calls_.size() && now_ < pause;) {
     HostedCall& call = *calls_[next_call_++];
     call.prefetch();
@@ -112,8 +108,24 @@ void Lane::end_turn() {
   if (now_ >= measured_until_) measure(at_end_);
   if (now_ < next_probe_) return;
   next_probe_ = now_ + ServerPaths::kProbeInterval;
-  if (!facilities_.servers.probe(*facilities_.socket)) return;
+  if (!facilities_.servers.review(std::bind_front(&Lane::probe, this))) return;
   for (const auto& call : calls_) call->on_servers_changed();
+}
+
+void Lane::probe(size_t server) {
+  std::array<uint8_t, 16> transaction{};
+  std::ranges::copy(gateway::kStunCookie, transaction.begin());
+  const Bytes request = gateway::begin_stun(gateway::kBindingRequest, transaction);
+  facilities_.bundler_toward(server).add(
+      {.arrival_us = Envelope::stamp(now_),
+       .from_ip = facilities_.machine.index,
+       .from_port = facilities_.thread,
+       .sender = kNoSeat,
+       .receiver = static_cast<scenario::Station>(scenario::kFirstRendezvous + server),
+       .machine = static_cast<uint16_t>(facilities_.machine.index),
+       .thread = facilities_.thread,
+       .bytes = static_cast<uint16_t>(request.size())},
+      request);
 }
 
 // Peers set their timers by what they go through while warming up, so a stall then matters too.
@@ -169,13 +181,27 @@ bool Lane::is_done() {
 }
 
 void Lane::on_datagram(const Address& from, ByteView bytes) {
-  if (facilities_.servers.hear(from)) return;
   Reader in(bytes);
   if (in.fixed<std::array<uint8_t, kHeartbeatTag.size()>>() == kHeartbeatTag)
     return on_heartbeat(from, in);
-  unbundle(bytes, [this](const Envelope& envelope, ByteView datagram) {
-    if (HostedCall* call = call_marked(envelope.mark)) call->on_datagram(envelope, datagram);
-  });
+  unbundle(read_trunk(facilities_.machine, bytes).value_or(bytes),
+           std::bind_front(&Lane::route, this));
+}
+
+void Lane::route(const Envelope& envelope, ByteView datagram) {
+  const Machine& machine = facilities_.machine;
+  if (scenario::is_rendezvous(envelope.sender) && envelope.sender != kNoSeat) [[unlikely]] {
+    const size_t server = envelope.sender - scenario::kFirstRendezvous;
+    if (server >= machine.servers.size() || envelope.machine >= machine.players) return;
+    if (envelope.machine != machine.index)
+      return facilities_.bundler_for(envelope.machine).add(envelope, datagram);
+    facilities_.servers.hear(server);
+  } else if (const size_t server = envelope.receiver - scenario::kFirstRendezvous;
+             server < machine.servers.size()) {
+    return facilities_.trunks[server].add(envelope, datagram);
+  }
+  if (envelope.sender == kNoSeat) return;
+  if (HostedCall* call = call_marked(envelope.mark)) call->on_datagram(envelope, datagram);
 }
 
 void Lane::on_heartbeat(const Address& from, Reader& in) {
@@ -241,9 +267,6 @@ check::MachineHealth Lane::health() const {
     health.beats_heard += neighbour.beats_heard();
     health.beats_missed += neighbour.beats_missed();
   }
-  health.fell_behind =
-      Duration(health.lag_p99_us) > kTolerableLagP99 ||
-      Duration(std::max(health.lag_max_us, health.disk_wait_max_us)) > kTolerableLag;
   return health;
 }
 

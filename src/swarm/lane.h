@@ -30,6 +30,7 @@ class Lane final : private Neighbour::Listener {
 
   void take_turn();
   void end_turn();
+  void probe(size_t server);
   void note_lag(Duration lag);
   void measure(std::optional<Reading>& reading) const;
   void read_clock();
@@ -37,6 +38,7 @@ class Lane final : private Neighbour::Listener {
   void send_heartbeat(MachineIndex to, Heartbeat head, ByteView notes);
   bool is_done();
   void on_datagram(const Address& from, ByteView bytes);
+  void route(const Envelope& envelope, ByteView datagram);
   void on_heartbeat(const Address& from, Reader& in);
   void on_note(MachineIndex machine, uint64_t call, Note note) override;
   void on_suspicion(MachineIndex machine, bool suspected) override;

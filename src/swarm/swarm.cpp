@@ -9,6 +9,7 @@
 #include "runtime/os/files.h"
 #include "session/text.h"
 #include "swarm/lane.h"
+#include "swarm/servers/addressing.h"
 #include "swarm/servers/server_processes.h"
 
 namespace lanternhall::swarm {
@@ -16,12 +17,15 @@ namespace {
 
 using WallClock = std::chrono::system_clock;
 
-// A socket, and a database with its lock and journal; and some for newcomers.
-constexpr double kDescriptorsPerPeer = 5.5;
+// A database with its lock and journal; and some for newcomers.
+constexpr double kDescriptorsPerPeer = 4.5;
 constexpr size_t kSpareDescriptors = 256;
 // Syncs that wait together share a commit of the file system, which can take tens of ms.
 constexpr unsigned kDiskWorkers = 32;
 constexpr Duration kLatestStart = 24h;
+// Beyond these, the machine's own delays would show in the gaps.
+constexpr Duration kTolerableLagP99 = 20ms;
+constexpr Duration kTolerableLag = 200ms;
 
 MachineIndex count_players(const scenario::Scenario& scenario, const Options& options) {
   if (!options.dedicated_servers) return std::max<size_t>(options.machines.size(), 1);
@@ -30,31 +34,16 @@ MachineIndex count_players(const scenario::Scenario& scenario, const Options& op
       "--dedicated-servers takes {} machines, which leaves none for peers", scenario.servers));
 }
 
-// Their ports follow those of their machines' threads.
-std::vector<Address> place_servers(size_t count, const Machine& machine, const Options& options) {
-  std::vector<Address> servers;
-  if (options.machines.empty()) {
-    // An address of this process's own, so that nobody takes a port while its server is down.
-    const Address own = Address::v4(127U << 24 | 64U << 16 | getpid(), 0);
-    EventLoop loop;
-    UdpBuffers buffers(loop);
-    std::deque<UdpSocket> holders;
-    while (servers.size() < count)
-      servers.push_back(holders.emplace_back(buffers, own, nullptr).address());
-  }
-  for (size_t server = servers.size(); server < count; ++server) {
-    servers.push_back(machine.addresses[machine.host_of_server(server)]);
-    servers.back().port += options.threads + server;
-  }
-  return servers;
-}
-
 // This machine's calls, by thread. A call has the same thread on each of its machines.
-std::vector<std::vector<PlacedCall>> share_out(const scenario::Scenario& scenario,
-                                               const Machine& machine, const Options& options) {
+std::vector<std::vector<PlacedCall>> share_out(const scenario::Scenario& scenario, Machine& machine,
+                                               const Options& options) {
   std::vector<std::vector<PlacedCall>> shares(options.threads);
   if (!machine.plays_peers()) return shares;
   const Cell cell(scenario, machine.players, machine.index, options.shard);
+  machine.cell_number = cell.number();
+  for (MachineIndex other = 0; other < machine.players; ++other) {
+    if (cell.holds(other)) machine.cell.push_back(other);
+  }
   std::vector<size_t> loads(options.threads);
   for (PlacedCall& call : cell.place_calls()) {
     const auto lightest = std::ranges::min_element(loads);
@@ -135,7 +124,8 @@ void on_each_thread(
 }
 
 void play(const scenario::Scenario& scenario, Machine& machine,
-          const std::vector<std::unique_ptr<Lane>>& lanes, ServerProcesses& servers) {
+          const std::vector<std::unique_ptr<Lane>>& lanes, std::deque<Front>& fronts,
+          ServerProcesses& servers) {
   std::atomic<size_t> playing = lanes.size();
   const Time others_end =
       machine.addresses.size() > 1 ? scenario.end() + check::CallObserver::kLongestRunOut : Time{};
@@ -143,12 +133,28 @@ void play(const scenario::Scenario& scenario, Machine& machine,
     return machine.interrupted || (playing == 0 && machine.clock.now() >= others_end);
   };
   on_each_thread(
-      machine, lanes.size(),
+      machine, lanes.size() + fronts.size(),
       [&](unsigned thread) {
+        if (thread >= lanes.size()) return fronts[thread - lanes.size()].run_until(is_over);
         lanes[thread]->run(scenario);
         --playing;
       },
       [&] { servers.run_until(is_over); });
+}
+
+check::MachineHealth health_of(uint32_t share, const std::vector<std::unique_ptr<Lane>>& lanes,
+                               const std::deque<Front>& fronts) {
+  check::MachineHealth health{.index = share};
+  for (const auto& lane : lanes) health.merge(lane->health());
+  for (const Front& front : fronts) {
+    health.merge({.lag_p99_us = front.lag_us().quantile(0.99),
+                  .lag_max_us = front.lag_us().max,
+                  .overdue_p99_us = front.overdue_us().quantile(0.99)});
+  }
+  health.fell_behind =
+      Duration(health.lag_p99_us) > kTolerableLagP99 ||
+      Duration(std::max(health.lag_max_us, health.disk_wait_max_us)) > kTolerableLag;
+  return health;
 }
 
 Duration wait_for_start(const scenario::Scenario& scenario, const Options& options) {
@@ -182,18 +188,17 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
 
   machine.fingerprint = fingerprint_of(run.plan, scenario, options);
   machine.process = micros_of(WallClock::now());
-  machine.next_port = machine.addresses[machine.index].port + options.threads + scenario.servers;
-  if (machine.next_port > UINT16_MAX)
-    throw std::runtime_error("each thread and each peer needs a port above the listed one");
-  machine.servers = place_servers(scenario.servers, machine, options);
+  if (machine.addresses[machine.index].port + options.threads > UINT16_MAX)
+    throw std::runtime_error("each thread needs a port, from the listed one up");
   auto shares = share_out(scenario, machine, options);
+  std::deque<Front> fronts = place_servers(machine, scenario.servers, options.threads);
   claim_descriptors(shares, machine.index);
   machine.state_folder =
       options.state_dir / fmt::format("lanternhall-swarm-{:016x}-{}", machine.fingerprint, share);
   const bool restarts = std::filesystem::exists(machine.state_folder);
   std::optional<RunFolder> folder;
   std::vector<std::unique_ptr<Lane>> lanes;
-  for (unsigned thread = 0; thread < options.threads; ++thread) {
+  for (unsigned thread = 0; machine.plays_peers() && thread < options.threads; ++thread) {
     lanes.push_back(std::make_unique<Lane>(machine, thread));
   }
   // Only now, since a second process with this index has failed to bind and leaves it alone.
@@ -202,7 +207,7 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
   {
     Workers openers(kDiskWorkers);
     machine.disk_workers = &openers;
-    on_each_thread(machine, options.threads, [&](unsigned thread) {
+    on_each_thread(machine, lanes.size(), [&](unsigned thread) {
       for (PlacedCall& call : shares[thread]) {
         if (!machine.interrupted) lanes[thread]->add_call(call.plan, std::move(call.placement));
       }
@@ -220,17 +225,13 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
                       -to_seconds(wait)));
     }
     machine.clock.start_in(wait);
-    play(scenario, machine, lanes, servers);
+    play(scenario, machine, lanes, fronts, servers);
   }
 
   if (interrupted) throw std::runtime_error("interrupted, so there is no result");
 
-  check::MachineHealth health{.index = share};
-  for (const auto& lane : lanes) {
-    run.results.merge(lane->results());
-    health.merge(lane->health());
-  }
-  run.results.machines = {health};
+  for (const auto& lane : lanes) run.results.merge(lane->results());
+  run.results.machines = {health_of(share, lanes, fronts)};
   run.cost = check::measure_cost(to_seconds(boot_time() - began));
   return run;
 }

@@ -1,4 +1,4 @@
-#include "swarm/call/bundle.h"
+#include "swarm/fleet/bundle.h"
 
 #include <gmock/gmock.h>
 

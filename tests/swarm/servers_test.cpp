@@ -9,7 +9,6 @@ namespace {
 
 constexpr Address kReal = Address::v4(0x7f000001, 1000);
 constexpr Address kModelled = Address::v4(0x40000001, 7400);
-constexpr Address kUntold = Address::v4(0x7f000001, 1001);
 
 class Translation : public testing::Test {
  protected:
@@ -17,8 +16,8 @@ class Translation : public testing::Test {
     std::array<uint8_t, rendezvous::kMaxBytes> buffer{};
     Writer out(buffer);
     write(out, message);
-    Aliases aliases;
-    aliases.add(kReal, kModelled);
+    Aliases aliases({0x7f000001, kReal.port});
+    EXPECT_EQ(aliases.alias_of({.from_ip = 0x40000001, .from_port = kModelled.port}), kReal);
     return aliases.translate(out.written());
   }
 
@@ -26,14 +25,13 @@ class Translation : public testing::Test {
 };
 
 TEST_F(Translation, AReplyShowsNoRealSocket) {
-  const Bytes bytes = translated(rendezvous::Reply{
-      .seen_at = kReal, .count = 3, .entries = {{{kReal, note_}, {kUntold, note_}, {{}, note_}}}});
+  const Bytes bytes = translated(
+      rendezvous::Reply{.seen_at = kReal, .count = 2, .entries = {{{kReal, note_}, {{}, note_}}}});
   const auto reply = rendezvous::read_reply(bytes).value_or(rendezvous::Reply{});
-  ASSERT_EQ(reply.count, 3);
+  ASSERT_EQ(reply.count, 2);
   EXPECT_EQ(reply.seen_at, kModelled);
   EXPECT_EQ(reply.entries[0].address, kModelled);
-  EXPECT_FALSE(is_loopback(reply.entries[1].address));
-  EXPECT_FALSE(is_known(reply.entries[2].address));
+  EXPECT_FALSE(is_known(reply.entries[1].address));
 }
 
 TEST_F(Translation, IntroductionsAndLettersNameTheModelsAddress) {
@@ -47,24 +45,31 @@ TEST_F(Translation, IntroductionsAndLettersNameTheModelsAddress) {
             kModelled);
 }
 
-TEST(ServerPaths, OnlyAServerThatAnswersNothingForASecondIsSilent) {
-  EventLoop loop;
-  UdpBuffers buffers(loop);
-  const Address any = Address::v4(INADDR_LOOPBACK, 0);
-  UdpSocket own(buffers, any, nullptr);
-  const UdpSocket live(buffers, any, nullptr);
-  const UdpSocket dead(buffers, any, nullptr);
-  std::atomic<bool> interrupted = false;
-  const Machine machine{.servers = {live.address(), dead.address()}, .interrupted = interrupted};
-  ServerPaths paths(machine, loop);
+TEST(Aliases, TellApartCallsWhoseMembersHaveTheSameAddress) {
+  Aliases aliases({0x7f000001, kReal.port});
+  const Envelope first{.mark = 1, .from_ip = 5, .from_port = 6};
+  const Envelope second{.mark = 2, .from_ip = 5, .from_port = 6};
+  EXPECT_EQ(aliases.alias_of(first), kReal);
+  const Envelope* found = aliases.find(aliases.alias_of(second).value_or(kReal));
+  ASSERT_NE(found, nullptr);
+  EXPECT_EQ(found->mark, 2);
+  EXPECT_EQ(aliases.alias_of(first), kReal);
+  EXPECT_EQ(aliases.find(Address::v4(0x7f000003, kReal.port)), nullptr);
+}
+
+TEST(ServerPaths, OnlyAServerThatAnswersNothingIsProbedAndAfterASecondSilent) {
+  ServerPaths paths(2);
+  std::array<int, 2> probes{};
+  const auto probe = [&](size_t server) { ++probes[server]; };
   for (Duration quiet{}; quiet <= 2s; quiet += ServerPaths::kProbeInterval) {
-    EXPECT_EQ(paths.hear(live.address()), 0);
-    EXPECT_EQ(paths.probe(own), quiet == 1s);
+    paths.hear(0);
+    EXPECT_EQ(paths.review(probe), quiet == 1s);
     EXPECT_FALSE(paths.is_silent(0));
     EXPECT_EQ(paths.is_silent(1), quiet >= 1s);
   }
-  paths.hear(dead.address());
-  EXPECT_TRUE(paths.probe(own));
+  EXPECT_THAT(probes, testing::ElementsAre(0, 8));
+  paths.hear(1);
+  EXPECT_TRUE(paths.review(probe));
   EXPECT_FALSE(paths.is_silent(1));
 }
 

@@ -66,7 +66,7 @@ UdpSocket::UdpSocket(UdpBuffers& buffers, const Address& local, Handler handler)
       watch_(buffers.loop_, fd_.get(), [this] {
         if (bank_) return bank_->read();
         Inbox& inbox = *buffers_.inbox_;
-        if (Address called; !inbox.receive(fd_.get(), called, handler_) && on_refused_) {
+        if (!inbox.receive(fd_.get(), called_, handler_) && on_refused_) {
           inbox.receive_errors(fd_.get(), on_refused_);
         }
       }) {}
@@ -104,6 +104,15 @@ Time UdpSocket::arrived() const {
   if (stamp == stamp.zero()) return now;
   const auto waited = std::chrono::system_clock::now().time_since_epoch() - stamp;
   return now - std::max(std::chrono::ceil<Duration>(waited), Duration{});
+}
+
+void UdpSocket::send_from(const Address& from, const Address& to, ByteView datagram) {
+  buffers_.outbox_->add(fd_.get(), family_of(address_), {from.ip}, to, datagram, 0);
+}
+
+void UdpSocket::note_called() {
+  is_v4(address_) ? prefer(fd_, IPPROTO_IP, IP_PKTINFO, 1)
+                  : prefer(fd_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
 }  // namespace lanternhall

@@ -55,6 +55,11 @@ class UdpSocket {
   // For a sender that probes its paths' sizes: a datagram that does not fit is lost, so that it
   // proves nothing (RFC 8085, section 3.2). One that every path should carry is still fragmented.
   void forbid_fragments();
+  // For a socket on a wildcard address that speaks for many of the machine's addresses. The handler
+  // may then ask called() for the one to which its datagram was sent, without the port.
+  void note_called();
+  const Address& called() const { return called_; }
+  void send_from(const Address& from, const Address& to, ByteView datagram);
   // For RTP that comes in bursts, and cannot be asked for again. Makes the kernel keep that much of
   // it, as the kernel counts, even where `net.core.rmem_max` allows one socket less.
   void hold_bursts(size_t bytes);
@@ -67,6 +72,7 @@ class UdpSocket {
  private:
   UdpBuffers& buffers_;
   Address address_;
+  Address called_;
   Descriptor fd_;
   Handler handler_;
   OnRefused on_refused_;

@@ -2,9 +2,9 @@
 
 #include "runtime/net/udp_socket.h"
 #include "sim/engine/datagram_pool.h"
-#include "swarm/call/bundle.h"
 #include "swarm/notes/neighbour.h"
 #include "swarm/servers/server_paths.h"
+#include "swarm/servers/trunk.h"
 
 namespace lanternhall::swarm {
 
@@ -18,15 +18,11 @@ struct Traffic {
 struct Facilities {
   explicit Facilities(Machine& own) : machine(own) {}
 
-  // The socket from which the servers hear a member who has that address in the model.
-  std::unique_ptr<UdpSocket> open_public_socket(uint32_t modelled_ip,
-                                                const UdpSocket::Handler& handler);
-  // As other machines see it.
-  Address address_of(const UdpSocket& own) const;
-  // Where this thread's counterpart listens, or another socket on that machine.
+  // Where this thread's counterpart listens.
   Address address_of(MachineIndex other) const;
-  Address address_of(MachineIndex other, uint16_t port) const;
   Bundler& bundler_for(MachineIndex other);
+  // Where a datagram of this thread begins its way to that server.
+  Bundler& bundler_toward(size_t server);
   bool hears_most_neighbours() const;
 
   Machine& machine;
@@ -34,7 +30,8 @@ struct Facilities {
   EventLoop loop;
   UdpBuffers buffers{loop};
   std::unique_ptr<UdpSocket> socket;  // for bundles and notes
-  ServerPaths servers{machine, loop};
+  ServerPaths servers{machine.servers.size()};
+  std::vector<Bundler> trunks;  // to each
   std::map<MachineIndex, Neighbour> neighbours;
   std::map<MachineIndex, Bundler> bundlers;
   sim::DatagramPool pool;

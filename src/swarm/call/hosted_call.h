@@ -6,7 +6,6 @@
 #include "swarm/call/task_queue.h"
 #include "swarm/fleet/placement.h"
 #include "swarm/notes/witness.h"
-#include "swarm/servers/aliases.h"
 
 namespace lanternhall::swarm {
 
@@ -117,8 +116,8 @@ class HostedCall final : private scenario::Stage {
   void expect(Time arrival, const scenario::Route& route, ByteView bytes, Cargo cargo);
   void arrive(sim::Datagram* datagram, Time due);
   // hosted_call_servers.cpp: the link model in front of the real servers.
-  void send_to_server(const scenario::Route& route, Time arrival, ByteView bytes);
-  void on_server_datagram(const Address& to, const Address& from, ByteView bytes);
+  void send_to_server(const Envelope& envelope, Time arrival, ByteView bytes);
+  void on_server_datagram(const Envelope& envelope, ByteView bytes);
   // hosted_call_notes.cpp: keeping in step with the other machines.
   void tell(const Note& note, bool urgent = false);
   void announce(Seat seat, Fact fact, bool urgent = false);
@@ -154,8 +153,6 @@ class HostedCall final : private scenario::Stage {
   scenario::Director director_;
   std::vector<Place> places_;
   scenario::ServerStatus servers_;
-  std::map<Address, std::unique_ptr<UdpSocket>> public_sockets_;  // by their addresses in the model
-  Aliases aliases_;
   std::multimap<Time, Note> to_follow_;
   std::vector<Claim> claims_;
   std::map<std::pair<Seat, Seat>, Time> next_reached_;

@@ -6,28 +6,30 @@ void HostedCall::send(Seat sender, const Address& to, ByteView bytes, Cargo carg
   bytes_since_tick_ += bytes.size();
   const auto [route, arrivals] = network_.depart(sender, to, bytes.size(), time_);
   for (const Time arrival : arrivals) {
+    const Envelope envelope{.mark = mark_of(number(), facilities_.machine),
+                            .arrival_us = Envelope::stamp(arrival),
+                            .from_ip = route.from.ip,
+                            .to_ip = route.to.ip,
+                            .from_port = route.from.port,
+                            .to_port = route.to.port,
+                            .sender = sender,
+                            .receiver = route.receiver,
+                            .machine = static_cast<uint16_t>(facilities_.machine.index),
+                            .thread = facilities_.thread,
+                            .bytes = static_cast<uint16_t>(bytes.size()),
+                            .cargo = cargo};
     if (scenario::is_rendezvous(route.receiver)) {
-      send_to_server(route, arrival, bytes);
+      send_to_server(envelope, arrival, bytes);
       continue;
     }
-    places_[route.receiver].bundler->add(
-        {.mark = mark_of(number(), facilities_.machine),
-         .arrival_us = static_cast<uint32_t>(arrival.time_since_epoch().count()),
-         .from_ip = route.from.ip,
-         .to_ip = route.to.ip,
-         .from_port = route.from.port,
-         .to_port = route.to.port,
-         .sender = sender,
-         .receiver = route.receiver,
-         .bytes = static_cast<uint16_t>(bytes.size()),
-         .cargo = cargo},
-        bytes);
+    places_[route.receiver].bundler->add(envelope, bytes);
     ++facilities_.sent.datagrams;
   }
 }
 
 void HostedCall::on_datagram(const Envelope& envelope, ByteView bytes) {
   if (has_ended() || member_at(envelope.receiver) == nullptr) return;
+  if (scenario::is_rendezvous(envelope.sender)) return on_server_datagram(envelope, bytes);
   const Time arrival = envelope.arrival(time_);
   if (time_ >= truth_.measured_from)
     facilities_.overdue_us.add(std::max(time_ - arrival, 0us).count());

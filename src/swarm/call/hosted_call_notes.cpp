@@ -80,8 +80,6 @@ void HostedCall::on_event(Seat seat, const Event& event) {
 }
 
 void HostedCall::on_note(MachineIndex machine, Note note) {
-  if (const auto* mapped = std::get_if<Mapped>(&note.fact))
-    return aliases_.add(mapped->real, mapped->modelled);
   if (const auto* took = std::get_if<TookFloor>(&note.fact)) {
     if (took->floor >= truth_.floors) return;
   } else if (note.seat != kNoSeat && is_testimony(note.fact, plan_.scenario().incidents.size())) {

@@ -20,34 +20,21 @@ void HostedCall::on_servers_changed() {
 }
 
 // An outage of only some calls cannot stop the servers that all share, so it hides them.
-void HostedCall::send_to_server(const scenario::Route& route, Time arrival, ByteView bytes) {
-  const size_t server = route.receiver - kFirstRendezvous;
-  if (route.to.port != scenario::kSocketPort || !servers_.is_up(server)) return;
-  const Address modelled = Address::v4(route.from.ip, route.from.port);
-  std::unique_ptr<UdpSocket>& socket = public_sockets_[modelled];
-  if (!socket) {
-    socket = facilities_.open_public_socket(
-        route.from.ip, [this, modelled](const Address& from, std::span<uint8_t> answer) {
-          on_server_datagram(modelled, from, answer);
-        });
-    const Mapped mapped{facilities_.address_of(*socket), modelled};
-    aliases_.add(mapped.real, mapped.modelled);
-    tell({now_, route.sender, mapped}, true);
-  }
-  facilities_.servers.send_at(arrival, *socket, server, bytes);
+void HostedCall::send_to_server(const Envelope& envelope, Time arrival, ByteView bytes) {
+  const size_t server = envelope.receiver - kFirstRendezvous;
+  if (envelope.to_port != scenario::kSocketPort || !servers_.is_up(server)) return;
+  facilities_.bundler_toward(server).add(envelope, bytes);
   if (arrival >= truth_.measured_from && arrival < truth_.measured_until)
     facilities_.results.rendezvous_requests.add((arrival - truth_.measured_from) / 1s);
 }
 
-void HostedCall::on_server_datagram(const Address& to, const Address& from, ByteView bytes) {
-  const std::optional<size_t> server = facilities_.servers.hear(from);
-  if (!server || !servers_.is_up(*server) || bytes.size() > kMaxDatagramBytes || has_ended())
-    return;
-  const Bytes datagram = aliases_.translate(bytes);
-  const auto [route, arrivals] = network_.depart(kFirstRendezvous + *server, to, datagram.size(),
-                                                 facilities_.machine.clock.now());
+void HostedCall::on_server_datagram(const Envelope& envelope, ByteView bytes) {
+  if (!servers_.is_up(envelope.sender - kFirstRendezvous)) return;
+  const auto [route, arrivals] =
+      network_.depart(envelope.sender, Address::v4(envelope.to_ip, envelope.to_port), bytes.size(),
+                      envelope.arrival(time_));
   if (member_at(route.receiver) == nullptr) return;
-  for (const Time arrival : arrivals) expect(arrival, route, datagram, Cargo::kControl);
+  for (const Time arrival : arrivals) expect(arrival, route, bytes, Cargo::kControl);
 }
 
 }  // namespace lanternhall::swarm

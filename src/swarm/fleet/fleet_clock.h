@@ -6,6 +6,16 @@
 
 namespace lanternhall::swarm {
 
+// Calls are played this much at a time, once it has passed. Most of a peer's cost is fetching it
+// from memory, which is then done once for several steps. Few paths of the model are shorter, so
+// what is sent in one turn is seldom due before the next.
+inline constexpr Duration kTurn = 10ms;
+
+// When the last turn ended. That is the same instant on all machines.
+constexpr Time turn_before(Time now) {
+  return now - (now.time_since_epoch() % kTurn + kTurn) % kTurn;
+}
+
 // The scenario's clock on this machine: 0 at the first join. The wall clock only sets it. After
 // that it moves up to any neighbour's that is ahead, so all end within one trip of the foremost,
 // and nothing is ever heard before it was said. Any thread may use it.

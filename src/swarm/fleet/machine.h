@@ -15,6 +15,9 @@ struct Machine {
   std::vector<Address> addresses;  // of all machines. Thread n of each listens n ports higher
   MachineIndex players = 0;        // so many of those, from the first, play peers
   std::vector<Address> servers;
+  std::vector<Address> fronts;  // by which its cell reaches each
+  std::vector<MachineIndex> cell;
+  size_t cell_number = 0;
   MachineIndex index = 0;
   uint64_t fingerprint = 0;
   uint64_t process = 0;
@@ -22,7 +25,6 @@ struct Machine {
   std::filesystem::path state_folder;
   FleetClock clock;
   Workers* disk_workers = nullptr;
-  std::atomic<uint32_t> next_port = 0;
   std::atomic<bool>& interrupted;
 
   bool plays_peers() const { return index < players; }
@@ -34,7 +36,7 @@ struct Machine {
 
 // A listed address may be a public one that no interface has.
 inline Address listening_address(const Address& listed) {
-  if (is_loopback(listed)) return listed;
+  if (is_v4(listed) && is_loopback(listed)) return listed;
   return is_v4(listed) ? Address::v4(0, listed.port) : Address{.port = listed.port};
 }
 

@@ -130,6 +130,7 @@ std::vector<Cell> Cell::all(const scenario::Scenario& scenario, MachineIndex mac
   }
   for (size_t number = 0; number < count; ++number) {
     Cell& cell = cells[number];
+    cell.number_ = number;
     cell.first_ = number * machines / count;
     cell.end_ = (number + 1) * machines / count;
     const bool has_enough = cell.end_ - cell.first_ >= scenario.regions.size();

@@ -31,6 +31,7 @@ class Cell {
   Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineIndex machine,
        Shard shard = {});
 
+  size_t number() const { return number_; }
   bool holds(MachineIndex machine) const { return machine >= first_ && machine < end_; }
   const std::vector<MachineIndex>& machines_in(size_t region) const { return by_region_[region]; }
   std::vector<PlacedCall> place_calls() const;
@@ -39,6 +40,7 @@ class Cell {
   Cell() = default;
 
   std::vector<scenario::CallPlan> plans_;
+  size_t number_ = 0;
   MachineIndex first_ = 0;
   MachineIndex end_ = 0;
   std::vector<std::vector<MachineIndex>> by_region_;

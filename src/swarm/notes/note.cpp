@@ -14,8 +14,6 @@ void fields(T& value, auto& code) {
          value.member.pins, value.id);
   } else if constexpr (std::is_same_v<Type, Started>) {
     code(value.disk);
-  } else if constexpr (std::is_same_v<Type, Mapped>) {
-    code(value.real, value.modelled);
   } else if constexpr (std::is_same_v<Type, Paused>) {
     code(value.paused);
   } else if constexpr (std::is_same_v<Type, check::Access>) {
@@ -69,7 +67,6 @@ struct Encoder {
   void put(Time time) { out.varint(time.time_since_epoch().count()); }
   void put(Duration span) { out.varint(span.count()); }
   void put(const Secret& secret) { out.fixed(secret); }
-  void put(const Address& address) { out.fixed(address); }
   void put(const std::string& text) { out.text(text); }
   template <class T>
   void put(const std::vector<T>& members) {
@@ -100,7 +97,6 @@ struct Decoder {
   void get(Time& time) { time = Time{Duration{in.varint_up_to(uint64_t{1} << 48)}}; }
   void get(Duration& span) { span = Duration{in.varint_up_to(uint64_t{1} << 48)}; }
   void get(Secret& secret) { secret = in.fixed<Secret>(); }
-  void get(Address& address) { address = in.fixed<Address>(); }
   void get(std::string& text) { text = in.text(); }
   template <class T>
   void get(std::vector<T>& members) {

@@ -3,7 +3,6 @@
 #include <variant>
 
 #include "check/call_observer.h"
-#include "core/base/address.h"
 
 // One fact about one seat, as the machine that plays the seat saw it. Notes are all that machines
 // tell each other besides their peers' datagrams.
@@ -17,11 +16,6 @@ struct Seated {
 };
 struct Started {
   check::Disk disk = check::Disk::kIntact;
-};
-// The servers see this real socket in place of one of the seat's public addresses.
-struct Mapped {
-  Address real;
-  Address modelled;
 };
 struct Leaving {};
 struct Stopped {};
@@ -72,7 +66,7 @@ struct Lost {};
 using Fact = std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request,
                           Step, StateChanged, HostChanged, HistoryBegan, Applied, Acked, Refused,
                           JoinRefused, InviteReplaced, TookFloor, RendezvousUp, Tick, Unheard, Lost,
-                          check::LinkEnd, Mapped, Reached>;
+                          check::LinkEnd, Reached>;
 
 struct Note {
   Time time;

@@ -39,7 +39,6 @@ class NoteReader {
   void show(Seat seat, const Unheard& fact);
   void show(Seat seat, const Struck& fact);
   void show(Seat seat, const Tick& fact);
-  void show(Seat /*seat*/, const Mapped& /*fact*/) {}
   void show(Seat seat, const Reached& fact) { observer.on_arrival(now_, seat, fact.from); }
   void show(Seat seat, const Leaving& /*fact*/) { observer.leaving(now_, seat); }
   void show(Seat seat, const Paused& fact) { observer.set_paused(now_, seat, fact.paused); }

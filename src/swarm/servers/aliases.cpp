@@ -3,17 +3,29 @@
 #include "core/rendezvous/protocol.h"
 
 namespace lanternhall::swarm {
-namespace {
 
-// Stands for a socket whose machine has not told of it. Nobody in the model has this address.
-constexpr uint32_t kNowhere = 192U << 24 | 2U << 8 | 1;
+std::optional<Address> Aliases::alias_of(const Envelope& request) {
+  const std::tuple key{request.mark, request.from_ip, request.from_port};
+  auto found = numbers_.find(key);
+  if (found == numbers_.end()) {
+    if (owners_.size() == kMost) return std::nullopt;
+    found = numbers_.emplace(key, owners_.size()).first;
+    owners_.push_back(request);
+  }
+  return Address::v4(first_.ip + found->second, first_.port);
+}
 
-}  // namespace
+const Envelope* Aliases::find(const Address& alias) const {
+  uint32_t ip = 0;
+  for (const uint8_t byte : std::span(alias.ip).subspan(kV4PrefixBytes)) ip = ip << 8 | byte;
+  const bool is_ours =
+      is_ipv4(alias) && alias.port == first_.port && ip - first_.ip < owners_.size();
+  return is_ours ? &owners_[ip - first_.ip] : nullptr;
+}
 
 void Aliases::translate(Address& address) const {
-  if (!is_known(address)) return;
-  const auto found = modelled_.find(address);
-  address = found == modelled_.end() ? Address::v4(kNowhere, address.port) : found->second;
+  if (const Envelope* owner = find(address))
+    address = Address::v4(owner->from_ip, owner->from_port);
 }
 
 Bytes Aliases::translate(ByteView datagram) const {

@@ -1,45 +1,45 @@
 #pragma once
 
-#include <map>
+#include <algorithm>
+#include <utility>
+#include <vector>
 
-#include "runtime/net/udp_socket.h"
-#include "swarm/fleet/machine.h"
+#include "core/base/time.h"
 
 namespace lanternhall::swarm {
 
-// One thread's real paths to the servers. A server knows nothing of the link model, so a datagram
-// spends the model's delay here. Probes keep an idle path warm, and show when a server is silent.
+// Whether one thread hears each server. Probes keep an idle path warm, and show when it is silent.
 class ServerPaths {
  public:
   static constexpr Duration kProbeInterval = 250ms;
 
-  ServerPaths(const Machine& machine, EventLoop& loop);
+  explicit ServerPaths(size_t servers) : paths_(servers) {}
 
-  // `from` must last until then.
-  void send_at(Time time, UdpSocket& from, size_t server, ByteView datagram);
-  // Which server has that address, if any.
-  std::optional<size_t> hear(const Address& from);
-  // Call every kProbeInterval. True if a server has fallen silent, or is heard again.
-  bool probe(UdpSocket& socket);
+  void hear(size_t server) { paths_[server].quiet = {}; }
   bool is_silent(size_t server) const { return paths_[server].silent; }
+  // Call every kProbeInterval. True if a server has fallen silent, or is heard again.
+  template <class Probe>
+  bool review(Probe probe) {
+    bool changed = false;
+    for (size_t server = 0; server < paths_.size(); ++server) {
+      Path& path = paths_[server];
+      const bool silent = path.quiet >= kSilentAfter;
+      changed |= std::exchange(path.silent, silent) != silent;
+      if (path.quiet > 0s) probe(server);
+      path.quiet += kProbeInterval;
+    }
+    return changed;
+  }
 
  private:
+  static constexpr Duration kSilentAfter = 1s;
+
   struct Path {
-    uint32_t quiet_intervals = 0;
+    Duration quiet{};  // while this thread was listening
     bool silent = false;
   };
-  struct Waiting {
-    UdpSocket* from;
-    size_t server;
-    Bytes datagram;
-  };
 
-  void send_due();
-
-  const Machine& machine_;
   std::vector<Path> paths_;
-  std::multimap<Time, Waiting> waiting_;
-  Timer timer_;
 };
 
 }  // namespace lanternhall::swarm

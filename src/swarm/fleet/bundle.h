@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "swarm/call/envelope.h"
+#include "swarm/fleet/envelope.h"
 
 namespace lanternhall::swarm {
 
