@@ -258,8 +258,7 @@ check::MachineHealth Lane::health() const {
       .bytes_sent = end.sent.bytes - start.sent.bytes,
       .datagrams_sent = end.sent.datagrams - start.sent.datagrams,
       .packets_sent = end.sent.packets - start.sent.packets,
-      .unheard = unheard_,
-      .began_late = facilities_.machine.began_late};
+      .unheard = unheard_};
   for (const auto& [index, neighbour] : facilities_.neighbours) {
     if (neighbour.beats_heard() == 0) continue;
     health.clock_error_us =

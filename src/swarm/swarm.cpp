@@ -232,6 +232,7 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
 
   for (const auto& lane : lanes) run.results.merge(lane->results());
   run.results.machines = {health_of(share, lanes, fronts)};
+  run.results.machines.front().began_late = machine.began_late;
   run.cost = check::measure_cost(to_seconds(boot_time() - began));
   return run;
 }

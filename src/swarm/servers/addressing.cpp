@@ -5,7 +5,7 @@
 namespace lanternhall::swarm {
 namespace {
 
-// Of a server that has a machine to itself. Each carries about 100,000 datagrams a second.
+// Of a server that has a machine to itself. Each carries about 80,000 datagrams a second.
 constexpr size_t kDedicatedFronts = 4;
 
 // On an address of this process's own, so that nobody takes a port while its server is down.
