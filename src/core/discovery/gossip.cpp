@@ -157,7 +157,7 @@ void Gossip::introduce(MemberId member, MemberId to) {
   }
   link::LinkMessage message(link::Kind::kIntroduction);
   Encoder{message}(other->card);
-  for (int copy = 0; copy < 2; ++copy) sender_.send(*link, link->route, message);
+  sender_.send(*link, link->route, message);
 }
 
 void Gossip::on_introduction(const link::Link& link, Reader& body) {

@@ -11,8 +11,10 @@ constexpr Duration kKeepalive = 11500ms;
 constexpr Duration kDoubtDirectAfter = 1500ms;
 constexpr Duration kDoubtStreamAfter = 500ms;
 constexpr Duration kDoubtRelayedAfter = 250ms;
-// The root of a large call answers no report, and could not answer a probe for each.
-constexpr Duration kDoubtRootAfter = 3500ms;
+// The root of a large call answers no report, and could neither answer nor relay a probe for each.
+constexpr Duration kDoubtInALargeCallAfter = 3500ms;
+// Up to the root and down again, both ways.
+constexpr Duration kAnswerTimeAlongTree = 600ms;
 constexpr Duration kInUseFor = 1s;
 
 // Counts of unanswered probes.
@@ -56,6 +58,10 @@ constexpr Duration kSpreadDetailsEach = 30ms;
 constexpr Duration kIdleRetryEach = 50ms;
 constexpr int kLinksOfASmallCall = 12;
 
+bool follows_tree(const Directory& directory, const Link& link) {
+  return (!link.route.direct() || !link.route.known()) && directory.routes_along_tree();
+}
+
 }  // namespace
 
 void Paths::schedule(Link& link, Time due) {
@@ -94,7 +100,7 @@ void Paths::on_timer() {
 
 bool Paths::searching(const Link& link) const {
   if (!directory_.in_touch(link)) return true;
-  if (link.route.direct()) return link.unanswered >= kSearchAfter;
+  if (link.route.direct() || directory_.routes_along_tree()) return link.unanswered >= kSearchAfter;
   return link.unanswered > 0 || link.doubt_due != kNever;
 }
 
@@ -129,7 +135,8 @@ void Paths::probe(Link& link) {
     const bool introduced = first_try && !link.route.known() && link.introducer != kNobody &&
                             (directory_.contacts().size() < kEnoughRelays ||
                              (directory_.is_large() && context_.place.source == kNobody));
-    const MemberId relay = introduced ? link.introducer : sender_.pick_relay(link);
+    const MemberId relay =
+        introduced && !directory_.routes_along_tree() ? link.introducer : sender_.pick_relay(link);
     if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
   }
   carrier_.on_progress(link, Carrier::Progress::kTried);
@@ -221,8 +228,9 @@ Duration Paths::retry_wait(const Link& link) {
   // A page's connection is made without probes. They would only load the member who relays them.
   const bool is_dialled = (link.profile().page || identity_.details().profile.page) &&
                           (!link.route.direct() || !link.route.known());
-  const Duration wait = std::max(std::min(answer_time(link) * (1 << doublings), cap),
-                                 is_dialled ? kTimeToDial : Duration{});
+  const Duration wait = std::max(
+      {std::min(answer_time(link) * (1 << doublings), cap), is_dialled ? kTimeToDial : Duration{},
+       follows_tree(directory_, link) ? kAnswerTimeAlongTree : Duration{}});
   return context_.random.jittered(in_use(link) ? wait : std::max(wait, idle_retry_wait()));
 }
 
@@ -259,8 +267,10 @@ void Paths::on_used(Link& link) {
   }
   Duration patience = streaming ? kDoubtStreamAfter : kDoubtDirectAfter;
   if (!link.route.direct()) patience = kDoubtRelayedAfter;
-  if (link.id == context_.place.source && !streaming && directory_.is_large())
-    patience = kDoubtRootAfter;
+  if ((link.id == context_.place.source && !streaming && directory_.is_large()) ||
+      follows_tree(directory_, link)) {
+    patience = kDoubtInALargeCallAfter;
+  }
   if (now - std::max(link.route_heard, link.last_probed) < patience) return;
   // Most messages are answered, which makes the probe needless.
   link.doubt_due = std::min(link.doubt_due, now + answer_time(link));
@@ -386,7 +396,7 @@ void Paths::on_answer(Link& link, const Route& route, Time asked) {
   sample_round_trip(link, context_.now - asked);
   Duration wait = keepalive(link);
   if (link.told_version < identity_.details().version) wait = kInUseFor;
-  if (link.punches_left > 0 && directory_.is_in_demand(link) &&
+  if (link.punches_left > 0 && !follows_tree(directory_, link) && directory_.is_in_demand(link) &&
       can_meet(identity_.details().profile, link.profile())) {
     wait = kShortestAnswerTime * (1 << (kPunches - link.punches_left--));
   }
@@ -506,6 +516,7 @@ void Paths::spread_details() {
   const Duration over = kSpreadDetailsEach * static_cast<int>(awake);
   for (const auto& link : directory_.links()) {
     if (!directory_.in_touch(*link) || link->rests()) continue;
+    if (follows_tree(directory_, *link) && link->id != context_.place.root) continue;
     const Duration within = in_use(*link) ? kSpreadDetailsEach : over;
     hasten(*link, context_.now + context_.random.between({}, within));
   }

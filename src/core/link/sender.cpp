@@ -216,6 +216,7 @@ void Sender::on_forward(MemberId from, Reader& body) {
   const ByteView datagram = body.rest();
   if (datagram.size() > kMostForwardedBytes || asked > Priority::kTrain) body.fail();
   if (!body.ok() || context_.thawing()) return;
+  const auto is_roots = [&](MemberId end) { return end == context_.place.root; };
   const bool learns = directory_.routes_along_tree() && sender != kNobody;
   if (learns) tree_routes_.learn(sender, from);
   Link* const target = direct_link(to);
@@ -224,6 +225,10 @@ void Sender::on_forward(MemberId from, Reader& body) {
   const Time clear = asked <= Priority::kAudio ? clear_at(next, Priority::kControl) + kOwnFirst
                                                : clear_at(next, Priority::kForwarded);
   if (clear > context_.now) return;
+  if (directory_.routes_along_tree() && is_control(asked) && !is_roots(sender) && !is_roots(to) &&
+      !tree_routes_.has_room(datagram.size() + kRelayedBytes, uplink_.throttle.kbps())) {
+    return;
+  }
 
   LinkMessage message(next == target ? Kind::kForwarded : Kind::kForward,
                       asked == Priority::kTrain ? Priority::kBulk : asked);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/base/rate_limit.h"
 #include "core/link/directory.h"
 
 namespace lanternhall::link {
@@ -18,6 +19,9 @@ class TreeRoutes {
   void learn(MemberId member, MemberId neighbour);
   // The neighbour that is next on the way to the member, or kNobody. It is never `from`.
   MemberId next_hop(MemberId to, MemberId from = kNobody) const;
+  // For control that is neither from nor for the root. A crowd that opens its links would otherwise
+  // fill the uplinks near the root, and cut everyone off from the host.
+  bool has_room(size_t bytes, uint32_t uplink_kbps);
 
  private:
   struct LastHop {
@@ -28,6 +32,7 @@ class TreeRoutes {
   const Context& context_;
   const Directory& directory_;
   std::map<MemberId, LastHop> came_by_;
+  RateLimit crossings_;
 };
 
 }  // namespace lanternhall::link

@@ -100,7 +100,6 @@ void Advisor::plan(const TreeMap& map) {
     if (!repairs && ration_ < 1) continue;
     ration_ -= repairs ? 0 : 1;
     pending_.push_back({move, around_.now()});
-    around_.transport.introduce(move.to, move.child);
   }
 }
 
@@ -115,6 +114,8 @@ void Advisor::follow_up(const TreeMap& map) {
     return true;
   });
   for (const auto& [move, advised_at] : pending_) {
+    if (around_.now() - advised_at < kRoundPause / 2)
+      around_.transport.introduce(move.to, move.child);
     around_.send(move.child, Advice{move.from, move.to});
   }
 }

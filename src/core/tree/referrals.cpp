@@ -26,7 +26,10 @@ MemberId Referrals::refer(MemberId child) {
 }
 
 void Referrals::on(MemberId from, const Hail& hail) {
-  if (hail.position.label.epoch == Epoch{}) on(from, SeatAsk{});
+  const auto known = std::ranges::find(promised_, from, &Promised::child);
+  const bool is_answered =
+      known != promised_.end() && around_.now() - known->at < kArrivesWithin / 3;
+  if (hail.position.label.epoch == Epoch{} && !is_answered) on(from, SeatAsk{});
 }
 
 void Referrals::on(MemberId from, const SeatAsk& ask) {

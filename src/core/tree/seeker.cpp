@@ -64,6 +64,11 @@ void Seeker::tick(bool seeks) {
       ask({seat, true});
     return;
   }
+  // The anchors of a large call may have been too busy, and left it with other newcomers only.
+  if (upstream_.epoch() == Epoch{} && around_.transport.is_large_call() &&
+      now - search_->began >= 2 * kLongWait) {
+    around_.transport.seek_members();
+  }
   // A newcomer is an orphan that has no generation to ask under yet.
   if (around_.call.generations_after != Generation{}) ask_next();
   if (around_.has_come(search_->next_hail)) hail();

@@ -170,7 +170,9 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   const bool has_log = replica_.store.last() > 0;
   // The host may be a guest whom nobody can reach. A former member has little to read, and a
   // newcomer stands only once it has support.
-  const bool has_waited = replica_.now() - replica_.started >= 2 * kLookAfter;
+  // In a large call, it is more likely to be waiting its turn among a crowd.
+  const bool has_waited = replica_.now() - replica_.started >= 2 * kLookAfter &&
+                          (has_log || !replica_.transport.is_large_call());
   const bool is_locked_out = has_waited && (has_log || supporters() > 0);
   if (has_waited && !is_locked_out && view.standing == keeper::Standing::kAdmitted)
     ask_for_support();

@@ -302,6 +302,9 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->due = member->notice < newest_heir_notice_
                     ? std::min(member->due, now + replica_.post.timeout(from.id))
                     : member->last_sent + replica_.context.random.jittered(idle);
+  // On the voters' grid, since each wake-up looks at every member.
+  if (replica_.transport.is_large_call())
+    member->due += kHeartbeatInterval - (member->due - replica_.started) % kHeartbeatInterval;
 }
 
 void Replication::take_progress(Progress& member, const AppendReply& reply) {
