@@ -17,7 +17,7 @@ rendezvous lists members to whoever has the invite, and the keeper lets any hold
 | **Not listed: it only looks, and knocks by letter** | Chosen. The servers already offer both, for members with replaced invites. It costs them no memory, and tabs need nothing new |
 
 The first four were rejected by reading the code, and were not built. A server passes 100 letters a second for each call. A knock and its answer
-are two, so a lobby of 100 that knocks every 2.5 to 5.5 s takes at most 80. Members who hold the code need no letter.
+are two, so a lobby of 100 that knocks every 3.5 s takes under 60. Members who hold the code need no letter.
 
 The lobby is in the log, and not in the host's memory. So its order survives a change of host, any anchor can answer a knock from its own ledger,
 and a moderator need not be the host. An empty lobby adds one byte to a snapshot.
@@ -46,3 +46,5 @@ It does not model letters or timing.
 - Members' letters first failed to say that their senders were inside. Strangers said `waiting` on the keeper's word and were never listed. The search showed it in 54 of 600 calls.
 - They also failed to say so after a whole call had restarted, since the servers kept the older sealed identities: 3 of 2,500 calls.
 - Knocking at a random member, ever more slowly, kept a returning member out for 6 s while dead runs were still listed. One that has not been tried is now tried at once.
+- A knock first went only with each reply of the rendezvous, every 3 s. Of 60 who were admitted together at 10% loss, the last was then in after 13 s in one run, and not within 15 s in
+  another. Knocks now have their own retries. Of 30, the last is in after 3.7 s at the median of 20 seeds, and 13.4 s at worst; the 60 were not run again.

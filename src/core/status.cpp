@@ -23,10 +23,9 @@ void Status::begin() {
 }
 
 void Status::review() {
-  if (call_.waits && links_.reaches_rendezvous()) {
-    started_ = in_touch_at_ = context_.now;
+  if (call_.waits && links_.reaches_rendezvous()) started_ = in_touch_at_ = context_.now;
+  if (call_.waits && context_.now - started_ < kDisconnectedAfter)
     return announce(PeerState::kWaiting);
-  }
   if (state_ == PeerState::kWaiting)
     announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);
   note_arrivals();

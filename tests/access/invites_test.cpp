@@ -347,6 +347,25 @@ TEST_F(ClosedDoor, AdmitsOnlyUnderTheNameThatTheModeratorSaw) {
   EXPECT_TRUE(stranger.connects());
 }
 
+TEST_F(ClosedDoor, IsNotBlamedByOneWhoIsAdmittedAndSlowToConnect) {
+  gather(2);
+  order(RequestKind::kDoor, "lobby");
+  Device& stranger = stranger_with(first);
+  call.run_for(3s);
+  call.tap = [&](const World::Datagram& sent) {
+    return sent.to != stranger.address() || sent.from == World::rendezvous();
+  };
+  order(RequestKind::kAdmit, stranger.name);
+  stranger.events.clear();
+  call.run_for(40s);
+  EXPECT_EQ(stranger.state(), PeerState::kDisconnected);
+  for (const Event& event : stranger.events)
+    EXPECT_THAT(std::get<StateChanged>(event).why,
+                AllOf(HasSubstr("no path"), Not(HasSubstr("moderator"))));
+  call.tap = nullptr;
+  EXPECT_TRUE(stranger.connects());
+}
+
 TEST_F(ClosedDoor, ForgetsAnAdmissionThatWasNotUsedInItsMeeting) {
   gather(1);
   order(RequestKind::kDoor, "lobby");

@@ -450,6 +450,35 @@ TEST_F(Library, AnEmptyListOfExtensionsAtEitherEndLetsNoneThrough) {
   EXPECT_EQ(passed_on(2), (Bytes{0x80, 0xe0, 0, 2, 0, 0, 0, 2, 0, 0, 0, 7, 42}));
 }
 
+TEST_F(Library, AChairInCppAdmitsAGuestInC) {
+  const auto ada = enter("ada");
+  ada->request(Action::kDoor, "lobby");
+  await(*ada, Type::kAcked);
+  const std::string folder = scratch / "bo";
+  lh_options options{.invite = invite.c_str(), .name = "bo", .listen = "127.0.0.1:0"};
+  options.state_dir = folder.c_str();
+  const std::unique_ptr<lh_call, decltype(&lh_close)> bo(lh_open(&options), lh_close);
+  lh_event event{};
+  while (event.state != LH_WAITING) ASSERT_EQ(lh_next_event(bo.get(), &event, 60'000), 1);
+  while (ada->meeting().waiting.empty()) await(*ada, Type::kMeeting);
+  ada->order(Action::kAdmit, ada->meeting().waiting.at(0));
+
+  const std::string body("\0\xff", 2);
+  lh_request(bo.get(), LH_RAISE_HAND, nullptr);
+  lh_post(bo.get(), body.data(), body.size());
+  EXPECT_EQ(await(*ada, Type::kPost).text, body);
+  while (event.type != LH_EVENT_POST) ASSERT_EQ(lh_next_event(bo.get(), &event, 60'000), 1);
+  EXPECT_GT(lh_event_time_ms(bo.get()), 0);
+  lh_person hand{};
+  EXPECT_EQ(lh_hands(bo.get(), &hand, 1), 1);
+  EXPECT_STREQ(hand.name, "bo");
+  lh_meeting_rules rules{};
+  EXPECT_EQ(lh_meeting(bo.get(), &rules), 0);
+  EXPECT_EQ(rules.door, LH_DOOR_LOBBY);
+  EXPECT_EQ(lh_waiting(bo.get(), nullptr, 0), 0);
+  EXPECT_EQ(ada->invite(), invite);
+}
+
 TEST_F(Library, TheCInterfaceJoinsAndNamesEachFailure) {
   const auto ada = enter("ada");
   const std::string folder = scratch / "bo";

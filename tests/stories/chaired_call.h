@@ -6,13 +6,14 @@
 
 namespace lanternhall::story {
 
+inline uint64_t story_seed() {
+  const char* given = std::getenv("FIRST_SEED");
+  return given ? std::stoull(given) : 1;
+}
+
 // A call with no video under either council, in which Ada is the chair.
 class ChairedCall : public testing::TestWithParam<CouncilPolicy> {
  protected:
-  static uint64_t seed() {
-    const char* given = std::getenv("FIRST_SEED");
-    return given ? std::stoull(given) : 1;
-  }
   void ask(const std::string& who, RequestKind kind, const std::string& target = {}) {
     EXPECT_EQ(call.await(call.order(who, kind, target)), Answer::kAcked) << who << " " << target;
   }
@@ -42,7 +43,7 @@ class ChairedCall : public testing::TestWithParam<CouncilPolicy> {
     call.run_for(40s);
   }
 
-  Story call{{.seed = seed(),
+  Story call{{.seed = story_seed(),
               .video_kbps = 0,
               .council = GetParam(),
               .has_pages = true,

@@ -65,6 +65,17 @@ TEST_P(Door, StrangersWaitInOrderWithNothingUntilEachIsAnswered) {
   EXPECT_TRUE(call.settle());
 }
 
+TEST_P(Door, OneWhoIsCutOffWhileItWaitsSaysSoAndKeepsItsPlace) {
+  set_door("lobby");
+  wait("flo");
+  wait("gus");
+  call.partition({"flo"}, 15s);
+  EXPECT_TRUE(comes_to("flo", PeerState::kDisconnected));
+  EXPECT_TRUE(comes_to("flo", PeerState::kWaiting, 15s));
+  call.run_for(30s);
+  EXPECT_THAT(lobby(), ElementsAre("flo", "gus"));
+}
+
 TEST_P(Door, OneWhoGivesUpOrDiesLeavesTheLobby) {
   set_door("lobby");
   wait("flo");
@@ -168,7 +179,7 @@ TEST_P(Door, OnceItIsOpenAgainAStrangerMayBeginTheNextMeeting) {
 TEST(FullLobby, RefusesTheRestAndKeepsNoMemberOut) {
   constexpr size_t kPlaces = 100;
   constexpr size_t kTooMany = 10;
-  Story call({.video_kbps = 0, .servers = 1, .first_invite = true});
+  Story call({.seed = story_seed(), .video_kbps = 0, .servers = 1, .first_invite = true});
   call.join_all({"ada", "bo", "cy"});
   call.leave("cy");
   call.run_for(3s);
@@ -187,6 +198,30 @@ TEST(FullLobby, RefusesTheRestAndKeepsNoMemberOut) {
                 ElementsAre(testing::Field(&JoinRefused::why, HasSubstr("lobby is full"))));
   }
   EXPECT_EQ(call.peer("ada").meeting().waiting.size(), kPlaces);
+}
+
+TEST(CrowdedLobby, IsAdmittedAllAtOnceThroughLoss) {
+  constexpr size_t kCrowd = 30;
+  Story call({.seed = story_seed(), .video_kbps = 0, .servers = 1, .first_invite = true});
+  call.join_all({"ada", "bo", "cy"});
+  ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+  call.run_for(3s);
+  Names crowd;
+  while (crowd.size() < kCrowd) {
+    crowd.push_back("guest " + std::to_string(crowd.size()));
+    call.arrive(crowd.back(), {.nat = NatKind::kCone});
+  }
+  call.impair(crowd, {.loss = {.share = 0.1}});
+  call.run_for(15s);
+  const MeetingState before = call.peer("ada").meeting();
+  ASSERT_EQ(before.waiting.size(), kCrowd);
+  call.run_for(1min);
+  EXPECT_TRUE(call.peer("ada").meeting() == before);
+  for (const std::string& name : crowd) call.order("ada", kAdmit, name);
+  const auto is_in = [&](const std::string& name) {
+    return call.state(name) == PeerState::kConnected;
+  };
+  EXPECT_TRUE(call.run_until([&] { return std::ranges::all_of(crowd, is_in); }, 30s));
 }
 
 }  // namespace

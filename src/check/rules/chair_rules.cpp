@@ -16,12 +16,14 @@ void ChairRules::on_started(Seat seat) {
   SeatState& state = seats_[seat];
   state = {.has_joined = state.has_joined,
            .is_admitted = state.is_admitted,
-           .is_kept_out = is_closed_ && !state.has_joined && !state.is_admitted};
+           .is_kept_out = is_closed_ && !state.has_joined && !state.is_admitted,
+           .may_know_addresses = state.may_know_addresses};
+  const auto runs = [&](Seat one) { return one == seat || call_.members[one].running; };
   for (Seat other = 0; other < call_.seats(); ++other) {
-    const bool runs = other == seat || call_.members[other].running;
-    if (runs && !seats_[other].is_kept_out &&
+    if (runs(other) && !seats_[other].is_kept_out &&
         seats_[other].closed_since > call_.now - kTimeToMove) {
-      for (SeatState& each : seats_) each.may_know_addresses = true;
+      for (Seat each = 0; each < call_.seats(); ++each)
+        seats_[each].may_know_addresses |= runs(each);
       break;
     }
   }

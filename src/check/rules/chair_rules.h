@@ -35,7 +35,7 @@ class ChairRules {
     // The rest are of its present run.
     bool is_kept_out = false;  // ever since it began
     bool has_waited = false;
-    // A member who knew nothing of the closed door may have met it.
+    // A member who knew nothing of the closed door may have met it, in this run or before.
     bool may_know_addresses = false;
     bool has_connected = false;
     uint64_t last_index = 0;

@@ -187,6 +187,7 @@ void Finder::review_role(bool alone, bool settled) {
   follow_code();
   follow_door();
   role_.seeking = alone || context_.now - sought_at_ < kSoughtFor;
+  if (role_.seeking) knocker_.knock_if_due();
   // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
   const bool only_door = identity_.details().profile.nat == Nat::kOpen &&
                          !directory_.knows_open_member() &&
@@ -241,7 +242,8 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
     if (!is_known(entry.address))
       hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note}, true);
   }
-  knocker_.on_reply(role_.seeking);
+  knocker_.on_reply();
+  if (role_.seeking) knocker_.knock_if_due();
   follow_door();
   for (const auto& entry : entries) {
     if (!is_known(entry.address) || only_looks_) continue;

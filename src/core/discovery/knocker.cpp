@@ -7,8 +7,9 @@ namespace lanternhall::discovery {
 namespace {
 
 constexpr Duration kSoonestKnock = 150ms;
-// A full lobby's knocks and answers then leave a third of a server's letters to returning members.
-constexpr Duration kSlowestKnock = 2500ms;
+// A full lobby's knocks and answers then leave 40% of a server's letters to returning members.
+constexpr Duration kSlowestKnock = 3500ms;
+constexpr Duration kBetweenOffers = 800ms;
 constexpr int kMostDoublings = 5;
 constexpr size_t kKnocksRemembered = 32;
 // Longer than a seeker ever waits between two requests.
@@ -34,18 +35,21 @@ int Knocker::vain_knocks_at(const Listed& member) const {
   return static_cast<int>(std::ranges::count(unanswered_, member.run));
 }
 
-// Any of them may have died since it was listed, so one that has not been tried is tried at once.
-void Knocker::on_reply(bool seeking) {
+void Knocker::on_reply() {
   if (listed_.empty()) return;
   inside_ = std::exchange(listed_, {});
-  if (!seeking || !is_outside()) return;
+  inside_as_of_ = context_.now;
+}
+
+// Any of them may have died since it was listed, so one that has not been tried is tried at once.
+void Knocker::knock_if_due() {
+  if (context_.now - inside_as_of_ >= rendezvous::kSeekerLifetime || !is_outside()) return;
   const Listed* next = &inside_[context_.random.below(inside_.size())];
   for (const Listed& member : inside_) {
     if (vain_knocks_at(member) < vain_knocks_at(*next)) next = &member;
   }
   const Duration retry = kSoonestKnock * (1 << std::min(vain_knocks_at(*next), kMostDoublings));
-  const bool is_listed = is_told_to_wait_ && unanswered_.empty();
-  if (context_.now - knocked_at_ < (is_listed ? kSlowestKnock : std::min(retry, kSlowestKnock)))
+  if (context_.now - knocked_at_ < (unanswered_.empty() ? rest_ : std::min(retry, kSlowestKnock)))
     return;
   letters_.knock(next->envelope);
   knocked_at_ = context_.now;
@@ -56,7 +60,7 @@ void Knocker::on_reply(bool seeking) {
 void Knocker::on_answer(const LetterBody& letter) {
   const bool must_wait = letter.kind == LetterBody::Kind::kMustWait;
   if (!must_wait && letter.kind != LetterBody::Kind::kOffer) return;
-  is_told_to_wait_ = must_wait;
+  rest_ = must_wait ? kSlowestKnock : kBetweenOffers;
   unanswered_.clear();
 }
 

@@ -17,7 +17,9 @@ class Knocker {
   bool is_outside() const;
   // For each sealed identity in a reply of the rendezvous, and then once for the reply.
   void on_listed(const Letters::Envelope& envelope, const LetterBody& sealed_identity);
-  void on_reply(bool seeking);
+  void on_reply();
+  // Call a few times a second, while this peer hears no member.
+  void knock_if_due();
   void on_answer(const LetterBody& letter);
   void on_left();
 
@@ -35,9 +37,10 @@ class Knocker {
   std::vector<Listed> listed_;  // those inside, in the reply that is being read
   std::vector<Listed> inside_;  // in the last reply that had any
   Time found_closed_at_ = kLongAgo;
+  Time inside_as_of_ = kLongAgo;
   Time knocked_at_ = kLongAgo;
   std::vector<BootId> unanswered_;  // the latest knocks since any answer
-  bool is_told_to_wait_ = false;    // in answer to one
+  Duration rest_{};                 // after a knock that was answered
 };
 
 }  // namespace lanternhall::discovery

@@ -18,6 +18,8 @@ std::string ControlLog::awaited() const {
            "for a member who has. To join without them, leave, delete state.db* from it, keep the "
            "identity, and wait 30 s";
   }
+  // The keeper learns of an admission only with the join.
+  if (guests().reception == Reception::kAdmitted && keeper_election_.is_kept_at_door()) return {};
   return leader() ? awaited_of_keeper() : keeper_election_.why_waiting();
 }
 

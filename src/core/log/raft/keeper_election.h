@@ -64,6 +64,7 @@ class KeeperElection {
   Outcome poll(Alarm& alarm);
 
   bool is_reopening() const;
+  bool is_kept_at_door() const { return obstacle_ == Obstacle::kDoor; }
   // Why the last try to reopen the call failed, once.
   std::string take_reopening_failure() { return std::exchange(reopening_failure_, {}); }
   // In words for a user, or empty if the keeper is not known to be the cause.

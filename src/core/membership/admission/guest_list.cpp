@@ -5,7 +5,8 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr Duration kWelcomeHoldsFor = 5s;
+// A tab's first connection can take many seconds, and a few offers in a row may be lost.
+constexpr Duration kWelcomeHoldsFor = 20s;
 
 // For a member whose kick this peer has applied. One that has hosted since may be the only one who
 // has the rest of the log.
