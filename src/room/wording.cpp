@@ -35,9 +35,8 @@ constexpr auto kSentences = std::to_array<std::pair<std::string_view, std::strin
 });
 
 constexpr auto kJargon = std::to_array<std::string_view>(
-    {"`",        "--",   ". ",       "voter", "folder", "rendezvous", "council",
-     "keeper",   "peer", "identity", "NAT",   "UDP",    "IPv",        "WebRTC",
-     "datagram", "host", "parent",   "event", "port",   "index"});
+    {"`", "--", "voter", "folder", "rendezvous", "council", "keeper", "peer", "identity", "NAT",
+     "UDP", "IPv", "WebRTC", "datagram", "host", "parent", "event", "port", "index"});
 
 }  // namespace
 
@@ -95,6 +94,12 @@ std::string plain_sentence(std::string_view reason, std::string_view otherwise) 
   if (std::ranges::any_of(kJargon, holds)) return std::string(otherwise);
   std::string sentence(reason);
   sentence[0] = static_cast<char>(std::toupper(static_cast<unsigned char>(sentence[0])));
+  // What follows a cause is advice.
+  if (const size_t stop = sentence.find(". "); stop != std::string::npos) {
+    sentence[stop + 2] =
+        static_cast<char>(std::tolower(static_cast<unsigned char>(sentence[stop + 2])));
+    sentence.replace(stop, 2, ", so ");
+  }
   return sentence.ends_with('.') ? sentence : sentence + '.';
 }
 

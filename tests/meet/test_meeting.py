@@ -58,6 +58,7 @@ def test_a_moderator_runs_a_meeting_from_the_keyboard(call: Call) -> None:
     guest.browser.press("#screen")
     wait_until(lambda: "screen" not in ada.browser.texts(".tile .note"), "the screen to go")
 
+    ada.browser.press("[aria-label='More for <b>bo']")
     ada.browser.press("[aria-label='Mute <b>bo']")
     guest.wait_for("#roster .note", "you, muted, microphone off, camera off")
     ada.browser.press("[aria-label='Unmute <b>bo']")

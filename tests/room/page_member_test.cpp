@@ -239,6 +239,11 @@ TEST_F(PageMembers, ANewcomerSeesTheHandsAndTheRecordingButNoOldReaction) {
   EXPECT_EQ(view["reactions"], json::array());
 }
 
+TEST_F(PageMembers, OneWhoIsLockedOutIsToldSoInPlainWords) {
+  ask(join("ada"), {{"do", "door"}, {"to", "locked"}});
+  EXPECT_THAT(join("bo").view()["notice"].get<std::string>(), HasSubstr("is locked, so ask"));
+}
+
 TEST_F(PageMembers, OneWhoIsRefusedKeepsTheReason) {
   join("ada");
   const json view = join("ada").view();

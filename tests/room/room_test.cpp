@@ -191,6 +191,7 @@ TEST_F(RoomTest, ANoticeIsOnePlainSentenceAndKeepsTheCallsOwnReason) {
            {"the rendezvous is full, so wait",
             "The meeting's server is full, so nobody can join just now."},
            {"the call is full", "The call is full."},
+           {"it is locked. Ask a moderator", "It is locked, so ask a moderator."},
            {"", ""}}) {
     room.on_event({.type = Type::kState, .text = why});
     EXPECT_EQ(view()["notice"], std::string(notice));
