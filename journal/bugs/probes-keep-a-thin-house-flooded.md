@@ -30,6 +30,9 @@ It was another bug, [mended later](crowd-returns-after-a-squeeze.md). That story
 Members would have to greet each other only as they need to. `KnownIssue.AThinHouseHearsALargeCallAsSoonAsASmallOne` shows it: from 1 to 4 s after four
 arrive on 1 Mbit/s, they get 0.9 of the audio in time in a call of 8, about 0.25 in one of 36, and none in one of 48.
 
+Spreading the greetings over 250 ms for each member beyond sixteen raised that last share only to 0.22, and a mesh of 80 then no longer formed in 15 s, so it was dropped.
+Probes are not the most of it. With that change, each housemate was sent this in its first second, in kbit/s: downlink trains 127, whole maps 90, cards 88, the log 69, and direct probes 68.
+
 **Test.** `Greetings.AreNotRepeatedSoFastThatTheyKeepAThinHouseFlooded`.
 
 **Cost.** In a call of 50, an unused link takes 1 s for each further try. So under loss the mesh forms later, and a dead member
