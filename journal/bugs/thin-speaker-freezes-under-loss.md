@@ -1,13 +1,19 @@
-# A thin speaker's only size freezes for seconds under heavy loss (open)
+# A thin speaker's only size freezes for seconds under heavy loss (open in part)
 
-**Found by** the simulator, in `host-loss-wired` with `--untold`. Both calls that we traced have a speaker on 3 Mbit/s at 10% loss, whose video has one size.
-Each depends on timing, so neither is sure to replay, and there is no test yet.
+**Found by** the simulator, in `host-loss-wired` with `--untold`, as video gaps of 2.2 to 4.8 s. Every call that we traced has a speaker on 3 Mbit/s at 10% loss, whose video has one size.
 
-| call | gap | what the trace shows |
+**Cause.** The speaker had a child. Its room counted its upload at the stream's 1,000 kbit/s, but with repair, and with several copies of its audio to each of two roots, that takes 1,600.
+The child's feed needs as much, and got what was left.
+
+**Fix.** A speaker's room allows for the repair that its loss needs, so its children are asked to move.
+
+| 545 calls | calls with a gap of over 1.5 s, among the three worst of each event | longest gap |
 | --- | --- | --- |
-| Seed 8101, `large:10`, under 0.4.0 | 4.8 s | The speaker sent 1,950 kbit/s with repair, and then uploaded no video for 3.7 s. Its path to the root was direct, so its symmetric NAT played no part. Probably a trial cut its budget to below the stream, but that is not confirmed |
-| Seed 9101, `small:24` | 2.6 s | The speaker took in an orphan, since room allows a tenth for repair. Its upload and that feed then filled its uplink until the orphan moved, 1.9 s later |
+| Before | 5 | 3.2 s |
+| The speaker's room follows its loss | 3 | 1.9 s |
+| Every member's does | 3 | 4.4 s, and more freezes. Not kept |
 
-A gap of 13 s in `small:123` of the second seed did not come back on the next build, and is untraced.
+**Left.** The move takes a second or two. Where nearly all are phones, there is no other seat for one size of 900 kbit/s, and the change gains nothing. The first gap that was seen, of 4.8 s under 0.4.0, was of a speaker that
+uploaded no video for 3.7 s, probably after a trial. It has not come again, and its cause is not confirmed.
 
-**What might mend it.** Room should allow for the repair that the measured loss needs, and a speaker's upload should go before the repairs of its feeds.
+**Test.** `ThinCall.APhoneThatSpeaksKeepsItsChildOnlyWhileItsUploadNeedsLittleRepair`.

@@ -44,5 +44,20 @@ TEST_P(ThinCall, CamerasThatNobodyWatchesStayOffThroughAChangeOfRoot) {
   EXPECT_NE(call.host(), "m0");
 }
 
+TEST_P(ThinCall, APhoneThatSpeaksKeepsItsChildOnlyWhileItsUploadNeedsLittleRepair) {
+  Story call({.seed = GetParam(), .video_kbps = 900});
+  call.join("ada", {.link = kFibre});
+  call.join("phone", {.link = kPhone});
+  call.join("cy");
+  call.run_for(3s);
+  call.place("cy", "phone");
+  call.give_floor("phone");
+  call.run_for(4s);
+  ASSERT_EQ(call.parent("cy"), "phone");
+
+  call.impair({"ada"}, {.loss = {0.15}});
+  EXPECT_TRUE(call.run_until([&] { return call.parent("cy") != "phone"; }, 8s));
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -20,6 +20,20 @@ constexpr Duration kReviewGrace = 50ms;
 constexpr uint32_t kAmpleUplinkKbps = 50'000;
 constexpr uint32_t kAmpleFeeds = 14;
 
+// What an upload takes beyond the light repair that any room allows for. Under heavy loss a
+// speaker's audio also goes several times to each of two roots, and plain video cannot shrink.
+uint32_t with_repair(uint32_t kbps, double loss, bool layered) {
+  constexpr double kLightLoss = 0.03;
+  constexpr double kRepairPerLoss = 6;
+  constexpr uint32_t kMoreThanAudioKbps = 200;
+  constexpr double kAudioCopiesKbps = 500;
+  constexpr double kLossThatTakesAllCopies = 0.05;
+  const double excess = std::max(loss - kLightLoss, 0.);
+  const double copies =
+      layered || kbps <= kMoreThanAudioKbps ? 0 : std::min(excess / kLossThatTakesAllCopies, 1.);
+  return static_cast<uint32_t>(kbps * (1 + kRepairPerLoss * excess) + copies * kAudioCopiesKbps);
+}
+
 }  // namespace
 
 Media::Media(Context& context, Transport& transport, const CallView& call, FeedGate& gate)
@@ -302,8 +316,10 @@ Room Media::room() const {
   const auto kbps =
       static_cast<uint32_t>(std::lround(budget.for_media(budget.room_kbps) / kUsableUplinkShare));
   // More than the whole call's rate is a burst, such as the input that a pause has held.
-  const uint32_t upload_kbps =
+  const uint32_t sent_kbps =
       context_.place.is_root ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
+  const Contact* root = transport_.find(context_.place.root);
+  const uint32_t upload_kbps = with_repair(sent_kbps, root != nullptr ? root->loss : 0, layered());
   Room room = room_in(kbps - std::min(kbps, upload_kbps));
   room.comfortable = std::min(room_in(kbps).comfortable, room.most);
   if (transport_.self().profile.lag_ms > 0) room.comfortable = 0;
