@@ -134,3 +134,30 @@ for resuming that [has been replaced](bugs/early-leaver-drops-acknowledged-event
 | No path to whoever holds a floor | 14,964 |
 | Otherwise no path | 1,157 |
 | The host of two, or the only voter, lost its disk | 1,524 |
+
+## Calls with a keeper, and with pages
+
+Of 22,500 calls on seeds 8101 to 8109, 16 failed. Only five of them had a link full.
+
+| mechanism | calls | outcome |
+| --- | --- | --- |
+| [A new host waited for newcomers to be the root](bugs/new-host-waits-for-newcomers-to-be-the-root.md) | 4 | Mended. A lone server that has restarted still holds ballots for 4 s, which leaves 2 s for the rest |
+| The root's paths grew by 300 ms, and it handed over after 5.9 s | 1 | It now waits 1.5 s for the others to report, not 2.5, and does not prepare. In a story that takes 4.0 s on average, against 4.6 |
+| Elections: the losers stand again at once and unseat the winner, nobody stands for 5 s, or the servers or paths are slow | 6 | Open |
+| A thin house. In two, members who were behind read the log from the keeper, 16 pages at a time, at up to twice the line's rate | 3 | Open. A read should ask for fewer pages when most are lost |
+| A cap on every uplink; a tree too deep after several transfers | 2 | Open |
+
+With pages, 1.5 to 2 calls of 100 fail. Half are of the kinds above. In the others, 15 to 60 pages arrive within a second, and making their connections alone fills a thin house or the founder's link for 4 s.
+[Pages did not know their housemates](bugs/pages-do-not-know-their-housemates.md), but mending that hardly changed the count. Two thirds of the connections are opened for the rendezvous's lists and
+introductions, which name other newcomers too. These were tried on 30 such calls with thin houses:
+
+| change | calls that fail | audio on time | join in ms, p50 / p99 | kept |
+| --- | --- | --- | --- | --- |
+| None | 15 | 0.84 | 1,933 / 8,782 | |
+| D: cards count towards the call's size, so that the mesh ends sooner | 15 | 0.80 | 1,933 / 7,012 | no |
+| D, and relays are neither housemates nor lagging | 14 | 0.81 | 1,933 / 6,423 | that part, since it had fewer violations in each of three comparisons |
+| D, and newcomers dial nobody by gossip, and open spare links only once fed | 14 | 0.81 | 1,933 / 7,143 | no |
+| D, and a newcomer dials only three of those listed | 10 | 0.73 | 2,851 / 6,423 | no: it also slows joins on good links by 200 ms |
+
+Handing over from a root as soon as its own queue passed 250 ms changed nothing in 900 searched calls. Probing a page through a relay only every 400 ms took their joins' p99 from 5.7 to 4.7 s, and was kept.
+A limit on the connections that a hub makes at once has not been tried.

@@ -275,6 +275,8 @@ MemberId Sender::pick_relay(const Link& target) {
     if (profile.downlink_kbps != 0) weight *= 1. * profile.downlink_kbps / kAmpleUplinkKbps;
     if (profile.nat == Nat::kOpen) weight *= 2;
     if (profile.last_resort) weight /= 16;
+    // A housemate's datagrams pass this peer's own link.
+    if (profile.lag_ms > 0 || contact.housemate) weight /= 16;
     // A link is mostly woken because one of these two has died.
     if (target.rests() && (link->id == context_.place.root || link->id == context_.place.parent))
       weight /= 16;
