@@ -65,6 +65,6 @@ So bandwidth rules out none of the targets. Time is tight among phones: an uploa
 ## What failed
 
 - After a transfer among 60 phones, control took 600 to 1,000 kbit/s of each relay. We guessed at lineups and wishes, and held them to a tenth or a twentieth of the uplink.
-  The talker was seen no more (77% and 82%, against 83%). What that traffic is remains to be counted.
+  The talker was seen no more (77% and 82%, against 83%). [It has since been counted](thin-roots-at-a-change.md).
 - Letting the talker's smallest size use the idle reserve took it from 72 to 89 kbit/s among 60 phones, but it was seen no more often.
 - With the reserve at 800, phones saw the talker more (99% and 94% at 12 and 25, on another seed) and fewer tiles. On lossy links that reserve pays for parity, so it should probably follow the loss.

@@ -15,6 +15,10 @@ constexpr Duration kArriving = 300ms;
 constexpr uint32_t kAmplePictureKbps = 10'000;
 constexpr RateStep kRoomSteps = 4;  // so that wishes do not change with each estimate
 constexpr uint32_t kPartOfARootForACopy = 4;
+// Control and replays take this much more while the tree changes, and sooner than it is measured.
+// On a faster uplink, the share for repair covers it.
+constexpr uint32_t kChangeKbps = 400;
+constexpr uint32_t kUplinkWithRoomForChangeKbps = 3200;
 constexpr Duration kMeterSpan = 1s;
 constexpr uint32_t kSlowFall = 256;  // a share for each review
 
@@ -173,9 +177,15 @@ void Switchboard::replan() {
   std::erase_if(edges_, [this](const Edge& edge) {
     return outlet_.find(edge.child, Direction::kFeed) == nullptr;
   });
-  const Allowance uplink =
+  Allowance uplink =
       uplink_headroom_.update(context_.now, outlet_.media_kbps(), guaranteed_kbps(),
                               edges_.empty() ? LinkUse::kOwnUpload : LinkUse::kRelaying);
+  const bool unsettled = context_.place.in_transfer || context_.now < settled_;
+  if (unsettled && !edges_.empty() && outlet_.media_kbps() < kUplinkWithRoomForChangeKbps) {
+    const uint32_t idle_kbps = std::min({kChangeKbps, uplink.grow / 2, uplink.keep});
+    uplink.grow -= idle_kbps;
+    uplink.keep -= idle_kbps;
+  }
   upload_.own = is_root_
                     ? Allowance{}
                     : path_allowance(upload_headroom_, context_.place.root, studio_.audio_kbps());
