@@ -31,7 +31,7 @@ export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppres
 .PHONY: all meet dev everything sanitized fuzzers demo format dist deb clean
 .PHONY: test sanitize fuzz lint soak stages quick lint-format lint-python lint-cpp
 .PHONY: virtual-time-tests cpu-bound-tests real-time-tests process-tests fuzz-runs
-.PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
+.PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf bench-wake-ups
 .PHONY: bench-gallery bench-roofline
 .PHONY: bench-swarm bench-swarm-scenarios bench-sweep
 .PHONY: bench-meet outside planted-bugs long-search fresh-seeds
@@ -213,6 +213,9 @@ bench-janus: everything build/rivals/usr/bin/janus
 bench-gallery: everything build/rivals/usr/bin/janus
 	$(call need,bench)
 	$(call benchmark,gallery)
+
+bench-wake-ups: all
+	$(call benchmark,wake_ups)
 
 bench-leaf: everything
 	$(call benchmark,leaf_footprint)

@@ -74,7 +74,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
 
   Time deadline() const {
     if (stopped()) return kNever;
-    return std::min({links.deadline(), log.deadline(), tree.deadline(), media.deadline()});
+    return std::min({links.deadline(), log.deadline(), tree.deadline(), media.deadline(),
+                     silent_members.deadline()});
   }
 
   void follow_log() {
@@ -180,6 +181,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   bool stamp(MemberId child, bool brisk, Message& message) override {
     return tree.stamp(child, brisk, message);
   }
+
+  bool beats_slowly() const override { return tree.upstream().beats_slowly(); }
 
   void update_state() {
     if (stopped()) return;

@@ -65,6 +65,7 @@ void SilentMembers::run(const Roster& roster) {
     follow_parent();
     answer_from_afar();
   }
+  in_doubt_ = !std::ranges::all_of(overdue_, &Overdue::silent);
   std::erase_if(heard_afar_, [&](const auto& word) { return now - word.second > kBelievedFor; });
   const bool news = !asked_for_.empty() || changed_at_ > told_at_;
   const bool stands = !silent_.empty() || now - changed_at_ < kBelievedFor;

@@ -21,7 +21,8 @@ class SilentMembers {
   SilentMembers(Context& context, Transport& transport)
       : context_(context), transport_(transport) {}
 
-  // It sets no timer of its own, and is run beside the others.
+  // It is run beside the other timers, and sets one of its own only while somebody is in doubt.
+  Time deadline() const { return in_doubt_ ? next_round_ : kNever; }
   bool due() const { return context_.now >= next_round_; }
   void run(const Roster& roster);
   void on_message(const Contact& from, Reader& body);
@@ -69,6 +70,7 @@ class SilentMembers {
 
   std::vector<MemberId> silent_;
   std::vector<MemberId> asked_for_;  // overdue, but not silent yet
+  bool in_doubt_ = false;
   uint32_t revision_ = 0;
   Time changed_at_ = kLongAgo;
   Time confirmed_at_ = kLongAgo;

@@ -65,6 +65,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   using Pipe = std::multimap<Time, Bytes>;
 
   bool stamp(MemberId, bool, Message&) override { return true; }
+  bool beats_slowly() const override { return false; }
 
   void send_frame() {
     for (uint8_t index = 0; index < kPacketsPerFrame; ++index) {

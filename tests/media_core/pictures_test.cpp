@@ -47,6 +47,7 @@ class Newcomer : public testing::Test, private FeedGate {
   }
 
   bool stamp(MemberId, bool, Message&) override { return true; }
+  bool beats_slowly() const override { return false; }
 
   Number next = 0;
   Recorder host{kCy};

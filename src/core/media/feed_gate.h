@@ -8,6 +8,10 @@ namespace lanternhall {
 inline constexpr Duration kHeartbeatInterval = 25ms;
 // The same for a brisk feed: one that sends its audio twice, because its path loses datagrams.
 inline constexpr Duration kBriskInterval = 12ms;
+// The same in an idle call, where nobody is heard or seen, and so a slow repair loses nothing.
+inline constexpr Duration kIdleInterval = 125ms;
+// What is due at each beat of an idle call waits this much longer for one, to share its wake-up.
+inline constexpr Duration kIdleGrace = 25ms;
 
 // The tree's fence on everything that goes down an edge.
 class FeedGate {
@@ -16,6 +20,8 @@ class FeedGate {
   // Starts a Channel::kFeed message with the edge's generation, term and label: about 10 bytes, at
   // most 48. False if nothing may be sent to this child now. Never calls back into Media.
   virtual bool stamp(MemberId child, bool brisk, Message& message) = 0;
+  // The call is idle, and every child has had time to hear of that.
+  virtual bool beats_slowly() const = 0;
 };
 
 }  // namespace lanternhall

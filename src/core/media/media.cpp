@@ -195,7 +195,7 @@ void Media::send_own(media::Stream& stream, const media::Packet& packet) {
 }
 
 Time Media::deadline() const {
-  return std::min({next_review_ + kReviewGrace, outlet_.deadline(), intake_.deadline(),
+  return std::min({next_review_ + kReviewGrace + outlet_.idle_pause(), outlet_.deadline(), intake_.deadline(),
                    keyframes_.deadline(), relay_.deadline(), switchboard_.deadline(),
                    studio_.deadline()});
 }

@@ -48,6 +48,9 @@ class Media {
   // Sends a first datagram at once, then replays. Replaces any feed that the child had.
   void open_feed(MemberId child, ByteView cursors);
   void close_feed(MemberId child);
+  void beat_feeds() { outlet_.beat_feeds(); }
+  // When the tree last carried a picture or an audible sound through this peer.
+  Time active_at() const { return relay_.active_at(); }
 
   // For a standby's pulse: each speaker's newest audio, if it has come since then.
   void write_newest_audio(Writer& out, Time since, Duration trip) const;

@@ -8,6 +8,8 @@ constexpr uint8_t kQuickHeartbeats = 4;
 constexpr Duration kQuickHeartbeatInterval = 4ms;
 // On a path that loses nothing, the next frame at 30 a second is heartbeat enough.
 constexpr Duration kPauseBetweenFrames = 37ms;
+// With more loss, slow heartbeats would now and then all go missing for a whole silence limit.
+constexpr float kMostLossToIdle = 0.02F;
 // A backlog that outlasts a keyframe's burst means overload, which redundancy would only deepen.
 constexpr Duration kOverloadAfter = 400ms;
 constexpr Duration kCheapBacklog = 15ms;
@@ -136,13 +138,14 @@ Scarcity Outlet::scarcity() const {
 
 // Video sent into a stall piles up in the modem, and audio would then wait behind all of it.
 bool Outlet::link_stalled() {
-  if (context_.now - last_heard_ < kStalledAfter) return false;
+  const Duration limit = kStalledAfter + idle_pause();
+  if (context_.now - last_heard_ < limit) return false;
   for (const Contact& contact : transport_.contacts()) {
     last_heard_ = std::max(last_heard_, contact.last_heard);
   }
   const Duration silence = context_.now - last_heard_;
-  stall_ended_ = stall_ended_ || (stalled_ && silence < kStalledAfter);
-  stalled_ = silence >= kStalledAfter;
+  stall_ended_ = stall_ended_ || (stalled_ && silence < limit);
+  stalled_ = silence >= limit;
   return stalled_ && silence < kLongestStall;
 }
 
@@ -204,24 +207,30 @@ bool Outlet::on_report(Hop& hop, const Report& report) {
   return true;
 }
 
+Duration Outlet::pause_after(const Hop& hop, std::optional<Priority> sent) const {
+  const bool feed = hop.direction == Direction::kFeed;
+  const HopPath& path = hop.sender.path();
+  if (hop.quick_heartbeats > 0) return kQuickHeartbeatInterval;
+  if (feed && hop.sender.brisk()) return kBriskInterval;
+  if (feed && gate_.beats_slowly() && path.loss() <= kMostLossToIdle && !path.bursty()) {
+    return kIdleInterval + kIdleGrace;
+  }
+  return sent == Priority::kVideo && path.loss() == 0 ? kPauseBetweenFrames : kHeartbeatInterval;
+}
+
 bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
   const bool feed = hop.direction == Direction::kFeed;
   Message message(feed ? Channel::kFeed : Channel::kMedia, waiting.value_or(Priority::kControl));
-  const bool quick = hop.quick_heartbeats > 0;
-  const bool flawless_video = waiting == Priority::kVideo && hop.sender.path().loss() == 0;
-  const bool brisk = feed && hop.sender.brisk();
-  const Duration pause = brisk            ? kBriskInterval
-                         : flawless_video ? kPauseBetweenFrames
-                                          : kHeartbeatInterval;
-  hop.next_heartbeat = context_.now + (quick ? kQuickHeartbeatInterval : pause);
   if (feed) {
-    hop.fenced = !gate_.stamp(hop.sender.to(), brisk, message);
-    if (hop.fenced) return false;
+    hop.fenced = !gate_.stamp(hop.sender.to(), hop.sender.brisk(), message);
   } else {
     message.fixed(upload_type(hop.onward));
     context_.driver.trace({.kind = TraceKind::kUploadSent, .other = hop.sender.to()});
   }
-  if (quick) --hop.quick_heartbeats;
+  // After the stamp, which may have ended an idle spell.
+  hop.next_heartbeat = context_.now + pause_after(hop, waiting);
+  if (hop.fenced) return false;
+  if (hop.quick_heartbeats > 0) --hop.quick_heartbeats;
   hop.sender.write_header(call_rate_.step(), message);
   if (waiting) hop.sender.write_first(*waiting, message);
   if (waiting == Priority::kAudio && hop.sender.lingers_until() > context_.now &&
@@ -311,6 +320,13 @@ size_t Outlet::bytes_waiting_for_uplink() const {
 void Outlet::beat(Hop& hop) {
   hop.sender.drop_finished();
   if (beats(hop) && send(hop, std::nullopt)) send_audio(hop);
+}
+
+void Outlet::beat_feeds() {
+  for (const auto& hop : hops_) {
+    if (hop->direction == Direction::kFeed) hop->next_heartbeat = context_.now;
+  }
+  flush();
 }
 
 void Outlet::flush() {

@@ -82,6 +82,10 @@ class Outlet {
   // False if the report is for an earlier session.
   bool on_report(Hop& hop, const Report& report);
   void flush();
+  // Sends a heartbeat down every feed now.
+  void beat_feeds();
+  // How much longer than usual this peer's parent may now take between two datagrams.
+  Duration idle_pause() const { return gate_.beats_slowly() ? kIdleInterval : Duration{}; }
   Time deadline() const { return deadline_; }
 
   void expect_the_usual(Hop& hop) const;
@@ -99,6 +103,7 @@ class Outlet {
   Scarcity scarcity() const;
   void offer_overtakers(Hop& hop, Stream& stream, Number keyframe);
   bool link_stalled();
+  Duration pause_after(const Hop& hop, std::optional<Priority> sent) const;
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);
   void send_group(Hop& hop, Priority priority);

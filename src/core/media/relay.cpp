@@ -208,6 +208,7 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
   if (!packet) return;
   stream.release(context_.now, slot);
   if (audible(slot.audio_level)) stream.last_audible = context_.now;
+  if (stream.is_video() || audible(slot.audio_level)) active_at_ = context_.now;
   const bool talks = !stream.is_video() && is_talk(slot.audio_level);
   if (talks) stream.last_talked = context_.now;
   if (talks || (!stream.is_video() && speech_.contains(stream.name().speaker))) {

@@ -40,6 +40,7 @@ class Relay final : private PacketSink {
   Time deadline() const { return eased_.deadline(); }
   void update_silenced();
   void announce_speakers();
+  Time active_at() const { return active_at_; }
 
  private:
   void on_rebuilt(Stream& stream, const Packet& packet, Stage stage) override;
@@ -71,6 +72,7 @@ class Relay final : private PacketSink {
   ParityDecoder feed_parity_;
   ParityDecoder upload_parity_;
   Easing<std::pair<StreamName, Number>> eased_;
+  Time active_at_ = kLongAgo;
   bool backlog_ = false;
   std::map<MemberId, Speech> speech_;
   std::vector<MemberId> announced_;

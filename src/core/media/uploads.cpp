@@ -59,14 +59,14 @@ bool Uploads::goes_by_parent() const {
     return false;
   const Contact* parent = transport_.find(context_.place.parent);
   return parent != nullptr && parent->path == Path::kDirect &&
-         context_.now - parent->last_heard < kParentSuspect;
+         context_.now - parent->last_heard < kParentSuspect + outlet_.idle_pause();
 }
 
 bool Uploads::standby_outlives_parent() const {
   const Contact* parent = transport_.find(context_.place.parent);
   const Contact* standby = transport_.find(context_.place.standby);
   return parent != nullptr && standby != nullptr &&
-         standby->last_heard - parent->last_heard > kParentOutlived;
+         standby->last_heard - parent->last_heard > kParentOutlived + outlet_.idle_pause();
 }
 
 // During a transfer both roots need the video. An uplink without room for two copies sends one,

@@ -19,8 +19,10 @@ inline constexpr Duration kUnheardUnit = 50ms;
 
 // What silence a child should expect of its parent.
 struct Rhythm {
-  static constexpr uint8_t kMostPatience = 127;
-  uint8_t patience : 7 = 0;  // in kAgeUnit: a root has reason to expect stalls this long
+  static constexpr uint8_t kMostPatience = 63;
+  static constexpr Duration kPatienceUnit = 20ms;
+  uint8_t patience : 6 = 0;  // a root has reason to expect stalls this long
+  uint8_t idle : 1 = 0;      // the root's beacons are kIdleInterval apart, as datagrams may be
   uint8_t brisk : 1 = 0;     // the next datagram follows within kBriskInterval
 };
 

@@ -241,7 +241,8 @@ Time Seeker::rollback_at() const {
   const MemberId old_parent = handoff_.rollback_parent();
   if (old_parent == kNobody) return kNever;
   const Duration wait = kPlannedGap - kBeaconInterval - around_.answer_time(old_parent);
-  return std::max(upstream_.fed_at(), upstream_.attached_at()) + std::max(wait, kSoonestRollback);
+  const Duration soonest = upstream_.idle() ? upstream_.silence_limit() : kSoonestRollback;
+  return std::max(upstream_.fed_at(), upstream_.attached_at()) + std::max(wait, soonest);
 }
 
 bool Seeker::standby_would_help() const {

@@ -62,6 +62,10 @@ void SilenceGauge::observe(const Pause& pause, Time now) {
     note_stall(pause.length, pause.foretold || patience(now) > Duration{}, now);
 }
 
+void SilenceGauge::skip(Duration length, Time now) {
+  if (steady_from_ != kNever && steady_from_ > now - length) steady_from_ += length;
+}
+
 void SilenceGauge::on_false_alarm(const Pause& pause, bool took_over, Time now) {
   if (pause.length > kLongestStall) return;
   note_pause(pause.length, now);

@@ -23,6 +23,8 @@ class SilenceGauge {
  public:
   // Call for each of the parent's datagrams.
   void observe(const Pause& pause, Time now);
+  // Call instead in an idle call, whose pauses show nothing.
+  void skip(Duration length, Time now);
   // A parent that was given up has spoken again. A root's return says more than a relay's.
   void on_false_alarm(const Pause& pause, bool took_over, Time now);
   // For a parent that sends something at least once in `interval`. It is never under `least`.

@@ -19,7 +19,7 @@ Time Standby::heard_alone_at() const {
 
 bool Standby::is_ahead() const {
   return member() != kNobody &&
-         lease_->position.leads(upstream_.position(), upstream_.silence_limit() / kBeaconInterval);
+         lease_->position.leads(upstream_.position(), upstream_.silence_limit() / upstream_.beacon_interval());
 }
 
 bool Standby::has_outlived_parent() const {
@@ -158,6 +158,8 @@ void Standby::tick(bool settled) {
   const Time now = around_.now();
   std::erase_if(shunned_, [&](const Shunned& entry) { return now >= entry.until; });
   if (lease_ && now >= lease_->ends) drop(AbortReason::kLeaseEnded);
+  // In an idle call it only answers renewals, and it may hear later than this peer that that is over.
+  if (upstream_.idle()) pulsed_at_ = now + media::kPlayable;
   // The parent is heard and the standby is not, so the standby is the one that has gone.
   if (lease_ && upstream_.heard_at() - pulsed_at_ >
                     2 * (upstream_.silence_limit() + around_.round_trip(lease_->member))) {

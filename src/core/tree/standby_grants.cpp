@@ -46,6 +46,7 @@ void StandbyGrants::on(MemberId from, const Reserve& reserve) {
                  .detail = slots_.room().audio_only,
                  .lease = kStandbyLease,
                  .covers = grant->covers});
+  if (upstream_.beats_slowly()) send_pulse(*grant);
 }
 
 void StandbyGrants::honour(MemberId child, Generation generation) {
@@ -75,6 +76,23 @@ void StandbyGrants::end(MemberId child, Generation generation) {
   grants_.erase(grant);
 }
 
+// In an idle call a pulse answers each renewal, and the timer only ends grants that have run out.
+Time StandbyGrants::deadline() const {
+  if (grants_.empty()) return kNever;
+  if (upstream_.beats_slowly()) return std::ranges::min(grants_, {}, &Held::expires).expires;
+  return pulsed_at_ + kBeaconInterval;
+}
+
+void StandbyGrants::send_pulse(const Held& grant, ByteView audio) {
+  around_.trace({.kind = TraceKind::kStandbySent,
+                 .other = grant.child,
+                 .generation = grant.generation,
+                 .epoch = upstream_.epoch()});
+  const Pulse pulse{upstream_.header_for(grant.child, grant.generation, grant.epoch), grant.ask,
+                    audio};
+  around_.send(grant.child, pulse, audio.empty() ? Priority::kRoutine : Priority::kAudio);
+}
+
 void StandbyGrants::pulse() {
   if (upstream_.is_root()) upstream_.beat();
   const Time since = std::exchange(pulsed_at_, around_.now());
@@ -86,10 +104,6 @@ void StandbyGrants::pulse() {
       on_member_gone(grant.child);
       continue;
     }
-    around_.trace({.kind = TraceKind::kStandbySent,
-                   .other = grant.child,
-                   .generation = grant.generation,
-                   .epoch = upstream_.epoch()});
     std::array<uint8_t, kMessageBudget - 100> storage;
     Writer audio(storage);
     const bool orphaned = grant.epoch < upstream_.epoch();
@@ -97,9 +111,7 @@ void StandbyGrants::pulse() {
       around_.media.write_newest_audio(audio, since, around_.round_trip(grant.child) / 2);
       bytes -= std::min(bytes, audio.size());
     }
-    const Pulse pulse{upstream_.header_for(grant.child, grant.generation, grant.epoch), grant.ask,
-                      audio.written()};
-    around_.send(grant.child, pulse, audio.size() > 0 ? Priority::kAudio : Priority::kRoutine);
+    send_pulse(grant, audio.written());
   }
 }
 

@@ -24,7 +24,7 @@ class StandbyGrants {
   void end(MemberId child, Generation generation);
 
   void pulse();
-  Time deadline() const { return grants_.empty() ? kNever : pulsed_at_ + kBeaconInterval; }
+  Time deadline() const;
 
  private:
   struct Held {
@@ -37,6 +37,7 @@ class StandbyGrants {
     Time expires;
   };
 
+  void send_pulse(const Held& grant, ByteView audio = {});
   size_t bytes_for_a_pulse() const;
   bool fits(MemberId child, MemberId covers) const;
 

@@ -138,6 +138,7 @@ void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body
   upstream_.note_age(header, from, around_.now() - arrived);
   publish_new_source();
   around_.media.on_feed(from, body, arrived);
+  if (upstream_.idle() && upstream_.position().pulse != pulse_passed_on_) around_.run_soon();
   slots_.open_committed();
 }
 
@@ -248,7 +249,6 @@ void Tree::on_timer() {
   if (around_.now() >= grants_.deadline()) grants_.pulse();
   if (around_.now() < around_.alarm.due()) return;
   around_.alarm.clear();
-  around_.alarm.no_later_than(around_.now() + kTickInterval);
   upstream_.review_silence();
   const bool was_retiring = slots_.retiring();
   transfer_request_.tick();
@@ -270,6 +270,19 @@ void Tree::on_timer() {
   standby_.tick(handoff_.attempts().empty());
   publish_place();
   keep_links();
+  keep_pace();
+}
+
+// In an idle call each peer wakes once for each beacon, does all that is due, and passes it on.
+void Tree::keep_pace() {
+  const Time now = around_.now();
+  const std::pair change(around_.call.last_position, survey_.version());
+  if (std::exchange(last_change_, change) != change || !role_.reigning()) upstream_.stir();
+  if (!upstream_.idle()) return around_.alarm.no_later_than(now + kTickInterval);
+  around_.alarm.no_later_than(upstream_.may_originate() ? upstream_.next_beacon_at()
+                                                        : now + kIdleInterval + kIdleGrace);
+  const uint64_t pulse = upstream_.position().pulse;
+  if (std::exchange(pulse_passed_on_, pulse) != pulse) around_.media.beat_feeds();
 }
 
 // Whatever a repair needs is connected before it is needed.

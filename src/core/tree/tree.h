@@ -75,6 +75,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   void publish_new_source();
   MemberId backup(MemberId root) const;
   Duration arriving_reach() const;
+  void keep_pace();
   void keep_edge();
   void keep_links();
   void announce_parent();
@@ -103,6 +104,8 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   Time rival_known_at_ = kLongAgo;
   Time line_read_at_ = kLongAgo;
   Time renew_at_ = kLongAgo;
+  uint64_t pulse_passed_on_ = 0;
+  std::pair<control::Position, MapVersion> last_change_;  // of the log and of the tree
   bool parent_unannounced_ = false;
   bool leaf_ = true;
   bool standing_by_ = false;

@@ -9,6 +9,9 @@ constexpr Duration kCatchUpStep = 2 * kBeaconInterval;
 constexpr Duration kLongestBacklog = 6s;
 constexpr Duration kPinnedFor = 60s;
 constexpr float kLossy = 0.06F;
+// Longer than the pauses of a conversation.
+constexpr Duration kIdleAfter = 5s;
+constexpr Duration kIdleAnnouncedFor = 500ms;
 
 }  // namespace
 
@@ -17,11 +20,19 @@ bool Upstream::fed() const {
   return parent() != kNobody && around_.now() < fed_until();
 }
 
-Time Upstream::fed_until() const { return fed_at_ + kFreshFor; }
+Time Upstream::fed_until() const { return fed_at_ + kFreshFor + idle_slack(); }
+
+bool Upstream::beats_slowly() const { return idle_since_ <= around_.now() - kIdleAnnouncedFor; }
+
+void Upstream::set_idle(bool idle) {
+  if (idle == this->idle()) return;
+  idle_since_ = idle ? around_.now() : kNever;
+  around_.run_soon();
+}
 
 Hail Upstream::hail() const {
   return {position_, !reigns_ && rival() == kNobody &&
-                         around_.now() - fed_at_ > silence_limit_ + kLongestProclaimInterval};
+                         around_.now() - fed_at_ > silence_limit() + kLongestProclaimInterval};
 }
 
 MemberId Upstream::rival() const {
@@ -55,12 +66,15 @@ void Upstream::note_heard(const FeedHeader& header) {
   const Time now = around_.now();
   const auto step = static_cast<uint8_t>(header.serial - serial_);
   constexpr uint8_t kLongestStep = UINT8_MAX - 32;  // any longer, and it is a straggler
+  const bool was_idle = rhythm_.idle;
   if (heard_at_ < attached_at_ || step <= kLongestStep) {
     serial_ = header.serial;
     const Rhythm before = std::exchange(rhythm_, header.rhythm);
     if (rhythm_.patience > before.patience) review_silence();
   }
-  if (heard_at_ >= attached_at_ && step > 0 && step <= kLongestStep) {
+  if (was_idle) {
+    gauge_.skip(now - heard_at_, now);
+  } else if (heard_at_ >= attached_at_ && step > 0 && step <= kLongestStep) {
     gauge_.observe(pause_until_now(step - 1U), now);
     if (now - heard_at_ > 2 * kHeartbeatInterval) review_silence();
   }
@@ -80,11 +94,13 @@ Pause Upstream::pause_until_now(uint32_t lost) const {
 // The application's choice is not undone by a step in its path's delay.
 Time Upstream::suspect_at() const {
   const Duration limit = rhythm_.brisk && lossy() ? brisk_limit_ : steady_limit_;
-  return heard_at_ + (pinned() ? limit * 3 / 2 : limit);
+  return heard_at_ + (pinned() ? limit * 3 / 2 : limit) + idle_slack();
 }
 
 Time Upstream::missed_at() const {
-  const Duration two = scaled(rhythm_.brisk ? kBriskInterval : kHeartbeatInterval, 2.2);
+  constexpr double kTwo = 2.2;
+  if (idle()) return heard_at_ + scaled(kIdleInterval, kTwo);
+  const Duration two = scaled(rhythm_.brisk ? kBriskInterval : kHeartbeatInterval, kTwo);
   return heard_at_ + std::min(two, hiccup_ * 3 / 4);
 }
 
@@ -96,7 +112,7 @@ void Upstream::abandon_parent() {
   const Contact* contact = around_.transport.find(parent());
   const bool silent =
       contact != nullptr && contact->last_heard < missed_at() && around_.now() >= missed_at();
-  abandoned_ = silent ? Abandoned{parent(), heard_at_, contact->missed} : Abandoned{};
+  abandoned_ = silent && !idle() ? Abandoned{parent(), heard_at_, contact->missed} : Abandoned{};
 }
 
 void Upstream::note_alive(const Contact& sender) {
@@ -111,12 +127,12 @@ void Upstream::note_alive(const Contact& sender) {
 void Upstream::review_silence() {
   // A needless takeover moves many peers, so the whole call learns from it.
   const Duration patience = reigns_ ? gauge_.patience(around_.now()) : Duration{};
-  patience_ = std::min<int64_t>(patience / kAgeUnit, Rhythm::kMostPatience);
+  patience_ = std::min<int64_t>(patience / Rhythm::kPatienceUnit, Rhythm::kMostPatience);
   const Contact* contact = around_.transport.find(parent());
   if (contact == nullptr) return;
   const auto limit = [&](Duration interval, Duration least) {
     return std::max(gauge_.limit(*contact, interval, least, around_.now()),
-                    rhythm_.patience * kAgeUnit);
+                    rhythm_.patience * Rhythm::kPatienceUnit);
   };
   lossy_ = contact->loss >= kLossy;
   hiccup_ = gauge_.hiccup(around_.now());
@@ -158,9 +174,13 @@ void Upstream::follow(const FeedHeader& header, bool hold_label) {
   const Position& parent = header.position;
   // A hold never keeps an old epoch: the epoch is also the fence.
   const bool new_epoch = parent.label.epoch > position_.label.epoch;
+  const bool was_idle = idle();
   if (parent.leads(position_, 1)) {
+    set_idle(header.rhythm.idle);
     // One old beacon, delivered late, must not pass for a root that is alive now.
-    const Time dated = fed_at_ + position_.behind(parent) + kCatchUpStep;
+    const Duration behind = std::min(position_.behind(parent), around_.now() - fed_at_);
+    const double slowed = was_idle || idle() ? to_ms(kIdleInterval) / to_ms(kBeaconInterval) : 1;
+    const Time dated = fed_at_ + scaled(behind, slowed) + kCatchUpStep;
     fed_at_ = new_epoch ? around_.now()
                         : std::clamp(dated, around_.now() - kLongestBacklog, around_.now());
     position_.pulse = parent.pulse;
@@ -195,7 +215,7 @@ FeedHeader Upstream::header_for(MemberId child, Generation generation, const Epo
           .position = position_,
           .age = static_cast<uint8_t>(age),
           .root = childs != epoch() ? std::optional(root_) : std::nullopt,
-          .rhythm = {.patience = patience_},
+          .rhythm = {.patience = patience_, .idle = idle()},
           .unheard = static_cast<uint8_t>(unheard)};
 }
 
@@ -204,7 +224,9 @@ void Upstream::reign(const Epoch& epoch) {
   root_ = around_.self();
   audience_ = Audience::kCall;
   age_ = {};
-  first_beacon_ = std::max<uint64_t>(position_.pulse, 1);
+  beacon_ = std::max<uint64_t>(position_.pulse, 1);
+  beacon_at_ = stirred_at_ = around_.now();
+  set_idle(false);
   position_ = {.label = {.epoch = epoch}};
   attached_at_ = around_.now();
   around_.trace({.kind = TraceKind::kRootBegan, .epoch = epoch});
@@ -223,11 +245,19 @@ void Upstream::end_reign() {
 
 bool Upstream::beat() {
   if (!may_originate()) return false;
-  if (audience_ == Audience::kCall) fed_at_ = around_.now();
-  const auto beacon =
-      static_cast<uint64_t>((around_.now() - attached_at_) / kBeaconInterval) + first_beacon_;
-  if (beacon > position_.pulse) {
-    position_.pulse = position_.label.beacon = beacon;
+  const Time now = around_.now();
+  if (audience_ == Audience::kCall) fed_at_ = now;
+  const auto passed = (now - beacon_at_) / beacon_interval();
+  beacon_ += passed;
+  beacon_at_ += passed * beacon_interval();
+  // Members take the change from a newer beacon only, so that no straggler undoes it.
+  if (idle() != (now - std::max(stirred_at_, around_.media.active_at()) >= kIdleAfter)) {
+    set_idle(!idle());
+    ++beacon_;
+    beacon_at_ = now;
+  }
+  if (beacon_ > position_.pulse) {
+    position_.pulse = position_.label.beacon = beacon_;
     around_.trace({.kind = TraceKind::kOriginated, .epoch = epoch()});
   }
   return true;

@@ -43,9 +43,14 @@ class Upstream {
   Time attached_at() const { return attached_at_; }
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
   // How long a member that sends at each heartbeat may be silent before it is suspected.
-  Duration silence_limit() const { return silence_limit_; }
+  Duration silence_limit() const { return silence_limit_ + idle_slack(); }
   // When the parent will be, if it stays silent. That is sooner on a brisk or steady feed.
   Time suspect_at() const;
+  // The root has had nothing to send for a while, so the call's pulse has slowed to spare batteries.
+  bool idle() const { return idle_since_ != kNever; }
+  // For long enough that this peer's children, and those whom it stands by, have heard of it.
+  bool beats_slowly() const;
+  Duration beacon_interval() const { return idle() ? kIdleInterval : kBeaconInterval; }
   // Its datagrams are being lost at more than the rate of a few short bursts.
   bool lossy() const { return lossy_; }
   // How long a living parent may pause, going by all that this peer's feeds have done.
@@ -101,6 +106,9 @@ class Upstream {
   void set_audience(Audience audience) { audience_ = audience; }
   // Brings a root's beacon up to date. False if it may not originate.
   bool beat();
+  Time next_beacon_at() const { return beacon_at_ + beacon_interval(); }
+  // Something other than media is going on, which a root's death should not hold up either.
+  void stir() { stirred_at_ = around_.now(); }
 
  private:
   struct OtherRoot {
@@ -118,6 +126,8 @@ class Upstream {
   };
 
   Duration time_to_presume_dead() const { return 3 * kLongestProclaimInterval + silence_limit_; }
+  Duration idle_slack() const { return idle() ? kFewestMissed * kIdleInterval : Duration{}; }
+  void set_idle(bool idle);
   Pause pause_until_now(uint32_t lost) const;
   void set_parent(MemberId parent);
 
@@ -125,7 +135,10 @@ class Upstream {
   MemberId root_ = kNobody;
   Generation generation_;
   uint64_t last_counter_ = 0;
-  uint64_t first_beacon_ = 0;  // of this peer as the root
+  uint64_t beacon_ = 0;  // the newest of this peer as the root
+  Time beacon_at_;
+  Time stirred_at_ = kLongAgo;
+  Time idle_since_ = kNever;
   Position position_;
   OtherRoot rival_;
   OtherRoot elder_;
