@@ -195,9 +195,9 @@ void Media::send_own(media::Stream& stream, const media::Packet& packet) {
 }
 
 Time Media::deadline() const {
-  return std::min({next_review_ + kReviewGrace + outlet_.idle_pause(), outlet_.deadline(), intake_.deadline(),
-                   keyframes_.deadline(), relay_.deadline(), switchboard_.deadline(),
-                   studio_.deadline()});
+  return std::min({next_review_ + kReviewGrace + outlet_.idle_pause(), outlet_.deadline(),
+                   intake_.deadline(), keyframes_.deadline(), relay_.deadline(),
+                   switchboard_.deadline(), studio_.deadline()});
 }
 
 void Media::review_if_due() {
@@ -221,6 +221,10 @@ void Media::review_if_due() {
   relay_.update_silenced();
   follow_mute();
   relay_.announce_speakers();
+  for (media::Stream* stream : streams_.live()) {
+    if (stream->name().speaker == transport_.self().id) continue;
+    context_.counters.packets_lost += stream->take_losses(now);
+  }
   streams_.retire_quiet(now);
 }
 

@@ -91,6 +91,20 @@ void Stream::release(Time now, const Slot& slot) {
   if (slot.mark.ends_frame()) last_frame_end_ = now;
 }
 
+uint64_t Stream::take_losses(Time now) {
+  if (counted_end_ < first()) running_at_ = kLongAgo;
+  uint64_t lost = 0;
+  for (Number number = std::max(counted_end_, first()); number < released_end_; ++number) {
+    const Slot* slot = find(number, Stage::kReleased);
+    if (slot == nullptr) continue;
+    if (now - slot->born <= kPlayable) break;
+    if (slot->born - running_at_ < kKept) lost += number - counted_end_;
+    counted_end_ = number + 1;
+    running_at_ = is_video() || is_talk(slot->audio_level) ? slot->born : kLongAgo;
+  }
+  return lost;
+}
+
 void Stream::forget_all() {
   forgotten_end_ = end_;
   slots_ = std::vector<Slot>();

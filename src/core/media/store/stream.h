@@ -82,6 +82,9 @@ class Stream {
   void release(Time now, const Slot& slot);
   // Counts the packet as younger here, without hiding its age from those below.
   void renew(const Slot& slot, Time born);
+  // How many more packets are now too late to come. A hole counts only within speech or a running
+  // picture, since silence and whole sizes are left out on purpose.
+  uint64_t take_losses(Time now);
   // Frees the memory of a stream that has gone quiet.
   void forget_all();
   void outline(Footprint& footprint) const;
@@ -107,6 +110,8 @@ class Stream {
   Number forgotten_end_ = 0;
   Number end_ = 0;
   Number released_end_ = 0;
+  Number counted_end_ = 0;
+  Time running_at_ = kLongAgo;  // when the packet before that was captured, unless it was silence
   Duration quickest_trip_{};
   Time last_stored_ = kLongAgo;
   Time last_released_ = kLongAgo;
