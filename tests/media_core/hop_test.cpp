@@ -125,6 +125,23 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   Pipe up;
 };
 
+TEST_F(OneHop, AHoleFromAnEarlierHopIsFilledWithASpare) {
+  loss = 0.1;
+  run(5s);
+  fall_silent();
+  const Stream::Slot* last = nullptr;
+  for (uint8_t index = 0; index < kPacketsPerFrame; ++index) {
+    const Mark mark(index, false, index == 0, index + 1 == kPacketsPerFrame);
+    last = &put(source, now - 200ms, next++, mark, 900);
+  }
+
+  outlet.replay(hop, source, *last, {.end = last->number});
+  outlet.flush();
+
+  const auto holds_video = [](const Recorder::Sent& sent) { return sent.body.size() > 900; };
+  EXPECT_GE(std::ranges::count_if(parent.sent, holds_video), 2);
+}
+
 TEST_F(OneHop, ReorderingIsNotTakenForLoss) {
   jitter = 24ms;
   run(30s);

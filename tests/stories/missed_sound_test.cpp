@@ -50,6 +50,56 @@ TEST(MissedSound, ASpeakerThatCannotReachTheNextRootLosesNoWord) {
   EXPECT_EQ(too_late_to_play(call, "eve", since), 0U);
 }
 
+TEST(AnOldRoot, WhoseSpeakersHaveGoneOverDoesNotWaitToEaseTheirMedia) {
+  Story call({.video_kbps = 0, .rtt_cross_region_ms = 120});
+  call.join("ada");
+  call.join("cy", {.region = "far"});
+  call.join_all({"bo", "di"});
+  call.give_floor("di");
+  call.place("bo", "cy");
+  call.mark();
+  call.when("ada", kPlannedAttempt, [&] { call.lose(Channel::kMedia).to("ada"); });
+
+  call.transfer_host("ada", "bo");
+  call.run_for(5s);
+
+  EXPECT_LT(call.gap("ada"), 300ms);
+}
+
+TEST(LostPackets, AreThoseThatNoRepairBrought) {
+  Story call({.video_kbps = 0});
+  call.join("ada");
+  call.join("bo", {.max_children = 0});
+  call.impair({"bo"}, {.loss = {.share = 0.1}}, 5s);
+  call.run_for(6s);
+  EXPECT_EQ(call.stats("bo").counters.packets_lost, 0U);
+
+  call.mark();
+  call.impair({"bo"}, {.loss = {.share = 1}}, 850ms);
+  call.run_for(3s);
+
+  EXPECT_GT(call.stats("bo").counters.packets_lost, 0U);
+  EXPECT_GE(call.stats("bo").counters.packets_lost, call.missed("bo"));
+  EXPECT_LE(call.stats("bo").counters.packets_lost, 850ms / check::kAudioInterval);
+}
+
+// Whatever is sent into a stall waits in the modem, ahead of the first audio that is still in time.
+TEST(AStalledSpeaker, QueuesLittleButItsAudio) {
+  const Names everyone{"ada", "bo", "cy", "di"};
+  Story call({.rtt_same_region_ms = 100});
+  call.join_all({"ada", "bo", "cy"});
+  call.join("di", {.link = kPhone, .max_children = 0});
+  call.give_floor("di");
+  call.impair(everyone, {.loss = {.share = 0.1}});
+  call.run_for(5s);
+  call.lose(kEverything).to("di");
+  call.run_for(200ms);
+  const uint64_t before = call.stats("di").counters.bytes_sent;
+  call.run_for(300ms);
+
+  EXPECT_LT(call.stats("di").counters.bytes_sent - before, 9000U);
+}
+
 class ACleanCall : public testing::Test {
  protected:
   void SetUp() override {
@@ -76,6 +126,22 @@ TEST_F(ACleanCall, ThatHasLongBeenSteadyReplacesADeadRootAtOnce) {
   EXPECT_LT(call.gap("eve"), 100ms);
 }
 
+TEST(ACleanCallOnOneNetwork, MovesNobodyForAPauseOf50Ms) {
+  LinkKind near = kFibre;
+  near.delay_ms = 0.1;
+  for (const Duration phase : {0ms, 7ms, 14ms}) {
+    Story call({.video_kbps = 0, .rtt_same_region_ms = 1});
+    call.join_all({"ada", "bo", "cy", "di"}, {.link = near});
+    call.give_floor("di");
+    call.run_for(35s + phase);
+    call.mark();
+    call.pause("ada", 50ms);
+    call.run_for(1s);
+
+    EXPECT_EQ(call.count("", TraceKind::kSwapped), 0U);
+  }
+}
+
 TEST_F(ACleanCall, ThatHasSeenAScanSitsOutTheNextMinutesLater) {
   call.run_for(10s);
   EXPECT_EQ(takeovers_in_a_scan(), 0U);
@@ -91,6 +157,17 @@ TEST_F(ACleanCall, WhoseMembersHaveJustLostBurstsSitsOutTheRootsFirst) {
     call.run_for(200ms);
   }
   call.impair({"ada"}, {.loss = {.share = 1}}, 300ms);
+  call.run_for(2s);
+
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 0U);
+}
+
+TEST_F(ACleanCall, WhoseRootHasLatelyLostAShortBurstSitsOutALongOne) {
+  call.run_for(10s);
+  call.mark();
+  call.lose(Channel::kFeed).from("ada").times(4 * 3);
+  call.run_for(2200ms);
+  call.impair({"ada"}, {.loss = {.share = 1}}, 200ms);
   call.run_for(2s);
 
   EXPECT_EQ(call.count("", TraceKind::kRootBegan), 0U);

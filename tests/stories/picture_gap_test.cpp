@@ -85,5 +85,39 @@ TEST(PictureGap, AThinSpeakerSendsANewRootAKeyframeInPlaceOfALongReplay) {
   for (const char* name : {"bo", "cy"}) EXPECT_LT(picture_gap(call, name, since), 450ms) << name;
 }
 
+class AThinSpeaker : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo", "cy"}, {.link = kFibre});
+    call.join("di", {.link = kPhone, .max_children = 0});
+    call.give_floor("di");
+    call.run_for(4s);
+    call.mark();
+    since = call.now();
+  }
+
+  Story call{{.video_kbps = 900, .rtt_same_region_ms = 40}};
+  Time since;
+};
+
+TEST_F(AThinSpeaker, TurnsItsVideoToTheBackupBeforeThatTakesOver) {
+  call.kill("ada");
+  call.run_for(2s);
+
+  for (const char* name : {"bo", "cy"}) {
+    EXPECT_LT(picture_gap(call, name, since), call.gap(name) + 40ms) << name;
+  }
+}
+
+TEST_F(AThinSpeaker, LosesNoFrameByDoubtingALivingRoot) {
+  call.pause("ada", 90ms);
+  call.run_for(2s);
+
+  for (const char* name : {"ada", "bo", "cy"}) {
+    EXPECT_EQ(call.missed(name), 0U) << name;
+    EXPECT_LT(picture_gap(call, name, since), 183ms) << name;
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

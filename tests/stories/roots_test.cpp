@@ -333,7 +333,7 @@ TEST_F(Roots, AStandbysAudioIsNeverDeliveredWhileTheParentIsHeard) {
   const std::string listener = guests.back();
   const Rule& pulses = call.watch(tree::Pulse{}).to(listener);
   call.delay(Channel::kFeed, 20ms).to(listener);
-  call.run_for(2s);
+  call.run_for(4s);
 
   EXPECT_GT(pulses.hits(), 50U);
   EXPECT_EQ(call.count(listener, TraceKind::kSwapped), 0U);

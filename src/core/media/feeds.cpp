@@ -74,7 +74,7 @@ void Feeds::replay_video(Hop& hop, Stream& stream, ByteView cursors) {
   if (!can_replay(stream, cursor->end)) return pictures_.restart(hop, stream);
   for (Number number = stream.first(); number < stream.released_end(); ++number) {
     const Stream::Slot* slot = cursor->lacks(number) ? replayable(number) : nullptr;
-    if (slot != nullptr) outlet_.offer(hop, stream, *slot);
+    if (slot != nullptr) outlet_.replay(hop, stream, *slot, *cursor);
   }
 }
 

@@ -31,6 +31,7 @@ class Media {
   void on_log_changed();
   // The peer's Place has another root or backup, or it may now originate or no longer.
   void on_root_changed();
+  void doubt_root(bool in_doubt) { uploads_.doubt_root(in_doubt); }
   // Repairs are asked of the new parent, holes left by the last one included.
   void on_parent_changed();
   void on_timer();

@@ -18,6 +18,8 @@ constexpr float kVitalWorth = 16;
 // bound, and a peer that is only deaf must go on sending.
 constexpr Duration kStalledAfter = 80ms;
 constexpr Duration kLongestStall = 700ms;
+// Under loss, a brisk feed and a standby's pulses bring a datagram every few ms.
+constexpr Duration kBriskStalledAfter = 50ms;
 // As the uplink fills, the wait behind redundancy costs more time than it saves.
 constexpr float kScarcityRise = 2;
 constexpr float kScarcityFall = 0.7F;
@@ -138,7 +140,10 @@ Scarcity Outlet::scarcity() const {
 
 // Video sent into a stall piles up in the modem, and audio would then wait behind all of it.
 bool Outlet::link_stalled() {
-  const Duration limit = kStalledAfter + idle_pause();
+  const bool brisk =
+      context_.place.standby != kNobody &&
+      std::ranges::any_of(hops_, [](const auto& hop) { return hop->sender.brisk(); });
+  const Duration limit = (brisk ? kBriskStalledAfter : kStalledAfter) + idle_pause();
   if (context_.now - last_heard_ < limit) return false;
   for (const Contact& contact : transport_.contacts()) {
     last_heard_ = std::max(last_heard_, contact.last_heard);
@@ -180,21 +185,37 @@ void Outlet::offer(Hop& hop, Stream& stream, const Stream::Slot& slot) {
                    scarcity());
 }
 
+void Outlet::replay(Hop& hop, Stream& stream, const Stream::Slot& slot, const Cursor& cursor) {
+  if (stream.is_video() && stream.name().speaker != hop.sender.to() &&
+      carries(hop, stream, slot.number)) {
+    const Stage stage = stage_carried(hop.direction);
+    const Number base = slot.number - slot.mark.index();
+    const Number end = base + stream.whole_group_size(slot, stage);
+    for (Number number = base; number < end; ++number) {
+      if (!cursor.lacks(number)) hop.sender.credit(stream, *stream.find(number, stage));
+    }
+  }
+  offer(hop, stream, slot);
+}
+
 void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot& slot) {
   const bool feed = direction == Direction::kFeed;
   if (!feed && stream.is_video() && stream.name().speaker == transport_.self().id) {
     upload_gate_.opens(context_.now, stream, slot);
   }
   if (hops_.empty()) return;
+  const bool stalled = link_stalled();
   const uint8_t group_size = stream.whole_group_size(slot, stage_carried(direction));
   for (const auto& hop : hops_) {
     if (hop->direction != direction) continue;
     const bool opens = feed && stream.is_video() && hop->gate.opens(context_.now, stream, slot);
     if (!carries(*hop, stream, slot.number) || hop->catches_up(stream, slot.number)) continue;
-    hop->sender.offer(stream, slot, group_size, scarcity());
+    Scarcity prices = scarcity();
+    prices.stalled = stalled && !feed;
+    hop->sender.offer(stream, slot, group_size, prices);
     if (opens) offer_overtakers(*hop, stream, slot.number);
     send_audio(*hop);
-    if (backlog_since_ == kNever && !link_stalled()) send_group(*hop, Priority::kVideo);
+    if (backlog_since_ == kNever && !stalled) send_group(*hop, Priority::kVideo);
   }
   flush();
 }
@@ -248,6 +269,7 @@ bool Outlet::is_clear(const Hop& hop, Priority priority) const {
 Time Outlet::clear_at(const Hop& hop, Priority priority) const {
   const Time paced = transport_.clear_at(hop.sender.to(), priority);
   if (priority == Priority::kAudio) return std::max(paced, hop.audio_waits_until);
+  if (hop.video_waits) return kNever;
   return priority == Priority::kVideo ? std::max(paced, hop.sender.lingers_until()) : paced;
 }
 
@@ -309,7 +331,7 @@ size_t Outlet::bytes_waiting_for_uplink() const {
   const Time uplink_clear = transport_.clear_at(kNobody, Priority::kVideo);
   size_t bytes = 0;
   for (const auto& hop : hops_) {
-    const size_t waiting = hop->sender.vetted_bytes_waiting();
+    const size_t waiting = hop->video_waits ? 0 : hop->sender.vetted_bytes_waiting();
     if (waiting > 0 && transport_.clear_at(hop->sender.to(), Priority::kVideo) <= uplink_clear) {
       bytes += waiting;
     }

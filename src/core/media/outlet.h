@@ -6,6 +6,7 @@
 #include "core/media/feed_gate.h"
 #include "core/media/gallery/gate.h"
 #include "core/media/hop/hop_sender.h"
+#include "core/media/store/cursors.h"
 #include "core/media/uplink/room.h"
 
 namespace lanternhall::media {
@@ -38,6 +39,7 @@ struct Hop {
 
   bool video_allowed = true;  // always on a feed
   bool video_wanted = true;   // by an upload's receiver
+  bool video_waits = false;   // the upload's receiver seems to have died
   Gate gate;                  // of a feed
   // A feed without room for all audio carries only those who talk, and in shared datagrams.
   Time short_until = kLongAgo;
@@ -77,6 +79,8 @@ class Outlet {
 
   // Queues a packet, and any redundancy that it calls for.
   void offer(Hop& hop, Stream& stream, const Stream::Slot& slot);
+  // The same for a packet that the receiver's cursor shows it to lack.
+  void replay(Hop& hop, Stream& stream, const Stream::Slot& slot, const Cursor& cursor);
   // The same for every hop in that direction, sending at once while the uplink is free.
   void send_to_all(Direction direction, Stream& stream, const Stream::Slot& slot);
   // False if the report is for an earlier session.

@@ -86,10 +86,33 @@ bool Uploads::root_shares_video() const {
 bool Uploads::hedges(MemberId root) const {
   const Hop* hop = outlet_.find(root, Direction::kUpload);
   const Contact* backup = transport_.find(context_.place.backup);
-  if (hop == nullptr || backup == nullptr || !outlet_.can_upload_twice()) return false;
+  if (hop == nullptr || backup == nullptr) return false;
   if (backup->profile.downlink_kbps != 0 || backup->congested) return false;
+  if (hop->video_waits) return true;
   const HopPath& path = hop->sender.path();
-  return !hop->confirmed || (path.loss() > kLossWorthAHedge && !path.bursty());
+  return outlet_.can_upload_twice() &&
+         (!hop->confirmed || (path.loss() > kLossWorthAHedge && !path.bursty()));
+}
+
+// Word of the next root takes a silence limit and a trip to come, by when a thin uplink's backlog
+// is too old to be shown. So the video turns as soon as the root is missed, and back if it was not
+// dead.
+void Uploads::doubt_root(bool in_doubt) {
+  Hop* root = outlet_.find(targets_[0], Direction::kUpload);
+  Hop* backup = outlet_.find(targets_[1], Direction::kUpload);
+  const bool turns = in_doubt && root != nullptr && backup != nullptr && !root->goes_onward() &&
+                     !backup->goes_onward() && !root->sender.path().bursty();
+  if (root == nullptr || std::exchange(root->video_waits, turns) == turns) return;
+  if (backup != nullptr && !backup->video_wanted) {
+    const bool had_video = std::exchange(backup->video_allowed, hedges(targets_[0]));
+    if (!backup->video_allowed) {
+      backup->sender.drop_video();
+    } else if (!had_video) {
+      outlet_.expect_the_usual(*backup);
+      offer_unechoed(*backup, MediaKind::kVideo);
+    }
+  }
+  outlet_.flush();
 }
 
 void Uploads::retarget() {
@@ -142,6 +165,7 @@ void Uploads::retarget() {
           target == wanted[0] || (context_.place.in_transfer && !root_shares_video());
       hop->video_allowed = hop->video_wanted || (!by_standby && hedges(wanted[0]));
     }
+    hop->video_waits = false;
     hop->onward = onwards[target == wanted[0] ? 0 : 1];
     const bool unfed = context_.place.source == kNobody;
     const bool turns = target == wanted[0] && old_root != kNobody && !context_.place.in_transfer;
@@ -226,7 +250,7 @@ void Uploads::replay(Hop& hop, Stream& stream, ByteView cursors, Time until) {
     const Stream::Slot* slot = stream.find(number, Stage::kHeld);
     if (slot == nullptr || context_.now - slot->born > oldest) continue;
     if (slot->born > until) return;
-    if (cursor.lacks(number)) outlet_.offer(hop, stream, *slot);
+    if (cursor.lacks(number)) outlet_.replay(hop, stream, *slot, cursor);
   }
 }
 

@@ -23,6 +23,8 @@ class Uploads {
   void send(Stream& stream, const Stream::Slot& slot);
   // Opens and closes hops to follow the root.
   void retarget();
+  // Whether the root's packets have stopped, though this peer's own link works.
+  void doubt_root(bool in_doubt);
   // Call a few times a second.
   void review();
   // What the upload to the root takes of this peer's uplink, keyframes, repair and larger

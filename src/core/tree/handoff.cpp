@@ -256,9 +256,13 @@ void Handoff::swap(const Attempt& winner) {
 // Answering the sender's own traffic makes a lost Release cost one round trip, not a lease.
 void Handoff::reject_stale(MemberId from, Generation generation) {
   ++around_.context.counters.stale_dropped;
+  answer_stale(from, Release{generation, from == rollback_parent()});
+}
+
+void Handoff::answer_stale(MemberId from, const Release& release) {
   if (around_.now() - stale_answered_at_ < kStaleAnswerInterval) return;
   stale_answered_at_ = around_.now();
-  around_.send(from, Release{generation, from == rollback_parent()});
+  around_.send(from, release);
 }
 
 // So that a candidate that is deeper, or still a little behind, can pass our label.
@@ -306,7 +310,9 @@ void Handoff::on(MemberId from, const ProbeEcho& echo) {
   }
   upstream_.expect_lag(behind);
   if (behind >= kUnnoticedLag) ease(std::min(lag, *attempt->most_lag));
-  if (behind <= near_enough || (crosses && eased + near_enough >= *attempt->most_lag)) {
+  // A root whose speakers have all gone over has nothing left to ease.
+  const bool deserted = upstream_.is_root() && around_.now() - around_.media.active_at() > kScan;
+  if (behind <= near_enough || deserted || (crosses && eased + near_enough >= *attempt->most_lag)) {
     enter(*attempt, Attempt::Phase::kCommitting);
   } else if (first) {
     transmit(*attempt);
@@ -333,7 +339,7 @@ bool Handoff::admit(MemberId from, const Pulse& pulse) {
   if (attempt == nullptr) {
     // A standby whose release was lost would pulse until its grant ran out.
     if (!standby_.is_at(from) && from != upstream_.parent()) {
-      around_.send(from, Release{header.generation});
+      answer_stale(from, Release{header.generation});
     }
     return false;
   }

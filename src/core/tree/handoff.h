@@ -106,6 +106,7 @@ class Handoff {
   Duration resend_interval(const Attempt& attempt) const;
   bool try_swap(MemberId from, const FeedHeader& header);
   void swap(const Attempt& winner);
+  void answer_stale(MemberId from, const Release& release);
   void reject_stale(MemberId from, Generation generation);
   bool holding_label() const;
   template <class Predicate>

@@ -202,12 +202,13 @@ struct Reserve {
   MemberId covers = kNobody;  // the asker's parent
   Epoch epoch;
   bool wants_audio = false;
+  bool lossy = false;  // its feed or its pulses are, so it wants one for each beacon
   static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.ask, self.covers, self.epoch, self.wants_audio);
+    codec(self.generation, self.ask, self.covers, self.epoch, self.wants_audio, self.lossy);
   }
 };
 
-// From a standby, once for each beacon.
+// From a standby, once for each beacon or for every few.
 struct Pulse {
   FeedHeader header;
   uint32_t ask = 0;  // the latest that it has granted
@@ -220,12 +221,12 @@ struct Pulse {
 
 // From a child of the root to the backup: the root of this epoch has fallen silent.
 struct Accuse {
-  Position position;       // the last that it gave
-  Duration limit{};        // the silence at which this child would take over
-  bool in_bursts = false;  // its feed had just lost a long one
+  Position position;          // the last that it gave
+  Duration limit{};           // the silence at which this child would take over
+  Duration lost_in_bursts{};  // of its feed, in the last moments
   static void fields(auto& self, auto& codec) {
-    codec(self.position, self.limit, self.in_bursts);
-    codec.require(self.limit <= kLongestLease);
+    codec(self.position, self.limit, self.lost_in_bursts);
+    codec.require(self.limit <= kLongestLease && self.lost_in_bursts <= kLongestLease);
   }
 };
 

@@ -9,8 +9,11 @@ namespace {
 constexpr Duration kLastTurn = 1500ms;
 // Bursts that strike several members at once are likely to strike the root too, and it takes each
 // member some seconds to learn their length.
-constexpr int kMembersInBursts = 2;
-constexpr Duration kUnknownBurst = 450ms;
+constexpr Duration kUsuallyLost = 3ms;
+constexpr int kWaitForTimeLost = 20;
+constexpr Duration kUnknownBurst = 560ms;
+// The silence that a pause of 50 ms can make. However steady a call is, it moves nobody.
+constexpr Duration kAlwaysBorne = 50ms + kHeartbeatInterval;
 constexpr int kHailsInARound = 4;
 constexpr size_t kWitnesses = 3;
 
@@ -30,7 +33,7 @@ void RootFailure::tick() {
     const Duration limit = upstream_.suspect_at() - upstream_.heard_at();
     around_.send(backup, Accuse{upstream_.position(),
                                 upstream_.lossy() ? limit : std::max(limit, upstream_.hiccup()),
-                                upstream_.in_bursts()});
+                                upstream_.lost_in_bursts()});
   }
   around_.alarm.no_later_than(std::max(next_accusation_, upstream_.time_to_call(backup)));
 }
@@ -48,7 +51,7 @@ void RootFailure::on(MemberId from, const Accuse& accusation) {
   }
   accused_at_ = around_.now();
   if (std::ranges::count(accusers_, from, &Accuser::member) == 0) {
-    accusers_.push_back({from, accusation.limit, accusation.in_bursts});
+    accusers_.push_back({from, accusation.limit, accusation.lost_in_bursts});
     count_accusers();
   }
   around_.run_soon();
@@ -57,10 +60,11 @@ void RootFailure::on(MemberId from, const Accuse& accusation) {
 // This peer's own gauge may have been raised by its own link, or by the relay above it. The
 // margin keeps it from being overruled by those whose gauges merely err low.
 void RootFailure::count_accusers() {
-  if (accusers_.size() < 2 || agreed_limit_) return;
+  if (accusers_.size() < 2) return;
   const TreeMap map = survey_.map();
   if (map.root() == TreeMap::kNone || 2 * std::ssize(accusers_) < map[map.root()].load) return;
-  agreed_limit_ = std::ranges::max(accusers_, {}, &Accuser::limit).limit * 3 / 2;
+  std::ranges::sort(accusers_, {}, &Accuser::limit);
+  agreed_limit_ = accusers_[accusers_.size() / 2].limit * 3 / 2;
 }
 
 // Runs that joined later than this one have had no root either, and would wait for each other.
@@ -92,11 +96,14 @@ bool RootFailure::must_take_over() {
   return around_.has_come(due) && around_.now() - accused_at_ < limit;
 }
 
+// By the median, since one member's bursts may be those of its own link.
 Time RootFailure::bursts_sat_out_at() const {
-  const auto in_bursts = std::ranges::count(accusers_, true, &Accuser::in_bursts);
-  const bool widespread = in_bursts >= kMembersInBursts && 2 * in_bursts >= std::ssize(accusers_);
-  return widespread && accused_at_ > upstream_.fed_at() ? upstream_.fed_at() + kUnknownBurst
-                                                        : kLongAgo;
+  if (accused_at_ <= upstream_.fed_at()) return kLongAgo;
+  std::vector<Duration> lost{upstream_.lost_in_bursts()};
+  for (const Accuser& accuser : accusers_) lost.push_back(accuser.lost_in_bursts);
+  std::ranges::sort(lost);
+  const Duration unusual = lost[(lost.size() - 1) / 2] - kUsuallyLost;
+  return upstream_.fed_at() + std::min(kWaitForTimeLost * unusual, kUnknownBurst);
 }
 
 Time RootFailure::root_suspected_at() const {
@@ -109,7 +116,10 @@ Time RootFailure::root_suspected_at() const {
   // The root cannot have stopped later than its next packet or heartbeat was due.
   const Time voice = around_.media.audio_age().heard_at();
   const bool talk = upstream_.fed_at() - voice < kHeartbeatInterval;
-  return std::max(silent, (talk ? voice : upstream_.fed_at()) + upstream_.hiccup());
+  // A takeover moves nobody who hears the root again before the first packet from here.
+  const Duration soonest = kAlwaysBorne - around_.round_trip(upstream_.root()) / 2;
+  return std::max(silent,
+                  (talk ? voice : upstream_.fed_at()) + std::max(upstream_.hiccup(), soonest));
 }
 
 Time RootFailure::starved_at() const {
@@ -130,6 +140,10 @@ bool RootFailure::heard_since(MemberId member, Time since) const {
 void RootFailure::on_answer(RollCall& roll, MemberId from) const {
   if (!roll.round) return;
   if (std::ranges::count(roll.answered, from) == 0) roll.answered.push_back(from);
+  if (roll.round->partial) {
+    roll.round.reset();
+    return around_.run_soon();
+  }
   if (std::exchange(roll.round->witnessed, true)) return;
   roll.round->ends = std::max(roll.round->ends, around_.now() + upstream_.silence_limit() / 2);
 }
@@ -176,8 +190,12 @@ bool RootFailure::wins(RollCall& roll) {
     const bool more = now - round.began < limit / 2;
     round.next_hail = more ? now + limit / (2 * (kHailsInARound - 1)) : kNever;
     around_.send(upstream_.newest_root(), upstream_.hail());
+    // Until somebody answers, this peer's own link may be stalled, and its audio behind the hails.
+    round.partial = roll.answered.empty() && !around_.call.hosting && ahead.size() > kWitnesses;
     if (!one_ahead_lives()) {
-      for (const MemberId member : ahead) around_.send(member, upstream_.hail());
+      for (const MemberId member : round.partial ? ahead.first(1) : ahead) {
+        around_.send(member, upstream_.hail());
+      }
     }
     if (!round.witnessed) {
       hail_witnesses();

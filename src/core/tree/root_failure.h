@@ -13,6 +13,7 @@ struct RollCall {
     Time ends;
     Time next_hail;
     bool witnessed = false;  // somebody has answered, so the silence is not this peer's
+    bool partial = false;    // not all who are ahead were asked, so it only looks for a witness
   };
   std::optional<Round> round;
   std::vector<MemberId> answered;
@@ -46,7 +47,7 @@ class RootFailure {
   struct Accuser {
     MemberId member;
     Duration limit;
-    bool in_bursts;
+    Duration lost_in_bursts;
   };
 
   void count_accusers();

@@ -23,6 +23,9 @@ constexpr double kBeyondLongestPause = 1.5;
 
 // One lost datagram makes no longer pause.
 constexpr Duration kBurst = 45ms;
+// If it took several datagrams, a pause of this length is a burst too.
+constexpr Duration kShortBurst = 35ms;
+constexpr Duration kMostForOneBurst = 50ms;
 constexpr Duration kBurstMemory = 30s;
 // When bursts begin, the first few may be short by chance. They count as if a long one were among
 // them.
@@ -53,8 +56,11 @@ void SilenceGauge::observe(const Pause& pause, Time now) {
   spacing_ += (by_loss / (pause.lost + 1) - spacing_) / 32;
   if (steady_from_ == kNever) steady_from_ = now + kSteadyAfter;
   if (pause.length > kHeartbeatInterval) note_pause(pause.length, now);
-  if (pause.lost >= kFewestMissed && by_loss > kFewestMissed * kHeartbeatInterval)
-    long_burst_at_ = now;
+  if (pause.lost >= kFewestMissed && by_loss > kShortBurst) {
+    lost_in_bursts_ =
+        lost_in_bursts(now) + std::min(by_loss - kHeartbeatInterval, kMostForOneBurst);
+    lost_at_ = now;
+  }
   if (by_loss > kBurst) note_burst({by_loss, pause.lost, pause.own}, now);
   const bool stall = pause.length - by_loss > (kFewestMissed - 1) * kHeartbeatInterval;
   // Once the limit covers the stalls they cause no alarms, but they have not stopped.
@@ -68,7 +74,7 @@ void SilenceGauge::skip(Duration length, Time now) {
 
 void SilenceGauge::on_false_alarm(const Pause& pause, bool took_over, Time now) {
   if (pause.length > kLongestStall) return;
-  note_pause(pause.length, now);
+  steady_from_ = now + kSteadyAgainAfter;
   if (2 * (pause.lost + 1) * spacing_ > pause.length) note_burst(pause, now);
   note_stall(pause.length, took_over, now);
 }
@@ -87,7 +93,9 @@ Duration SilenceGauge::hiccup(Time now) const {
                     kLongest);
 }
 
-bool SilenceGauge::in_bursts(Time now) const { return now - long_burst_at_ < kOnset; }
+Duration SilenceGauge::lost_in_bursts(Time now) const {
+  return scaled(lost_in_bursts_, decay(now - lost_at_, kOnset));
+}
 
 void SilenceGauge::note_stall(Duration length, bool convincing, Time now) {
   if (length > kLongestStall) return;

@@ -32,8 +32,8 @@ class SilenceGauge {
   // The pause that a living parent may make though nothing is wrong. It is that of a Wi-Fi scan,
   // until this peer's feeds have long been steadier.
   Duration hiccup(Time now) const;
-  // The feed has just lost a long burst.
-  bool in_bursts(Time now) const;
+  // How much of the feed bursts have taken in the last moments. No one burst counts for much.
+  Duration lost_in_bursts(Time now) const;
   // What stalls alone call for. Nothing, unless they recur or one has changed the root.
   Duration patience(Time now) const;
 
@@ -47,7 +47,8 @@ class SilenceGauge {
   Time steady_from_ = kNever;
   Duration longest_pause_{};  // of any kind, and decaying
   Time longest_pause_at_ = kLongAgo;
-  Time long_burst_at_ = kLongAgo;
+  Duration lost_in_bursts_{};
+  Time lost_at_ = kLongAgo;
   // Decaying sums over the pauses that bursts of loss have made.
   double bursts_ = 0;
   double recent_bursts_ = 0;  // decays faster

@@ -19,7 +19,8 @@ Time Standby::heard_alone_at() const {
 
 bool Standby::is_ahead() const {
   return member() != kNobody &&
-         lease_->position.leads(upstream_.position(), upstream_.silence_limit() / upstream_.beacon_interval());
+         lease_->position.leads(upstream_.position(),
+                                upstream_.silence_limit() / upstream_.beacon_interval());
 }
 
 bool Standby::has_outlived_parent() const {
@@ -149,16 +150,19 @@ void Standby::renew() {
       standby != nullptr && !around_.transport.budget().wary &&
       upstream_.parent() != upstream_.root() &&
       (standby->loss > kLossThatDelaysClaims || standby->round_trip > upstream_.silence_limit());
+  const bool lossy =
+      upstream_.lossy() || (standby != nullptr && standby->loss > kLossThatDelaysClaims);
   lease_->next_ask = around_.now() + around_.answer_time(lease_->member);
   around_.send(lease_->member, Reserve{lease_->generation, lease_->ask, upstream_.parent(),
-                                       upstream_.epoch(), wants_audio});
+                                       upstream_.epoch(), wants_audio, lossy});
 }
 
 void Standby::tick(bool settled) {
   const Time now = around_.now();
   std::erase_if(shunned_, [&](const Shunned& entry) { return now >= entry.until; });
   if (lease_ && now >= lease_->ends) drop(AbortReason::kLeaseEnded);
-  // In an idle call it only answers renewals, and it may hear later than this peer that that is over.
+  // In an idle call it only answers renewals, and it may hear later than this peer that that is
+  // over.
   if (upstream_.idle()) pulsed_at_ = now + media::kPlayable;
   // The parent is heard and the standby is not, so the standby is the one that has gone.
   if (lease_ && upstream_.heard_at() - pulsed_at_ >

@@ -5,6 +5,14 @@
 #include "core/tree/standby.h"
 
 namespace lanternhall::tree {
+namespace {
+
+// A pulse without audio only shows the child that its own link works, and costs it a wake-up. So a
+// clean path gets one for every few beacons. The root's death is found without their help.
+constexpr int kCalmBeacons = 2;
+constexpr int kCalmBeaconsBelowRoot = 3;
+
+}  // namespace
 
 // Grants that cover different parents share their seats, but each has pulses of its own. They get
 // half of what the children leave, since a peer's audio would otherwise wait behind them.
@@ -39,6 +47,7 @@ void StandbyGrants::on(MemberId from, const Reserve& reserve) {
   grant->ask = std::max(grant->ask, reserve.ask);
   grant->epoch = reserve.epoch;
   grant->wants_audio = reserve.wants_audio;
+  grant->lossy = reserve.lossy;
   grant->expires = around_.now() + kStandbyLease;
   around_.trace({.kind = TraceKind::kStandbyGranted,
                  .other = from,
@@ -99,7 +108,7 @@ void StandbyGrants::pulse() {
   size_t bytes = bytes_for_a_pulse();
   bytes -= std::min(bytes, grants_.size() * media::kLinkOverheadBytes);
   for (size_t i = grants_.size(); i-- > 0;) {
-    const Held& grant = grants_[i];
+    Held& grant = grants_[i];
     if (around_.now() >= grant.expires || around_.transport.find(grant.child) == nullptr) {
       on_member_gone(grant.child);
       continue;
@@ -107,6 +116,10 @@ void StandbyGrants::pulse() {
     std::array<uint8_t, kMessageBudget - 100> storage;
     Writer audio(storage);
     const bool orphaned = grant.epoch < upstream_.epoch();
+    const int every = grant.covers == upstream_.root() ? kCalmBeaconsBelowRoot : kCalmBeacons;
+    if (!orphaned && !grant.wants_audio && !grant.lossy && ++grant.beacons_skipped < every)
+      continue;
+    grant.beacons_skipped = 0;
     if ((orphaned || grant.wants_audio) && bytes > 0) {
       around_.media.write_newest_audio(audio, since, around_.round_trip(grant.child) / 2);
       bytes -= std::min(bytes, audio.size());

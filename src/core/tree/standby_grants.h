@@ -34,6 +34,8 @@ class StandbyGrants {
     uint32_t ask = 0;
     Epoch epoch;
     bool wants_audio = false;
+    bool lossy = false;
+    int beacons_skipped = 0;
     Time expires;
   };
 

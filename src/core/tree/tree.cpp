@@ -11,6 +11,8 @@ constexpr Duration kTickInterval = 100ms;
 constexpr Duration kRelayRenewal = 200ms;
 constexpr Duration kLeafRenewal = 500ms;
 constexpr uint32_t kMostBelowAnUnlinkedRelay = 12;
+// A relay that has sent two heartbeats with no new beacon has lost its own feed.
+constexpr Duration kBeaconsMissed = scaled(kHeartbeatInterval, 2.2);
 
 }  // namespace
 
@@ -117,6 +119,22 @@ void Tree::on_feed(const Contact& from, Reader& body) {
   handoff_.on_claim_honoured();
   upstream_.note_heard(header);
   seeker_.on_heard();
+  around_.media.doubt_root(root_is_in_doubt());
+}
+
+// Its beacons have stopped, and a standby or parent that is still heard shows that the fault is not
+// this peer's. A standby that has newer ones shows that it is not the root's either.
+bool Tree::root_is_in_doubt() const {
+  if (around_.context.place.root != upstream_.root() || upstream_.idle() || survey_.in_transfer() ||
+      standby_.is_ahead() || around_.now() - upstream_.fed_at() > media::kPlayable) {
+    return false;
+  }
+  if (upstream_.parent() == upstream_.root()) {
+    return around_.now() >= upstream_.missed_at() &&
+           (standby_.heard_alone_at() != kNever ||
+            handoff_.attempt_at(survey_.backup()) != nullptr);
+  }
+  return upstream_.heard_at() - upstream_.fed_at() > kBeaconsMissed;
 }
 
 // What was held is fenced as it comes out, like anything else that the network has delayed.
@@ -269,6 +287,7 @@ void Tree::on_timer() {
   if (role_.reigning() && survey_.predecessor() == kNobody) advisor_.tick();
   standby_.tick(handoff_.attempts().empty());
   publish_place();
+  around_.media.doubt_root(root_is_in_doubt());
   keep_links();
   keep_pace();
 }

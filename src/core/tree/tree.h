@@ -75,6 +75,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   void publish_new_source();
   MemberId backup(MemberId root) const;
   Duration arriving_reach() const;
+  bool root_is_in_doubt() const;
   void keep_pace();
   void keep_edge();
   void keep_links();

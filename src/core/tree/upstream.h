@@ -46,7 +46,8 @@ class Upstream {
   Duration silence_limit() const { return silence_limit_ + idle_slack(); }
   // When the parent will be, if it stays silent. That is sooner on a brisk or steady feed.
   Time suspect_at() const;
-  // The root has had nothing to send for a while, so the call's pulse has slowed to spare batteries.
+  // The root has had nothing to send for a while, so the call's pulse has slowed to spare
+  // batteries.
   bool idle() const { return idle_since_ != kNever; }
   // For long enough that this peer's children, and those whom it stands by, have heard of it.
   bool beats_slowly() const;
@@ -55,7 +56,7 @@ class Upstream {
   bool lossy() const { return lossy_; }
   // How long a living parent may pause, going by all that this peer's feeds have done.
   Duration hiccup() const { return hiccup_; }
-  bool in_bursts() const { return gauge_.in_bursts(around_.now()); }
+  Duration lost_in_bursts() const { return gauge_.lost_in_bursts(around_.now()); }
   // When it will have missed two datagrams, or one of a steady feed.
   Time missed_at() const;
   // When to call on this member, if the parent stays silent, for it to answer by suspect_at().

@@ -57,15 +57,10 @@ std::optional<HopSender::BlockId> HopSender::find_block(const Stream& stream, Nu
   return std::nullopt;
 }
 
-void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size,
-                      Scarcity scarcity) {
-  const bool echo = stream.name().speaker == to_;
-  const bool framed = context_.now - stream.last_frame_end() < kLongestFrame;
-  if (echo && stream.is_video() && framed && !slot.mark.ends_group()) return;
+std::optional<HopSender::BlockId> HopSender::admit(Stream& stream, const Stream::Slot& slot,
+                                                   uint8_t index, bool echo) {
   const bool alone = echo || !stream.is_video();
-  const uint8_t index = alone ? 0 : slot.mark.index();
   const Number base = slot.number - index;
-
   std::optional<BlockId> id = alone ? std::nullopt : find_block(stream, base);
   if (!id) {
     if (blocks_.size() == kMaxBlocks) blocks_.pop();
@@ -81,10 +76,23 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
     }
   }
   Block& block = blocks_[*id];
-  if ((block.offered & bit(index)) != 0) return;
+  if ((block.offered & bit(index)) != 0) return std::nullopt;
   block.offered |= bit(index);
   block.missing |= bit(index);
-  const Priority priority = alone ? Priority::kAudio : Priority::kVideo;
+  return id;
+}
+
+void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size,
+                      Scarcity scarcity) {
+  const bool echo = stream.name().speaker == to_;
+  const bool framed = context_.now - stream.last_frame_end() < kLongestFrame;
+  if (echo && stream.is_video() && framed && !slot.mark.ends_group()) return;
+  const bool alone = echo || !stream.is_video();
+  const uint8_t index = alone ? 0 : slot.mark.index();
+  const std::optional<BlockId> id = admit(stream, slot, index, echo);
+  if (!id) return;
+  Block& block = blocks_[*id];
+  const Priority priority = alone || block.inherited ? block.repair_priority() : Priority::kVideo;
   enqueue(*id, index, priority, alone ? 0 : slot.symbol.size + kMostEntryBytes);
 
   if (alone) group_size = 1;
@@ -95,6 +103,14 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
   if (echo) return;
   if (path_.audience().listeners >= kListenersWorthACopy && plan_second_try(*id, scarcity)) return;
   enqueue_spare(*id, spare_for(block, block.needed(), scarcity), block.missing, priority);
+}
+
+void HopSender::credit(Stream& stream, const Stream::Slot& slot) {
+  const std::optional<BlockId> id = admit(stream, slot, slot.mark.index(), false);
+  if (!id) return;
+  Block& block = blocks_[*id];
+  block.missing &= ~bit(slot.mark.index());
+  block.damaged = block.inherited = true;
 }
 
 void HopSender::enqueue(BlockId id, uint8_t part, Priority priority, uint16_t bytes) {
@@ -269,6 +285,10 @@ uint32_t HopSender::spare_tries(const Block& audio, Scarcity scarcity) const {
 void HopSender::protect_audio(BlockId id, Scarcity scarcity) {
   Block& block = blocks_[id];
   if (path_.congested()) return;
+  if (scarcity.stalled) {
+    block.has_carried = true;
+    return;
+  }
   const Duration usual_age = block.stream->usual_age();
   const bool lossy = path_.audio_odds(context_.now, block.born, usual_age).loss >= kLossy;
   const bool copied = lossy && !path_.bursty() && scarcity.audio <= 1 &&

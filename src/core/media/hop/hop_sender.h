@@ -26,6 +26,9 @@ class HopSender {
 
   // `group_size` is 0 while some of the group has yet to come here. `scarcity` prices redundancy.
   void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, Scarcity scarcity);
+  // The receiver has this video packet from an earlier hop. The rest of its group can then have
+  // parity, and goes as a repair, since every later frame waits for it.
+  void credit(Stream& stream, const Stream::Slot& slot);
   void on_report(const Report& report, Scarcity scarcity);
   void drop_video();
   void drop_video(MemberId speaker, VideoTrack track);
@@ -97,6 +100,7 @@ class HopSender {
     uint8_t rows_arrived = 0;
     bool echo = false;
     bool damaged = false;
+    bool inherited = false;  // an earlier hop brought part of it
     bool keyframe = false;
     bool has_carried = false;  // earlier audio, which only its first transmission does
 
@@ -132,6 +136,8 @@ class HopSender {
   const Ring<Job>& queue(Priority priority) const { return queues_[place_of(priority)]; }
   Block* block_of(const Job& job);
   std::optional<BlockId> find_block(const Stream& stream, Number base) const;
+  // Adds the packet to its group's block. Nothing if it has been offered before.
+  std::optional<BlockId> admit(Stream& stream, const Stream::Slot& slot, uint8_t index, bool echo);
   void enqueue(BlockId id, uint8_t part, Priority priority, uint16_t bytes = 0);
   Job take_first(Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);

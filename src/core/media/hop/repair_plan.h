@@ -13,8 +13,9 @@ inline constexpr uint32_t kThinKbps = 2200;
 struct Scarcity {
   float audio = 1;
   float video = 1;
-  float vital = 1;    // for a keyframe or a resend, whose loss stops the picture longest
-  bool thin = false;  // the uplink is under kThinKbps
+  float vital = 1;       // for a keyframe or a resend, whose loss stops the picture longest
+  bool thin = false;     // the uplink is under kThinKbps
+  bool stalled = false;  // whatever is sent now waits in the modem, ahead of all that follows
 };
 
 // What a sender knows when it decides how much redundancy to add.
