@@ -67,7 +67,8 @@ void SilentMembers::run(const Roster& roster) {
   }
   in_doubt_ = !std::ranges::all_of(overdue_, &Overdue::silent);
   std::erase_if(heard_afar_, [&](const auto& word) { return now - word.second > kBelievedFor; });
-  const bool news = !asked_for_.empty() || changed_at_ > told_at_;
+  // News goes more than once, in case it is lost.
+  const bool news = !asked_for_.empty() || changed_at_ > told_at_ || now - changed_at_ < kTellEvery;
   const bool stands = !silent_.empty() || now - changed_at_ < kBelievedFor;
   if ((news || stands) && now - told_at_ >= (news ? kTellNewsEvery : kTellEvery)) tell_children();
 }
