@@ -9,8 +9,8 @@ namespace {
 
 // A pulse without audio only shows the child that its own link works, and costs it a wake-up. So a
 // clean path gets one for every few beacons. The root's death is found without their help.
-constexpr int kCalmBeacons = 2;
-constexpr int kCalmBeaconsBelowRoot = 3;
+constexpr uint32_t kCalmBeacons = 2;
+constexpr uint32_t kCalmBeaconsBelowRoot = 3;
 
 }  // namespace
 
@@ -105,10 +105,11 @@ void StandbyGrants::send_pulse(const Held& grant, ByteView audio) {
 void StandbyGrants::pulse() {
   if (upstream_.is_root()) upstream_.beat();
   const Time since = std::exchange(pulsed_at_, around_.now());
+  ++beacons_;
   size_t bytes = bytes_for_a_pulse();
   bytes -= std::min(bytes, grants_.size() * media::kLinkOverheadBytes);
   for (size_t i = grants_.size(); i-- > 0;) {
-    Held& grant = grants_[i];
+    const Held& grant = grants_[i];
     if (around_.now() >= grant.expires || around_.transport.find(grant.child) == nullptr) {
       on_member_gone(grant.child);
       continue;
@@ -116,10 +117,8 @@ void StandbyGrants::pulse() {
     std::array<uint8_t, kMessageBudget - 100> storage;
     Writer audio(storage);
     const bool orphaned = grant.epoch < upstream_.epoch();
-    const int every = grant.covers == upstream_.root() ? kCalmBeaconsBelowRoot : kCalmBeacons;
-    if (!orphaned && !grant.wants_audio && !grant.lossy && ++grant.beacons_skipped < every)
-      continue;
-    grant.beacons_skipped = 0;
+    const uint32_t every = grant.covers == upstream_.root() ? kCalmBeaconsBelowRoot : kCalmBeacons;
+    if (!orphaned && !grant.wants_audio && !grant.lossy && beacons_ % every != 0) continue;
     if ((orphaned || grant.wants_audio) && bytes > 0) {
       around_.media.write_newest_audio(audio, since, around_.round_trip(grant.child) / 2);
       bytes -= std::min(bytes, audio.size());

@@ -35,7 +35,6 @@ class StandbyGrants {
     Epoch epoch;
     bool wants_audio = false;
     bool lossy = false;
-    int beacons_skipped = 0;
     Time expires;
   };
 
@@ -47,6 +46,7 @@ class StandbyGrants {
   Upstream& upstream_;
   Slots& slots_;
   std::vector<Held> grants_;
+  uint32_t beacons_ = 0;
   Time pulsed_at_ = kLongAgo;
 };
 
