@@ -36,7 +36,7 @@ We first guessed that joins were slow because the host paces its greetings, and 
 | The root's longest step: between events; in the transfer | 5 to 30; 34 ms, on a busy machine | 4 to 10; 12 | 10 |
 | `orphaned` | 10 | 0 | 0 |
 
-The gap moved between 160 and 279 ms over four versions, so one call does not settle it.
+The gap moved between 160 and 279 ms over four versions, so one call does not settle it. A fresh one (`--seed 7719 --call hall:0`) had a gap of 166 ms, a join p99 of 1.6 s, and no violation.
 
 ## Real processes and pages
 
@@ -60,6 +60,8 @@ The first version learned the way back from the tag of a sealed datagram. That n
 
 When 500 tabs joined within 5 s, the probes that open their links all crossed the root and filled its 15 Mbit/s. A newcomer was then elected in the host's place, and 591 times a member said `disconnected`.
 Fewer probes, a longer wait for a seat and asking the rendezvous again did not end that. Limiting others' control to a quarter of a relay's uplink did.
+One such call, with a third of phones and a single small camera, then had joins of 2.5 / 5.0 s, a gap p99 of 311 ms at the host's death, and two members `orphaned` while joining. Its root held
+40 to 70 connections in an earlier version, and sent about 2,000 kbit/s of control. A hall of tabs with the scenario's full video has not been run.
 
 ## Video in calls of 14 to 60 pages
 
@@ -71,4 +73,5 @@ These are three runs of 150 calls of `scenarios/pages.toml`, with seeds 9001 to 
 | Few links | 410, 487, 647 | 213, 205, 203 | 86, 88, 94 |
 
 A new hop took its expected loss from all contacts, those never heard included. With that mended the median is 2 to 4 ms worse, where it was 10. Video's tail is still worse, and is not traced.
-The first window is not calm, as we had thought: it includes the transfer at 3 s, whose own p99 is nearly the same.
+The first window is not calm, as we had thought: it includes the transfer at 3 s, whose own p99 is nearly the same. Giving a successor that is no hub 600 ms more
+to be connected to changed that p99 from 311 to 307 ms in 90 shortened calls, and was dropped.
