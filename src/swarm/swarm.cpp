@@ -204,6 +204,7 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
   // Only now, since a second process with this index has failed to bind and leaves it alone.
   folder.emplace(machine.state_folder);
   ServerProcesses servers(scenario, machine);
+  if (!options.start) servers.await_listening();
   {
     Workers openers(kDiskWorkers);
     machine.disk_workers = &openers;

@@ -28,8 +28,11 @@ ServerProcesses::ServerProcesses(const scenario::Scenario& scenario, Machine& ma
     server.folder = machine.state_folder / fmt::format("server-{}", number);
     start(server);
   }
+}
+
+void ServerProcesses::await_listening() {
   poll_until(
-      [&] { return machine.interrupted || std::ranges::all_of(servers_, &Server::listens); });
+      [&] { return machine_.interrupted || std::ranges::all_of(servers_, &Server::listens); });
 }
 
 void ServerProcesses::start(Server& server) {
@@ -45,7 +48,11 @@ void ServerProcesses::start(Server& server) {
     arguments.insert(arguments.end(), {"--servers", fmt::to_string(fmt::join(all, ",")),
                                        "--position", std::to_string(server.number + 1)});
   }
-  if (!machine_.plays_peers()) arguments.insert(arguments.end(), {"--metrics", listen});
+  if (machine_.plays_peers()) {
+    arguments.insert(arguments.end(), {"--threads", "1"});
+  } else {
+    arguments.insert(arguments.end(), {"--metrics", listen});
+  }
   server.process.emplace(loop_, std::move(arguments), server.folder.native() + ".log",
                          [&server](const Json& /*listening*/) { server.listens = true; });
 }

@@ -12,10 +12,11 @@ namespace lanternhall::swarm {
 // folder, and the scenario's outages kill it. Use it on one thread, which must outlive it.
 class ServerProcesses {
  public:
-  // Returns once they listen.
   ServerProcesses(const scenario::Scenario& scenario, Machine& machine);
 
-  // Follows the machine's clock. Throws std::runtime_error if a server ends unasked.
+  // These throw std::runtime_error if a server ends unasked.
+  void await_listening();
+  // Follows the machine's clock.
   void run_until(const std::function<bool()>& done);
 
  private:
