@@ -69,6 +69,17 @@ def misses(real: Any, simulated: Any) -> list[str]:
     return found
 
 
+def print_stolen(results: Path, machines: list[int]) -> None:
+    """A virtual machine also falls behind when its host takes its cores away."""
+    for index in machines:
+        for load in results.rglob(f"{index}.load"):
+            ticks = [[int(word) for word in line.split()[1:4]]
+                     for line in load.read_text().splitlines() if line[:1].isdigit()]
+            stolen = max(((after[2] - before[2]) / max(sum(after) - sum(before), 1)
+                          for before, after in zip(ticks, ticks[1:])), default=0)
+            print(f"Machine {index} lost up to {stolen:.0%} of its cores to its host.")
+
+
 def spread(figures: Any) -> str:
     return "{p50:.0f} / {p99:.0f}".format(**figures) if figures["n"] else "-"
 
@@ -102,6 +113,7 @@ def main() -> None:
         if not options.results:
             play_here(options, Path(folder))
         real = merge(options.results or Path(folder))
+        print_stolen(options.results or Path(folder), real["machines"]["fell_behind"])
     simulated = (json.loads(options.simulated.read_text()) if options.simulated else simulate(
         options.scenario, "--scale", real["scale"], "--seed", real["seed"], check=False))
     if any(real[key] != simulated[key] for key in ("scenario", "seed")):
