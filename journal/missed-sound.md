@@ -80,4 +80,4 @@ one call of eight, and cannot be told from a death. That alone is 1.5 changes a 
 - **Quiet microphones** are thinned by their own peer, as DTX would do. At the root it would have spared neither the sender nor the root, and
   would have left holes in the sequence numbers, for which players wait.
 - **Thumbnails** that waited 15 ms for company, in place of 6, saved 5% of the datagrams in `meetings` and added 2 ms of delay. Only two fit in a datagram. We left it out.
-- **An idle call's heartbeat** is unchanged. The silence limits, the standby's pulses and a member's own state all count on it, so it needs a design of its own.
+- **An idle call's heartbeat** needed [a design of its own](idle-calls.md).
