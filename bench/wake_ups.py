@@ -14,7 +14,7 @@ from .rtp_load import Sink, cpu_seconds
 from .trials import print_table
 
 # Each microphone's level in -dBov, and the most wake-ups a second that are aimed at.
-CALLS = {
+CALLS: dict[str, tuple[list[int], str]] = {
     "nobody sends": ([], "20"),
     "eight quiet microphones": ([70] * 8, "80"),
     "one talker": ([25], ""),
@@ -58,8 +58,8 @@ def measure(program: Path, levels: list[int], seconds: float) -> list[str]:
         send(microphones, range(settled))
         start, woken, cpu = now(), wake_ups(pid), cpu_seconds(pid)
         send(microphones, range(settled, settled + round(seconds / AUDIO_INTERVAL_S)))
-        span = now() - start
-        return [f"{(wake_ups(pid) - woken) / span:.0f}", f"{(cpu_seconds(pid) - cpu) / span:.2%}"]
+        span, woken, cpu = now() - start, wake_ups(pid) - woken, cpu_seconds(pid) - cpu
+    return [f"{woken / span:.0f}", f"{cpu / span:.2%}"]
 
 
 def main() -> None:
