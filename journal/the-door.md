@@ -48,3 +48,6 @@ It does not model letters or timing.
 - Knocking at a random member, ever more slowly, kept a returning member out for 6 s while dead runs were still listed. One that has not been tried is now tried at once.
 - A knock first went only with each reply of the rendezvous, every 3 s. Of 60 who were admitted together at 10% loss, the last was then in after 13 s in one run, and not within 15 s in
   another. Knocks now have their own retries. Of 30, the last is in after 3.7 s at the median of 20 seeds, and 13.4 s at worst; the 60 were not run again.
+- One time served for doubting both a lagging member and the keeper. At 20 s, a stranger who was offered a link just before the door closed said `disconnected` for that long: 5 of 2,000 calls. There are now two.
+
+With a chair in every call, 2,000 faulted calls then had no `outsider`, no `hands` and no lost event. Three had an `orphaned`: two with a full downlink, and one after a lone server's restart.

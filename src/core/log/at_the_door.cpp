@@ -10,6 +10,10 @@ namespace {
 
 // Under a council of members the keeper may be behind, and they have answered by then.
 constexpr Duration kBelieveKeepersLockAfter = 3s;
+// After one member's offer, another whose log is behind may still tell this peer to wait.
+constexpr Duration kMembersLagBy = 2s;
+// The keeper does so until the join, and a tab's first connection can take many seconds.
+constexpr Duration kJoinTakesUpTo = 20s;
 
 Verdict verdict_of(Rejection::Why why) {
   if (why == Rejection::Why::kLocked) return Verdict::kLocked;
@@ -25,7 +29,8 @@ void ControlLog::on_rejected(const Rejection& rejection) {
     const Position last_join =
         std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
     if (last_join <= rejection.join) stop(Standing::kKicked, explain(Verdict::kKicked), false);
-  } else if (!replica_.attendance.has_joined() && !leader() && !guests_.was_just_welcomed()) {
+  } else if (!replica_.attendance.has_joined() && !leader() &&
+             !guests_.was_welcomed_within(kMembersLagBy)) {
     rejection.why == Rejection::Why::kMustWait
         ? on_told_to_wait()
         : stop(Standing::kRefused, explain(verdict_of(rejection.why)), false);
@@ -48,7 +53,7 @@ void ControlLog::on_welcomed() {
 // With nobody in the call, only the keeper can say how the door stands.
 void ControlLog::follow_keepers_door() {
   const keeper::Client* client = replica_.keeper.client();
-  if (!client || guests_.was_just_welcomed()) return;
+  if (!client || guests_.was_welcomed_within(kJoinTakesUpTo)) return;
   const keeper::Standing standing = client->view().standing;
   if (standing < keeper::Standing::kShutOut || standing > keeper::Standing::kMustWait ||
       replica_.whole_ledger().account(replica_.id())) {

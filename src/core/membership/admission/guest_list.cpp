@@ -5,9 +5,6 @@
 namespace lanternhall::control {
 namespace {
 
-// A tab's first connection can take many seconds, and a few offers in a row may be lost.
-constexpr Duration kWelcomeHoldsFor = 20s;
-
 // For a member whose kick this peer has applied. One that has hosted since may be the only one who
 // has the rest of the log.
 bool is_let_back_in(MemberId member, const Ledger& known, const Replica& replica) {
@@ -124,10 +121,6 @@ void GuestList::on_told_to_wait() {
 void GuestList::on_welcomed() {
   reception_ = Reception::kAdmitted;
   welcomed_at_ = replica_.now();
-}
-
-bool GuestList::was_just_welcomed() const {
-  return replica_.now() - welcomed_at_ < kWelcomeHoldsFor;
 }
 
 void GuestList::fill_table(bool caught_up) {

@@ -31,8 +31,7 @@ class GuestList {
   void on_told_to_wait();
   void on_welcomed();
   bool waits() const { return reception_ == Reception::kWaiting; }
-  // A member whose log is behind may still tell it to wait.
-  bool was_just_welcomed() const;
+  bool was_welcomed_within(Duration time) const { return replica_.now() - welcomed_at_ < time; }
 
   // The host had committed no more than this at that time.
   void on_host_word(Position commit, Time as_of);
