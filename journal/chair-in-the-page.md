@@ -40,3 +40,10 @@ cause is that its garbage collector does not count a Blob's bytes, and so never 
 
 A hidden page's timers slow down, so a Worker paces the frames, and the page goes on asking for the stage's cameras while it is hidden.
 The recorder runs only while the log says that it does. A member who is dropped loses that notice, so it pauses, and the room announces it again.
+
+## The meeting of twelve
+
+`tests/pages/soak_chair.py` was run three times on 32 cores that builds and other tests already filled, with a load average of 140 to 270. Chromium
+runs its Workers at nice 5, so they got little. With twelve cameras and microphones on, the call went through 111 terms in eight minutes, and the script stuck after the lobby.
+The script was then changed so that only four send. Those two runs had 28 and 39 terms, and were stopped for time after the first kill and after the second.
+No step failed in them, but they do not show that the whole meeting works, nor whether only the machine was at fault.

@@ -32,6 +32,7 @@ async function drawKept() {
     const which = `recording of ${new Date(began).toLocaleString([], { dateStyle: "medium", timeStyle: "short" })}`;
     setText(row, "span", `This browser keeps a copy of your ${which}.`);
     setButton(row, ".save", { label: `Save the ${which}`, onPress: () => save(began) });
+    setButton(row, ".later", { label: "Hide this until the next visit", onPress: () => (row.hidden = true) });
     setButton(row, ".discard", { label: `Delete the ${which}`,
       onPress: () => confirm("Delete this browser's copy? A file that you have saved stays.") && shelf.discard(began).then(drawKept) });
   });
