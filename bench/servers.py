@@ -22,7 +22,7 @@ from .trials import Spread, print_table
 DEPUTIES = 2  # as in real calls
 WRITE_EVERY_S = 10
 HOST_LIVES_S = 1800
-HEADER = ["phase", "s", "writes/s", "wait ms", "takeover ms", "joins/s", "join ms", "failed joins",
+HEADER = ["phase", "s", "writes/s", "wait ms", "takeover ms", "joins/s", "join ms", "over 2 s",
           "shed writes", "server's cores", "MiB", "load's cores"]
 
 
@@ -128,7 +128,7 @@ def run(network: Loopback, servers: list[Server], options: argparse.Namespace) -
     calls = math.ceil(options.calls / hosts)
     loads.start([[BUILD / "keeper_load", calls, calls / WRITE_EVERY_S, *addresses,
                   "--block", 1 + n, "--deputies", DEPUTIES, "--stored", options.stored // hosts,
-                  "--deaths", calls / HOST_LIVES_S, "--loss", options.loss,
+                  "--deaths", calls / HOST_LIVES_S, "--loss", options.loss, "--round-trip-ms", 40,
                   "--page-calls", options.pages // (1 + DEPUTIES) // hosts,
                   "--http", *(server.http for server in servers)] for n in range(hosts)])
     last = servers[-1]
@@ -149,7 +149,7 @@ def run(network: Loopback, servers: list[Server], options: argparse.Namespace) -
         rows.append(measure("one dead", loads, servers[1], wait))
         rows.append(measure("returning", loads, servers[1], lambda: bring_back(servers[0], last)))
         last.process.kill()  # so that the entries are read back with the one that returned
-    print("Waits are the median, the p99 and the longest. A join fails after 2 s.")
+    print("Waits are the median, the p99 and the longest. A round trip takes 40 ms.")
     print_table(HEADER, ([spread(cell) if isinstance(cell, list) else cell for cell in row]
                          for row in rows))
     for seeker in loads.processes[hosts:]:

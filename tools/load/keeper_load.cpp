@@ -25,7 +25,7 @@ namespace {
 
 constexpr size_t kBodyBytes = 150;
 constexpr size_t kTextBytes = 60;
-constexpr size_t kAtOnce = 128;  // calls that open or are read back
+constexpr size_t kAtOnce = 384;  // calls that open or are read back
 constexpr size_t kListedAtFirst = 8;
 constexpr Position kEntriesForEachJoin = 4;
 constexpr size_t kStoredForEachReadBack = 20;
@@ -39,6 +39,7 @@ struct Options {
   size_t stored = 0;
   double deaths = 0;
   double loss = 0;
+  int round_trip_ms = 0;
   size_t page_calls = 0;
   std::vector<Address> http;
   uint32_t block = 1;
@@ -327,7 +328,8 @@ class Load {
   Options options_;
   ThriftySuite suite_;
   EventLoop loop_;
-  Homes homes_{loop_, options_.block, std::bind_front(&Load::on_datagram, this)};
+  Homes homes_{loop_, options_.block, options_.round_trip_ms * 1ms,
+               std::bind_front(&Load::on_datagram, this)};
   std::vector<Member*> by_home_{Homes::kCount};
   std::deque<Call> calls_;  // the stored ones first
   Timer ticker_{loop_, [this] { tick(); }};
@@ -365,6 +367,7 @@ int run(int count, char** words) {
   app.add_option("--stored", options.stored, "Further calls, which end once they are open");
   app.add_option("--deaths", options.deaths, "Of hosts, a second");
   app.add_option("--loss", options.loss, "The share of datagrams that is lost each way");
+  app.add_option("--round-trip-ms", options.round_trip_ms, "That is added, but not for pages");
   app.add_option("--page-calls", options.page_calls, "Live calls whose members use WebSockets")
       ->needs(app.add_option_function<Texts>("--http", into(options.http), "Of each server"));
   app.add_option("--block", options.block, "Of loopback addresses")->check(CLI::Range(1, 31));

@@ -25,6 +25,7 @@ constexpr size_t kNoteBytes = 200;  // a usual card, sealed
 constexpr size_t kSealedIdentityBytes = 160;
 // Anchors start evenly over one refresh, and newcomers after that.
 constexpr Duration kWarmUp = kSlowRefresh;
+constexpr Duration kRoundTrip = 40ms;
 constexpr Duration kGiveUpAfter = 2s;
 // People arrive together as a meeting begins, and a server lets only the first of those in
 // unchecked.
@@ -49,7 +50,7 @@ class Load {
   Load(uint64_t calls, double joins_a_second, uint32_t block, std::vector<Address> servers)
       : calls_(calls),
         mean_join_gap_(1e6 / joins_a_second),
-        homes_(loop_, block, [this](uint32_t home, const Address&, ByteView datagram) {
+        homes_(loop_, block, kRoundTrip, [this](uint32_t home, const Address&, ByteView datagram) {
           receive(home, datagram);
         }) {
     context_.config.rendezvous = std::move(servers);
