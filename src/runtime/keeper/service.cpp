@@ -10,6 +10,7 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kReviewRoomEvery = 1s;
+constexpr Duration kPurgeEvery = 5s;
 constexpr Duration kTellOfWaitAfter = 5s;
 
 }  // namespace
@@ -99,6 +100,7 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
     });
     review_condition();
     review_room();
+    purge();
   } catch (...) {
     stop();
     throw;
@@ -159,6 +161,11 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
           .restore = restore,
           .limits = limits,
           .commons = std::make_shared<Commons>()};
+}
+
+void Service::purge() {
+  writer_.purge_erased();
+  purger_.set(loop_.now() + kPurgeEvery);
 }
 
 void Service::review_room() {

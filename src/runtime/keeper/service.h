@@ -46,6 +46,7 @@ class Service {
 
   ServerConfig config_for(const ServiceOptions& options);
   void stop();
+  void purge();
   void review_room();
   void review_condition();
 
@@ -62,6 +63,7 @@ class Service {
   uint64_t times_forgotten_ = 0;
   bool short_of_room_ = false;
   Timer room_review_{loop_, [this] { review_room(); }};
+  Timer purger_{loop_, [this] { purge(); }};
   Timer patience_;
 };
 

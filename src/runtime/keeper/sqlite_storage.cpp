@@ -74,7 +74,18 @@ void SqliteWriter::write(size_t shard, std::shared_ptr<const Batch> batch, OnWri
   if (waiting_.size() == 1) thread_.add([this] { commit_waiting(); });
 }
 
+void SqliteWriter::purge_erased() {
+  thread_.add([this] {
+    try {
+      if (holds_erased_) holds_erased_ = database_.integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0;
+    } catch (const DatabaseError&) {
+      return;  // it is tried again, and commits report a failing disk
+    }
+  });
+}
+
 void SqliteWriter::add(size_t shard, const Batch& batch) {
+  holds_erased_ |= !batch.rewritten.empty();
   RowId row = batch.after;
   for (const Bytes& body : batch.rows) put(put_row_, key_of_row(shard, ++row), body);
   for (const auto& [record, body] : batch.heads) put(put_head_, ByteView(record), body);

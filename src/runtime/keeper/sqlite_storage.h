@@ -28,6 +28,8 @@ class SqliteWriter {
 
   // From any thread.
   void write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written);
+  // Erased text stays in the file and in its write-ahead log until this is done.
+  void purge_erased();
 
  private:
   struct Job {
@@ -46,6 +48,7 @@ class SqliteWriter {
   Database::Statement put_fact_;
   OnWritten on_change_;
   std::string failure_;
+  bool holds_erased_ = true;  // an earlier run may have left some
   std::mutex mutex_;
   std::vector<Job> waiting_;
   Workers thread_{1};
