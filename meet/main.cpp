@@ -137,6 +137,8 @@ int run(int argc, char** argv) {
                   "with members the call goes on while the rendezvous is down")
       ->check(CLI::IsMember({"servers", "members"}))
       ->capture_default_str();
+  start.add_option("--token", options.call.token, "For servers that start calls only with one")
+      ->envname("LANTERNHALL_TOKEN");
   add_options(start, options);
   CLI::App& join = *app.add_subcommand("join", "Join a call, and serve its page");
   join.add_option("invite", options.call.invite, "As printed by start")

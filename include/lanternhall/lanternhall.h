@@ -29,6 +29,7 @@ typedef struct {
   const char* region;
   uint32_t uplink_kbps;
   uint32_t max_children;
+  const char* token; /* for servers whose operator lets only those who have it start calls */
 } lh_options;
 
 typedef enum {

@@ -25,6 +25,8 @@ struct CallOptions {
 
   uint32_t uplink_kbps = 0;  // a claim, which is checked by measuring. 0: unknown
   uint32_t max_children = 8;
+
+  std::string token;  // for servers whose operator lets only those who have it start calls
 };
 
 }  // namespace lanternhall

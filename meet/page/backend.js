@@ -75,11 +75,11 @@ export const backend = {
     return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0, quietings: 0 };
   },
 
-  async join(name) {
+  async join(name, token) {
     const link = this.startsMeeting ? "" : location.href;
     const joining = prepared ?? new Peer(onMessage);
     prepared = null;
-    await joining.join({ name, link }, (stopped) => addNews({ stopped }));
+    await joining.join({ name, link, token }, (stopped) => addNews({ stopped }));
     peer = joining;
     media.connect(peer.openMedia());
     keep("localStorage", "name", name);

@@ -6,7 +6,15 @@ import { isLoss, messageOf } from "./errors.js";
 import { media } from "./media/media.js";
 
 const nameBox = find(document, "#name", HTMLInputElement);
+const tokenBox = find(document, "#token", HTMLInputElement);
 const video = find(document, "#mirror video", HTMLVideoElement);
+
+// The server says so long before the user has pressed Join.
+addEventListener("lanternhall", (event) => {
+  if (!backend.startsMeeting || document.body.dataset.screen === "meeting") return;
+  if (JSON.parse(/** @type {CustomEvent<string>} */ (event).detail).event !== "wants_token") return;
+  tokenBox.hidden = byId("token-label").hidden = false;
+});
 
 /** @param {"welcome" | "preview" | "meeting"} screen */
 export function showScreen(screen) {
@@ -47,7 +55,7 @@ export function askToJoin(name) {
       button.ariaBusy = "true";
       try {
         media.wake();
-        await backend.join(chosen);
+        await backend.join(chosen, tokenBox.value);
         resolve();
       } catch (error) {
         if (isLoss(error)) reject(error);

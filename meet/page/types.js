@@ -96,7 +96,7 @@
  * @property {(view: View) => string} invitationIn
  * @property {Record<string, import("./status.js").Ending>} endings
  * @property {() => Promise<Preview>} preview tells the call nothing
- * @property {(name: string) => Promise<void>} join must be called inside the user's click
+ * @property {(name: string, token: string) => Promise<void>} join must be called inside the user's click
  * @property {(onOverdue: (notice: string) => void) => Promise<View>} nextView
  * @property {(message: string) => Promise<Answer>} send
  * @property {() => { meeting: string, run: string, page: string }} identity of the call, of the room, and of this page in it

@@ -121,7 +121,8 @@ lanternhall::CallOptions translated(const lh_options& given) {
           .identity = text(given.identity),
           .region = text(given.region),
           .uplink_kbps = given.uplink_kbps,
-          .max_children = given.max_children};
+          .max_children = given.max_children,
+          .token = text(given.token)};
 }
 
 }  // namespace

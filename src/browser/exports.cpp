@@ -114,7 +114,9 @@ void LANTERNHALL_EXPORT(prepare)() {
 }
 
 // With the name and the link.
-void LANTERNHALL_EXPORT(start)() { worker.tab->join(worker.now(), worker.text(0), worker.text(1)); }
+void LANTERNHALL_EXPORT(start)() {
+  worker.tab->join(worker.now(), worker.text(0), worker.text(1), worker.text(2));
+}
 
 void LANTERNHALL_EXPORT(loaded)(uint32_t outcome) {
   worker.tab->on_loaded(worker.now(), static_cast<Tab::Loading>(outcome), worker.arguments);

@@ -62,6 +62,7 @@ Time Servers::deadline() const {
 }
 
 void Servers::meet_others(Time now, const gateway::Welcome& welcome) {
+  wants_token_ = welcome.wants_token;
   if (welcome.servers.empty())
     listed_.push_back({host_name_ + ':' + std::to_string(welcome.udp_port)});
   for (const gateway::Server& server : welcome.servers) {

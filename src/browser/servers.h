@@ -20,6 +20,7 @@ class Servers {
   }
 
   // These hold once server 0 has welcomed the page.
+  bool wants_token() const { return wants_token_; }
   const IceServers& ice_servers() const { return ice_servers_; }
   // As `start --rendezvous` takes them.
   std::string names() const;
@@ -55,6 +56,7 @@ class Servers {
   uint64_t seed_;
   std::vector<GatewayClient> clients_;
   std::vector<Listed> listed_;  // in the operator's order
+  bool wants_token_ = false;
   IceServers ice_servers_;
 };
 

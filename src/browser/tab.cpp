@@ -36,7 +36,8 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
   servers_.on_timer(now);
 }
 
-void Tab::join(Time now, std::string_view given_name, std::string_view link) {
+void Tab::join(Time now, std::string_view given_name, std::string_view link,
+               std::string_view token) {
   const Result<std::string> name = checked_label("name", given_name);
   const Result<Invite> invite = link.empty() ? Invite{} : read_invite(link);
   const Result<std::optional<Secret>> identity = identity_in(link);
@@ -45,6 +46,7 @@ void Tab::join(Time now, std::string_view given_name, std::string_view link) {
     return;
   }
   name_ = *name;
+  token_ = token;
   linked_identity_ = *identity;
   invite_ = *invite;
   creates_call_ = link.empty();
@@ -64,6 +66,7 @@ void Tab::fail(std::string_view why) {
 
 void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
   if (stage_ == Stage::kRunning) session().peer(now).look_for_paths(now);
+  if (welcome.wants_token) browser_.page.report(line_of({{"event", "wants_token"}}));
   // During an upgrade, the other servers may differ for a while.
   if (!servers_version_) servers_version_ = welcome.version;
   load_once_welcomed();
@@ -75,6 +78,8 @@ void Tab::load_once_welcomed() {
     return fail("the server has been upgraded, so reload this page");
   }
   if (creates_call_) {
+    if (servers_.wants_token() && token_.empty())
+      return fail("to start a meeting here, enter the token that this server's operator gave you");
     const Result<Invite> invite =
         new_invite(servers_.names(), secret_for("lanternhall 1 page call"),
                    secret_for("lanternhall 1 page secret"));
@@ -120,6 +125,7 @@ void Tab::start(Time now, KeptMember kept) {
                                                  .profile = std::move(kept.profile)});
   if (!membership) return fail(membership.why());
   membership->config.rendezvous = servers_.addresses_for(invite_);
+  membership->config.token = token_;
   membership->config.is_tab = true;
   // Tabs vanish, and so does their storage, so they hold no seats.
   membership->config.council = CouncilPolicy::kServers;

@@ -44,8 +44,9 @@ class Tab final : private Platform, private PageStore::Listener {
 
   // Connects to the servers while the user looks at the preview. They learn of no meeting yet.
   Tab(const Browser& browser, Visit visit, Time now);
-  // Called once. An empty link starts a meeting.
-  void join(Time now, std::string_view given_name, std::string_view link);
+  // Called once. An empty link starts a meeting, which may take the operator's token.
+  void join(Time now, std::string_view given_name, std::string_view link,
+            std::string_view token = {});
 
   void on_loaded(Time now, Loading outcome, std::span<const Bytes> entries);
   void on_stored(Time now, const std::string& failure);
@@ -100,6 +101,7 @@ class Tab final : private Platform, private PageStore::Listener {
   Stage stage_ = Stage::kPreview;
   std::optional<uint8_t> servers_version_;
   std::string name_;
+  std::string token_;
   bool creates_call_ = false;
   Time last_resort_from_ = kNever;
   bool warned_of_audio_ = false;

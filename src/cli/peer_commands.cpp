@@ -139,6 +139,8 @@ void add_start_command(CLI::App& app, int& exit_code) {
            "Where newcomers find the call")
       ->check(fault_in<parse_host_ports>)
       ->required();
+  command.add_option("--token", options->call.token, "For servers that start calls only with one")
+      ->envname("LANTERNHALL_TOKEN");  // other users can read a command line
   const auto council = std::make_shared<CouncilOption>();
   council->declare(command,
                    "Who stores a new call's events. With servers they outlive every member; with "

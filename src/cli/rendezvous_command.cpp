@@ -29,6 +29,18 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
       ->transform(whole_number(1, keeper::kMaxServers))
       ->needs(servers);
   command
+      .add_option(
+          "--token-file", options.token_file,
+          "Start calls only for those who have a token from this file, which has one on each line")
+      ->type_name("FILE")
+      ->check(CLI::ExistingFile.description(""));
+  command
+      .add_option("--max-stored-calls", options.max_stored_calls,
+                  "Refuse new calls once it stores this many")
+      ->type_name("N")
+      ->capture_default_str()
+      ->transform(whole_number(1, kMost));
+  command
       .add_option("--max-state-mb", options.max_state_mb,
                   "Refuse new calls once the logs take this much")
       ->type_name("N")

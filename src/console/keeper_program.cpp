@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <fstream>
+#include <iterator>
+
 #include "console/metrics.h"
 #include "runtime/net/addresses.h"
 #include "runtime/os/files.h"
@@ -38,9 +41,25 @@ size_t place_among(const std::vector<Address>& servers, const Address& bound) {
   return std::ranges::find_if(servers, is_own) - servers.begin();
 }
 
+std::vector<std::string> tokens_in(const std::string& file) {
+  constexpr size_t kShortest = 12;
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::ifstream words(file);
+  std::vector<std::string> tokens{std::istream_iterator<std::string>(words), {}};
+  if (tokens.empty()) throw std::runtime_error("--token-file cannot be read, or holds no token");
+  if (tokens[0].starts_with(kByteOrderMark)) tokens[0].erase(0, kByteOrderMark.size());
+  if (std::ranges::min(tokens, {}, &std::string::size).size() < kShortest) {
+    throw std::runtime_error(fmt::format(
+        "each token in --token-file needs at least {} characters, and no space", kShortest));
+  }
+  return tokens;
+}
+
 keeper::ServiceOptions service_options(const KeeperOptions& given, const Address& bound) {
   keeper::ServiceOptions options{.key_file = given.key_file};
   options.limits.new_calls_per_hour = given.new_calls_per_hour;
+  options.limits.records = given.max_stored_calls;
+  if (!given.token_file.empty()) options.limits.tokens = tokens_in(given.token_file);
   options.limits.chat_days = given.keep_chat_days;
   if (given.max_state_mb > 0) options.max_bytes = given.max_state_mb * 1'000'000;
   if (given.servers.empty()) return options;
@@ -149,6 +168,7 @@ std::string KeeperProgram::metrics() const {
              total.pages_copied),
       figure("", "denied_total", "Requests of those who are banned or shut out", total.denied),
       figure("", "refused_calls_total", "New calls refused", total.refused_calls),
+      figure("", "refused_tokens_total", "Of those, for want of a token", total.refused_tokens),
       figure("", "shed_total", "Requests put off by a full queue or a quota", total.shed),
       figure("", "shed_writes_total", "Of those, the writes of hosts", total.shed_writes),
       figure("", "forgotten_total", "Times that it learned of lost writes", total.times_forgotten),

@@ -11,6 +11,8 @@ struct KeeperOptions {
   std::string key_file;
   std::string servers;
   size_t position = 0;  // from 1; 0: found by the address
+  std::string token_file;
+  uint64_t max_stored_calls = keeper::Limits{}.records;
   uint64_t max_state_mb = 0;
   uint64_t new_calls_per_hour = keeper::Limits{}.new_calls_per_hour;
   uint32_t keep_chat_days = 0;
@@ -33,6 +35,7 @@ class KeeperProgram {
   std::string folder() const { return path_; }
   // Among --servers, from 0.
   size_t place() const { return options_.server; }
+  bool wants_token() const { return !options_.limits.tokens.empty(); }
   std::string metrics() const;
 
  private:

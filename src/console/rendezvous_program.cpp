@@ -61,6 +61,7 @@ std::string as_origin(std::string url) {
 web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound,
                           const KeeperProgram& keeper) {
   web::Greeting greeting{.udp_port = bound.port,
+                         .wants_token = keeper.wants_token(),
                          .urls = options.urls,
                          .place = keeper.place(),
                          .page_url = as_origin(options.page_url),

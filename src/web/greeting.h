@@ -13,6 +13,7 @@ struct Greeting {
   static constexpr Duration kRepeatEvery = 20min;
 
   uint16_t udp_port = 0;
+  bool wants_token = false;
   std::vector<std::string> servers;  // the keeper's three, or none
   std::vector<std::string> urls;     // where browsers find each, or a lone server if known
   size_t place = 0;                  // its own, in both

@@ -84,7 +84,7 @@ async def page(server: Server, token: bytes, **options: Any) -> WebSocketClientP
     connection = await connect(f"ws://{server['http']}/ws", **options)
     await connection.send(HELLO + b"\1" + token * 32)
     udp_port = int(server["address"].rpartition(":")[2])
-    welcome = WELCOME + b"\1" + udp_port.to_bytes(2, "little") + b"\0\0\0"
+    welcome = WELCOME + b"\1" + udp_port.to_bytes(2, "little") + b"\0\0\0\0"
     assert await connection.recv() == welcome
     return connection
 

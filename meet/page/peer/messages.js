@@ -18,7 +18,7 @@
  */
 
 /**
- * @typedef {{kind: "start", name: string, link: string}
+ * @typedef {{kind: "start", name: string, link: string, token: string}
  *   | {kind: "room", text: string}
  *   | {kind: "media", port: MessagePort}
  *   | {kind: "online"}

@@ -42,11 +42,11 @@ export class Peer {
 
   /**
    * Call this once, and from a click, since a browser starts the carrier's silent audio only then.
-   * @param {{name: string, link: string}} visit An empty link starts a meeting.
+   * @param {{name: string, link: string, token?: string}} visit An empty link starts a meeting.
    * @param {(why: string) => void} [onCrash] The member has stopped, and only a new one can go on.
    * @returns {Promise<void>} Rejects with one sentence.
    */
-  join({ name, link }, onCrash = () => {}) {
+  join({ name, link, token = "" }, onCrash = () => {}) {
     return new Promise((resolve, reject) => {
       if (this.#failure) throw new Error(this.#failure);
       this.#onFailed = (why) => reject(new Error(why));
@@ -55,7 +55,7 @@ export class Peer {
         resolve();
       };
       this.#connections.keepRunning();
-      this.#tell({ kind: "start", name, link });
+      this.#tell({ kind: "start", name, link, token });
     });
   }
 

@@ -36,8 +36,9 @@ struct PeerConfig {
   std::vector<Address> local_addresses;  // where its socket can be reached without crossing a NAT
   bool creates_call = false;             // ignored if the stored state already holds a log
   CouncilPolicy council = kDefaultCouncilPolicy;  // of a call that this peer creates
-  bool is_set_aside = false;                      // its log is one that the call went on without
-  bool is_tab = false;  // of a browser. It may vanish with its storage, so it holds no seat
+  std::string token;          // that the servers' operator may ask of whoever creates a call
+  bool is_set_aside = false;  // its log is one that the call went on without
+  bool is_tab = false;        // of a browser. It may vanish with its storage, so it holds no seat
   std::string name;
   std::string region;        // empty: derived from the public address
   uint32_t uplink_kbps = 0;  // only a claim; 0: unknown

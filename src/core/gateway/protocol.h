@@ -59,6 +59,7 @@ struct Turn {
 struct Welcome {
   uint8_t version = kVersion;
   uint16_t udp_port = 0;                    // of the rendezvous, which also answers STUN there
+  bool wants_token = false;                 // of whoever starts a meeting
   ShortList<Server, kMostServers> servers;  // empty if it is alone
   uint8_t place = 0;                        // its own, among those
   std::optional<Turn> turn;
@@ -67,7 +68,7 @@ struct Welcome {
     codec.fixed(self.version);
     if (self.version != kVersion) return;
     codec.fixed(self.udp_port);
-    codec(self.servers, self.place, self.turn);
+    codec(self.wants_token, self.servers, self.place, self.turn);
     codec.require(self.servers.empty() || self.place < self.servers.size());
   }
 };

@@ -56,6 +56,8 @@ std::string_view explain(Verdict verdict) {
       return "the invite was replaced. Ask a member for the new one";
     case Verdict::kOtherName:
       return "this identity is still in the call under another name";
+    case Verdict::kNeedsToken:
+      return "this server starts a call only with its operator's token, which was missing or wrong";
     case Verdict::kCallFull:
       return "the call is full";
     case Verdict::kKicked:

@@ -45,6 +45,7 @@ enum class Verdict : uint8_t {
   kLobbyFull,
   kTurnedAway,
   kNameWaits,
+  kNeedsToken,
 };
 
 std::string_view explain(Verdict verdict);

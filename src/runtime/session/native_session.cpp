@@ -32,6 +32,7 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
       loss_draws_(boot_time().time_since_epoch().count()) {
   auto [folder, switch_file, membership] = open_folder_for(options, address());
   membership.config.council = council;
+  membership.config.token = options.token;
   rendezvous_.watch(membership.invite.rendezvous, membership.config.rendezvous);
   socket_.forbid_fragments();
   socket_.report_errors([this](const Address& to, ByteView quoted) {

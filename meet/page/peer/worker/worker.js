@@ -75,15 +75,15 @@ const imports = {
 
 const loading = module.load(new URL("../core.wasm", import.meta.url), imports).then(() => input("prepare", location.hostname));
 
-/** @param {{name: string, link: string}} visit */
-async function start({ name, link }) {
+/** @param {{name: string, link: string, token: string}} visit */
+async function start({ name, link, token }) {
   try {
     await loading;
   } catch (error) {
     console.error(error);
     return tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
   }
-  input("start", name, link);
+  input("start", name, link, token);
 }
 
 /** @param {MessageEvent<ToWorker>} event */

@@ -24,6 +24,7 @@ struct ClientConfig {
   std::optional<PublicKey> keeper;
   Bytes receipt;                 // Client::receipt() of an earlier run, or empty
   bool reads_whole_log = false;  // a reader with no log starts from the first entry, if it can
+  uint64_t permit = 0;           // see permit_for()
 };
 
 struct Entry {

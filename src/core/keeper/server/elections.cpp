@@ -203,7 +203,8 @@ void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
   const RecordId& id = visitor.shown.record;
   if (refusal == Refusal::kNone && !context_.records.find(id, context_.now) &&
       !shows_authority(visitor)) {
-    refusal = quotas_.take_new_call(visitor.source);
+    refusal = quotas_.take_new_call(visitor.source, id, bid.ballot.permit);
+    if (refusal == Refusal::kNeedsToken) ++context_.counters.refused_tokens;
     if (refusal != Refusal::kNone) ++context_.counters.refused_calls;
   }
   bid.refusal = refusal;

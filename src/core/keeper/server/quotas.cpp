@@ -28,8 +28,13 @@ bool Quotas::take(const Address& source, RateLimit Commons::Ration::*ration, Dur
   return (rations.by_hash[hash].*ration).take(context_.now, cost, burst);
 }
 
-Refusal Quotas::take_new_call(const Address& source) {
+Refusal Quotas::take_new_call(const Address& source, const RecordId& record, uint64_t permit) {
   const Limits& limits = context_.config.limits;
+  const auto permits = [&](const std::string& token) {
+    return permit == permit_for(context_.suite, token, record);
+  };
+  if (!limits.tokens.empty() && std::ranges::none_of(limits.tokens, permits))
+    return Refusal::kNeedsToken;
   uint64_t records = context_.journal.meta().records;
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (shard != context_.shard) records += context_.commons->records[shard];

@@ -12,7 +12,7 @@ class Quotas {
 
   void set_short_of_room(bool is_short) { short_of_room_ = is_short; }
 
-  Refusal take_new_call(const Address& source);
+  Refusal take_new_call(const Address& source, const RecordId& record, uint64_t permit);
   // These are false if the request must wait.
   bool take_bytes(const Address& source, size_t bytes);
   bool take_handshake(const Address& source);

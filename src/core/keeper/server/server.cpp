@@ -286,12 +286,13 @@ Condition Server::condition() const { return parts_->condition(); }
 
 void Counters::add(const Counters& other) {
   for (const auto counter :
-       {&Counters::datagrams, &Counters::malformed, &Counters::handshakes, &Counters::votes,
-        &Counters::objections, &Counters::certificates, &Counters::rows, &Counters::commits,
-        &Counters::failed_commits, &Counters::pages_read, &Counters::pages_copied,
-        &Counters::denied, &Counters::refused_calls, &Counters::shed, &Counters::shed_writes,
-        &Counters::records, &Counters::loaded_records, &Counters::connections,
-        &Counters::journal_bytes}) {
+       {&Counters::datagrams,     &Counters::malformed,      &Counters::handshakes,
+        &Counters::votes,         &Counters::objections,     &Counters::certificates,
+        &Counters::rows,          &Counters::commits,        &Counters::failed_commits,
+        &Counters::pages_read,    &Counters::pages_copied,   &Counters::denied,
+        &Counters::refused_calls, &Counters::refused_tokens, &Counters::shed,
+        &Counters::shed_writes,   &Counters::records,        &Counters::loaded_records,
+        &Counters::connections,   &Counters::journal_bytes}) {
     this->*counter += other.*counter;
   }
   times_forgotten = std::max(times_forgotten, other.times_forgotten);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "core/base/shards.h"
@@ -25,7 +26,8 @@ struct Limits {
   // After a restart a whole fleet connects again. A shard lets in those that can wait this far
   // apart.
   Duration between_welcomes = 250us;
-  uint32_t chat_days = 0;  // after which the text of a line is erased. 0: never
+  std::vector<std::string> tokens;  // a new call needs one of them, if there are any
+  uint32_t chat_days = 0;           // after which the text of a line is erased. 0: never
 };
 
 struct ServerConfig {
@@ -57,10 +59,11 @@ struct Counters {
   uint64_t failed_commits = 0;
   uint64_t pages_read = 0;
   uint64_t pages_copied = 0;
-  uint64_t denied = 0;         // requests of those who are banned or shut out
-  uint64_t refused_calls = 0;  // new ones
-  uint64_t shed = 0;           // requests that a full queue or a ration has put off
-  uint64_t shed_writes = 0;    // of those
+  uint64_t denied = 0;          // requests of those who are banned or shut out
+  uint64_t refused_calls = 0;   // new ones
+  uint64_t refused_tokens = 0;  // of those
+  uint64_t shed = 0;            // requests that a full queue or a ration has put off
+  uint64_t shed_writes = 0;     // of those
   uint64_t times_forgotten = 0;
   uint64_t records = 0;
   uint64_t loaded_records = 0;

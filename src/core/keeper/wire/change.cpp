@@ -36,6 +36,13 @@ RecordId record_of(const CipherSuite& suite, const Secret& beacon) {
   return Reader(suite.derive(beacon, "lanternhall 1 record")).fixed<RecordId>();
 }
 
+uint64_t permit_for(const CipherSuite& suite, std::string_view token, const RecordId& record) {
+  constexpr std::string_view kSpace = " \t\r\n";  // which comes along when it is pasted
+  token = token.substr(0, token.find_last_not_of(kSpace) + 1);
+  if (token.empty()) return 0;
+  return suite.short_hash(suite.derive({}, token.substr(token.find_first_not_of(kSpace))), record);
+}
+
 SigningKey pass_key(const CipherSuite& suite, const Secret& secret_or_code) {
   return suite.signing_key(suite.derive(secret_or_code, "lanternhall 1 keeper pass"));
 }

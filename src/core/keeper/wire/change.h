@@ -81,6 +81,8 @@ bool is_endorsed(const CipherSuite& suite, const RecordId& record, const Change&
 
 // `beacon` is any secret that all of a call's invites share.
 RecordId record_of(const CipherSuite& suite, const Secret& beacon);
+// Shows that whoever creates that record has the operator's token. 0 for no token.
+uint64_t permit_for(const CipherSuite& suite, std::string_view token, const RecordId& record);
 // With these a stranger proves that it holds the invite's secret, or its code.
 SigningKey pass_key(const CipherSuite& suite, const Secret& secret_or_code);
 

@@ -114,9 +114,11 @@ struct Ballot {
   Purpose purpose = Purpose::kElect;
   Reign reign;
   uint32_t hears = 0;
+  uint64_t permit = 0;  // see permit_for()
 
   static void fields(auto& self, auto& codec) {
     codec(self.purpose, self.reign, self.hears);
+    if (opens(self.purpose)) codec(self.permit);
     codec.require(self.purpose <= Purpose::kReopen);
   }
 };

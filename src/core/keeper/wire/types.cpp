@@ -26,6 +26,8 @@ std::string_view explain(Refusal refusal) {
       return "the server is full, and takes no new calls";
     case Refusal::kTooManyNewCalls:
       return "too many calls have been started from this address; try again in a minute";
+    case Refusal::kNeedsToken:
+      return "the server takes new calls only with its operator's token";
     case Refusal::kRecordFull:
       return "the call has used all its room on the server";
   }

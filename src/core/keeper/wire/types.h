@@ -96,6 +96,7 @@ enum class Refusal : uint8_t {
   kExists,        // it was to be created
   kServerFull,
   kTooManyNewCalls,  // from this address, for now
+  kNeedsToken,       // the operator's, to create a call
   kRecordFull,
 };
 

@@ -322,6 +322,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
                              refusal == Refusal::kOtherHistory;
   const int refusals = ++refusals_;
   if (told == keeper::Standing::kBanned) return Verdict::kKicked;
+  if (refusal == Refusal::kNeedsToken && creates()) return Verdict::kNeedsToken;
   if (refusal == Refusal::kTermTaken && standing.purpose == Purpose::kElect &&
       client.view().newest > client.view().certified) {
     let_rival_finish();

@@ -28,7 +28,8 @@ keeper::Client& KeeperLink::open() {
            .code = config.invite_code,
            .earlier_secrets = retired_secrets_(),
            .keeper = own_keeper(),
-           .receipt = store_.receipt()};
+           .receipt = store_.receipt(),
+           .permit = keeper::permit_for(suite, config.token, record_of(config))};
   Listener& listener = *this;
   client_ = std::make_unique<keeper::Client>(told_, listener);
   return *client_;
