@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "core/keeper/wire/channel.h"
 #include "json/json_events.h"
 
 namespace lanternhall::browser {
 namespace {
+
+static_assert(keeper::kProtocolVersion == 1, "raise gateway::kVersion too");
 
 constexpr Duration kServerAnswersWithin = 20s;
 // A glance at another tab should not move the call.
@@ -65,11 +68,20 @@ void Tab::fail(std::string_view why) {
 }
 
 void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
-  if (stage_ == Stage::kRunning) session().peer(now).look_for_paths(now);
+  if (stage_ == Stage::kRunning) {
+    session().peer(now).look_for_paths(now);
+    warn_of_upgrade(welcome.version);
+  }
   if (welcome.wants_token) browser_.page.report(line_of({{"event", "wants_token"}}));
   // During an upgrade, the other servers may differ for a while.
-  if (!servers_version_) servers_version_ = welcome.version;
+  servers_version_ = std::max(servers_version_.value_or(0), welcome.version);
   load_once_welcomed();
+}
+
+// A server that is older than the page is only the last of three to be upgraded.
+void Tab::warn_of_upgrade(uint8_t version) {
+  if (version <= std::max(gateway::kVersion, servers_version_.value_or(0))) return;
+  session().warn("the server has been upgraded, so reload this page to stay in the meeting");
 }
 
 void Tab::load_once_welcomed() {

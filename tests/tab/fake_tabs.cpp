@@ -180,7 +180,8 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
   if (!server.rendezvous || !message) return;
   if (const auto* hello = std::get_if<gateway::Hello>(&*message)) {
     from.greeted_as = gateway::address_of_page(real_suite(), hello->token);
-    gateway::Welcome welcome{.udp_port = 7100, .place = static_cast<uint8_t>(from.place)};
+    gateway::Welcome welcome{
+        .version = version, .udp_port = 7100, .place = static_cast<uint8_t>(from.place)};
     for (const Server& one : servers_) {
       if (servers_.size() > 1) welcome.servers.push_back({one.name, one.url});
     }

@@ -88,6 +88,7 @@ class FakeSite {
   void empty_disk() { servers_[0].keeper.roll_back_to(kLongAgo); }
 
   size_t serves_page = 0;  // where the page's name leads first
+  uint8_t version = gateway::kVersion;
   bool has_turn = false;
   FakeInternet internet;
   std::string transcript;  // every tab's events

@@ -205,6 +205,15 @@ TEST_F(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
   EXPECT_THAT(impostor.view.value("why", ""), HasSubstr("name"));
 }
 
+TEST_F(Meeting, TellsEachTabOnceToReloadAfterAnUpgradeThatItCannotFollow) {
+  const Tabs tabs = gather(2);
+  ++site.version;
+  site.set_up(true);
+  time.run_for(1min);
+  for (const FakeTab* tab : tabs)
+    EXPECT_THAT(tab->warnings, Contains(HasSubstr("reload")).Times(1));
+}
+
 TEST_F(Meeting, WarnsATabThatCannotStore) {
   join("ada");
   profiles["bo"].has_storage = false;
