@@ -130,11 +130,17 @@ void KeeperProgram::open() {
     }
     retry_.set(loop_.now() + kRetryEvery);
   }
+  try {
+    if (service_) records_.emplace(path_, *service_);
+  } catch (const std::runtime_error& error) {
+    tell(error.what());
+  }
 }
 
 KeeperProgram::~KeeperProgram() {
   if (!is_passing_ || !service_ || !folder_) return;
   if (service_->status().counters.records > 0) return;
+  records_.reset();
   service_.reset();
   std::error_code ignored;
   fs::remove_all(folder_->path(), ignored);

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "runtime/keeper/service.h"
+#include "console/records_socket.h"
 
 namespace lanternhall {
 
@@ -48,6 +48,7 @@ class KeeperProgram {
   std::filesystem::path path_;
   std::optional<keeper::Folder> folder_;
   std::optional<keeper::Service> service_;
+  std::optional<RecordsSocket> records_;
   std::atomic<keeper::Service*> opened_ = nullptr;
   bool is_passing_ = false;  // and the folder is the default one
   bool waits_for_room_ = false;

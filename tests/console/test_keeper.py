@@ -93,7 +93,8 @@ def test_a_backup_is_exposed_by_the_hosts(call: Call, server: Server) -> None:
     hosts = Hosts(call, server)
     hosts.store_more()
     server.kill()
-    shutil.copytree(server.folder, call.folder / "backup")
+    shutil.copytree(server.folder, call.folder / "backup",
+                    ignore=shutil.ignore_patterns("*.socket"))
     server.start()
     hosts.store_more()
     server.kill()
@@ -159,6 +160,39 @@ def test_a_creator_is_told_of_expiry_and_of_separate_keepers(call: Call) -> None
     creator = call.add(council="servers", servers=",".join(one.address for one in servers))
     for words in ("after 30 days", "separate keepers"):
         wait_until(lambda: words in str(creator.events("warning")), words)
+
+
+@pytest.mark.parametrize("council", ["servers", "members"])
+def test_the_operator_decides_who_starts_a_call_and_when_it_goes(call: Call, council: str) -> None:
+    server = Server(call)
+    (call.folder / "tokens").write_text("the-first-token\r\nthe-second-token\n")
+    server.options = ["--token-file", call.folder / "tokens"]
+    server.start()
+
+    def run(*words: object) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([PROGRAM, *map(str, words)], stdin=subprocess.DEVNULL,
+                              capture_output=True, text=True, timeout=120)
+
+    def records(*words: object) -> list[Any]:
+        done = run("records", "--state-dir", server.folder, *words)
+        assert done.returncode == 0, done.stderr
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    start = ["start", "--json", "--rendezvous", server.address, "--council", council,
+             "--listen", "127.0.0.1:0", "--state-dir", call.folder / "ada", "--name", "ada"]
+    refused = run(*start, "--token", "a-guess")
+    assert refused.returncode == 1 and "operator's token" in refused.stdout
+    ada = call.network.spawn([PROGRAM, *start, "--token", " the-first-token"])
+    wait_until(lambda: [one for one in records() if one["entries"] > 0], "the call to be stored")
+    assert records("--idle-days", 1, "--remove") == []
+    ada.kill()
+    ada.wait()
+    server.kill()
+    server.start()
+    assert len(records("--idle-days", 0, "--remove")) == 1
+    assert records() == []
+    refused = run(*start, "--token", "the-first-token")
+    assert refused.returncode == 1 and "removed this call" in refused.stdout
 
 
 def change_database(folder: Path, statement: str) -> None:

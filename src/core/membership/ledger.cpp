@@ -58,6 +58,8 @@ std::string_view explain(Verdict verdict) {
       return "this identity is still in the call under another name";
     case Verdict::kNeedsToken:
       return "this server starts a call only with its operator's token, which was missing or wrong";
+    case Verdict::kCallRemoved:
+      return "the server's operator has removed this call, so start a new one";
     case Verdict::kCallFull:
       return "the call is full";
     case Verdict::kKicked:

@@ -46,6 +46,7 @@ enum class Verdict : uint8_t {
   kTurnedAway,
   kNameWaits,
   kNeedsToken,
+  kCallRemoved,
 };
 
 std::string_view explain(Verdict verdict);

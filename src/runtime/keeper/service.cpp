@@ -121,6 +121,32 @@ void Service::handle(const ServerThread::Arrival& arrival) {
                                  arrival.pace);
 }
 
+void Service::list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell) {
+  // So few that live calls hardly wait.
+  constexpr size_t kAtOnce = 64;
+  if (status().condition != Condition::kServing)
+    throw std::runtime_error("the server has yet to catch up with the others");
+  std::vector<std::optional<RecordId>> cursors(kShards, RecordId{});
+  while (std::ranges::any_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) {
+    std::array<std::vector<Listing>, kShards> found;
+    threads_.for_each_shard([&](size_t index) {
+      Shard& shard = *shards_[index];
+      std::optional<RecordId>& cursor = cursors[index];
+      for (size_t n = 0; n < kAtOnce && cursor; ++n) {
+        const std::optional<Listing> next = shard.server().listing_after(shard.now(), *cursor);
+        cursor = next ? std::optional(next->record) : std::nullopt;
+        if (!next || next->is_removed || next->idle < idle) continue;
+        if (next->is_in_use && (removes || idle > 0s)) continue;
+        if (removes) shard.server().remove(shard.now(), next->record);
+        found[index].push_back(*next);
+      }
+    });
+    for (const std::vector<Listing>& some : found) {
+      if (!std::ranges::all_of(some, tell)) return;
+    }
+  }
+}
+
 Service::Status Service::status() const {
   Status total{Condition::kServing};
   for (const auto& shard : shards_) {

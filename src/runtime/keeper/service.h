@@ -37,6 +37,11 @@ class Service {
   // On the thread of the datagram's shard.
   void handle(const ServerThread::Arrival& arrival);
 
+  // From a thread of its own. Tells of each record that has been idle for so long, until `tell`
+  // gives false. With `removes`, it removes those that nobody is using. Throws if it is not
+  // serving.
+  void list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell);
+
   // Of all shards together.
   Status status() const;
   bool is_short_of_room() const { return short_of_room_; }

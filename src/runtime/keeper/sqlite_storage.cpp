@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/keeper/wire/channel.h"
 #include "runtime/os/files.h"
 
 namespace lanternhall::keeper {
@@ -120,6 +121,7 @@ SqliteStorage::SqliteStorage(SqliteWriter& writer, size_t shard, EventLoop& loop
       get_row_(reader_.prepare("SELECT body FROM journal WHERE row = ?")),
       get_head_(reader_.prepare("SELECT body FROM heads WHERE record = ?")),
       get_fact_(reader_.prepare("SELECT body FROM facts WHERE fact = ?")),
+      get_next_(reader_.prepare("SELECT min(record) FROM heads WHERE record > ?")),
       loop_(loop),
       on_written_(std::move(on_written)) {}
 
@@ -144,6 +146,16 @@ std::optional<Bytes> SqliteStorage::row(RowId row) {
 
 std::optional<Bytes> SqliteStorage::head(const RecordId& record) {
   return read(get_head_, ByteView(record));
+}
+
+std::optional<RecordId> SqliteStorage::record_after(const RecordId& record) {
+  for (RecordId after = record;;) {
+    const Bytes found = read(get_next_, ByteView(after)).value_or(Bytes{});
+    if (found.size() != sizeof after) return std::nullopt;
+    after = Reader(found).fixed<RecordId>();
+    if (shard_of(after) == shard_) return after;
+    std::fill(after.begin() + 1, after.end(), UINT8_MAX);  // the first byte names the shard
+  }
 }
 
 void SqliteStorage::write(std::shared_ptr<const Batch> batch) {

@@ -68,6 +68,7 @@ class SqliteStorage final : public Storage {
   std::optional<Bytes> meta() override;
   std::optional<Bytes> row(RowId row) override;
   std::optional<Bytes> head(const RecordId& record) override;
+  std::optional<RecordId> record_after(const RecordId& record) override;
   void write(std::shared_ptr<const Batch> batch) override;
 
  private:
@@ -80,6 +81,7 @@ class SqliteStorage final : public Storage {
   Database::Statement get_row_;
   Database::Statement get_head_;
   Database::Statement get_fact_;
+  Database::Statement get_next_;
   std::string read_failure_;
   LoopHandle loop_;
   std::function<void(bool durable)> on_written_;

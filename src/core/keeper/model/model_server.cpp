@@ -64,6 +64,11 @@ std::optional<Bytes> ModelServer::head(const RecordId& record) {
   return found == heads_.end() ? Bytes{} : found->second;
 }
 
+std::optional<RecordId> ModelServer::record_after(const RecordId& record) {
+  const auto next = heads_.upper_bound(record);
+  return next == heads_.end() ? std::nullopt : std::optional(next->first);
+}
+
 void ModelServer::write(std::shared_ptr<const Batch> batch) {
   unsynced_ = std::move(batch);
   synced_at_ = now_ + random_.between(least_sync_, most_sync_);

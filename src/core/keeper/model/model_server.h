@@ -38,6 +38,7 @@ class ModelServer final : private Storage {
   std::optional<Bytes> meta() override { return meta_; }
   std::optional<Bytes> row(RowId row) override;
   std::optional<Bytes> head(const RecordId& record) override;
+  std::optional<RecordId> record_after(const RecordId& record) override;
   void write(std::shared_ptr<const Batch> batch) override;
   void apply(const Batch& batch);
 

@@ -103,9 +103,17 @@ struct ItemRow {
   }
 };
 
+// The operator has removed the record. It is also what is left of that record's items.
+struct Removal {
+  static void fields(auto& /*self*/, auto& /*codec*/) {}
+};
+
+// What a removed record has promised, so that nobody is elected, and by which partners learn of it.
+inline constexpr Reign kLastReign{UINT64_MAX, std::numeric_limits<Term>::max()};
+
 struct Row {
   RecordId record{};
-  std::variant<ItemRow, Promises> body;
+  std::variant<ItemRow, Promises, Removal> body;
 
   static void fields(auto& self, auto& codec) { codec(self.record, self.body); }
 };

@@ -41,6 +41,7 @@ bool Desk::has_true_passes(Visitor& visitor) const {
 }
 
 Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
+  if (record && record->is_removed()) return Standing::kRemoved;
   if (!record || !record->has_log()) return Standing::kNoRecord;
   if (may_take_back(visitor, *record)) return Standing::kForgotten;
   const AccessList& access = record->access();

@@ -96,6 +96,8 @@ class Journal {
     return decoded<Head>(checked(stored, record));
   }
 
+  std::optional<RecordId> record_after(const RecordId& id) { return storage_.record_after(id); }
+
   // The batch that what is changed now will be in.
   BatchId open_batch() const { return durable_ + (writing_ ? 2 : 1); }
   BatchId durable_batch() const { return durable_; }

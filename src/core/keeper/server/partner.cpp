@@ -95,6 +95,7 @@ void Partner::on(const Notices& notices) {
 
 void Partner::take(const Notices::Notice& notice) {
   Record& record = context_.records.find_or_make(notice.record, context_.now);
+  if (notice.promised == kLastReign) return record.remove();
   Promises promises = record.promises();
   // A server that took up every term at once would pass one server's vote on to the others, and so
   // past the host's objection.

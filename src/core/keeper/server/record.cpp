@@ -9,6 +9,8 @@ void Record::replay(RowId id, const Row& row) {
   if (id <= head_.through) return;
   head_.through = id;
   head_.bytes += encode(row).size();
+  head_.minute = journal_.meta().minute;
+  if (std::holds_alternative<Removal>(row.body)) become_removed();
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
   const auto* item = std::get_if<ItemRow>(&row.body);
   if (!item || !item->is_tip) return;
@@ -25,6 +27,7 @@ void Record::append_row(const Row& row) {
   const Bytes bytes = encode(row);
   head_.through = journal_.append(id_, bytes);
   head_.bytes += bytes.size();
+  head_.minute = journal_.meta().minute;
   batch_ = journal_.open_batch();
 }
 
@@ -138,7 +141,30 @@ void Record::erase_text(RowId id, ItemRow row) {
   head_.bytes -= std::min<uint64_t>(freed, head_.bytes);
 }
 
+void Record::remove() {
+  if (is_removed()) return;
+  append_row({id_, Removal{}});
+  become_removed();
+  --journal_.edit_meta().records;
+}
+
+void Record::become_removed() {
+  head_ = {.through = head_.through, .promises = {kLastReign}, .to_erase = head_.log.node.row};
+  hosts_draft_.reset();
+}
+
+void Record::erase_removed_items() {
+  constexpr size_t kItemsAtOnce = 256;
+  const Bytes left = encode(Row{id_, Removal{}});
+  for (size_t n = 0; n < kItemsAtOnce && head_.to_erase != 0; ++n) {
+    const ItemRow row = chain().row_at(head_.to_erase);
+    journal_.rewrite(std::exchange(head_.to_erase, row.node.parent), left,
+                     encode(Row{id_, row}).size() - left.size());
+  }
+}
+
 bool Record::wants(const Tip& other) const {
+  if (is_removed()) return false;
   // A certificate's base has all that was acknowledged before it, and its host needs just that log.
   // One that ranks higher but is older than the certificate can never be acknowledged.
   const Promises::Host& host = promises().host;

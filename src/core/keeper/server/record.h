@@ -11,9 +11,12 @@ struct Head {
   Promises promises;
   Branch log;
   Position erased = 0;  // the text of deleted chat is gone so far
+  uint64_t minute = 0;  // of its last row. See Meta
+  RowId to_erase = 0;   // of a removed record, the last item that is left
 
   static void fields(auto& self, auto& codec) {
-    codec(self.through, self.bytes, self.promises, self.log, self.erased);
+    codec(self.through, self.bytes, self.promises, self.log, self.erased, self.minute,
+          self.to_erase);
   }
 };
 
@@ -59,6 +62,12 @@ class Record {
   bool erase_deleted_text();
   void erase_text(RowId id, ItemRow row);
 
+  // For good. Its id stays taken, or whoever was kicked could begin the call again.
+  void remove();
+  bool is_removed() const { return promises().promised == kLastReign; }
+  // Does a little of that work.
+  void erase_removed_items();
+
   // Whether another server's log should replace this one.
   bool wants(const Tip& other) const;
   // Takes items on the way to `target`. Gives how far it has come, or nothing if it lacks
@@ -73,6 +82,7 @@ class Record {
   void add(Branch& branch, Draft& draft, const Tip& tip, const Stamped& stamped, const Item& item,
            bool replaces_any);
   bool has(const Draft& draft, const Link& link) const;
+  void become_removed();
   void append_row(const Row& row);
 
   const CipherSuite& suite_;

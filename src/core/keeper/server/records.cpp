@@ -32,6 +32,7 @@ Records::Records(const CipherSuite& suite, Journal& journal, Time now, uint64_t 
 Record& Records::load(const RecordId& id, Head head, Time now, RowId clean_through) {
   reviews_.push_back({now + kReviewEvery, id, clean_through});
   const RowId through = head.through;
+  if (through == 0) never_saved_.insert(id);
   return loaded_.emplace(id, Loaded{{suite_, journal_, id, std::move(head)}, through})
       .first->second.record;
 }
@@ -49,6 +50,18 @@ Record& Records::find_or_make(const RecordId& id, Time now) {
   if (Record* record = find(id, now)) return *record;
   ++journal_.edit_meta().records;
   return load(id, {}, now, journal_.meta().last);
+}
+
+std::optional<RecordId> Records::after(const RecordId& id) {
+  const std::optional<RecordId> saved = journal_.record_after(id);
+  const auto young = never_saved_.upper_bound(id);
+  return young == never_saved_.end() ? saved : std::min(saved.value_or(*young), *young);
+}
+
+Head Records::head_of(const RecordId& id) {
+  const auto found = loaded_.find(id);
+  return found != loaded_.end() ? found->second.record.head()
+                                : journal_.head<Head>(id).value_or(Head{});
 }
 
 // Rows lie in the order of their age, so one cursor serves all records.
@@ -85,15 +98,24 @@ void Records::poll(Time now, Alarm& alarm, const std::function<bool(const Record
       loaded.saved_through = 0;
       break;
     }
-    reviews_.pop_front();
     const Head& head = loaded.record.head();
+    if (head.to_erase != 0) {
+      if (journal_.unwritten_bytes() > kMostUnwrittenBytes) break;
+      // Its head goes in the same batch, so that no erased row is ever replayed.
+      loaded.record.erase_removed_items();
+      loaded.saved_through = 0;
+    }
     if (head.through != loaded.saved_through) {
       scratch_.resize(AccessList::kMostBytes + kMaxBytes);
       journal_.save_head(id, encode_in(scratch_, head));
       loaded.saved_through = head.through;
       loaded.saved_in = journal_.open_batch();
     }
-    if (loaded.saved_in <= journal_.durable_batch() && !is_in_use(id)) {
+    if (head.to_erase != 0) break;
+    reviews_.pop_front();
+    const bool is_saved = loaded.saved_in <= journal_.durable_batch();
+    if (is_saved) never_saved_.erase(id);
+    if (is_saved && !is_in_use(id)) {
       loaded_.erase(id);
     } else {
       reviews_.push_back({now + kReviewEvery, id, journal_.meta().last});

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <unordered_map>
 
 #include "core/base/shards.h"
@@ -19,6 +20,10 @@ class Records {
   // Null if there is none. Both results are valid until poll().
   Record* find(const RecordId& id, Time now);
   Record& find_or_make(const RecordId& id, Time now);
+  // In the order of their ids.
+  std::optional<RecordId> after(const RecordId& id);
+  // Without loading its record.
+  Head head_of(const RecordId& id);
   size_t loaded() const { return loaded_.size(); }
 
   void poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use);
@@ -43,6 +48,7 @@ class Records {
   const CipherSuite& suite_;
   Journal& journal_;
   std::unordered_map<RecordId, Loaded, SeededHash<RecordId>> loaded_;
+  std::set<RecordId> never_saved_;
   std::deque<Review> reviews_;
   Bytes scratch_;
   Time review_at_ = kLongAgo;

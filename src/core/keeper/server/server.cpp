@@ -282,6 +282,23 @@ Time Server::deadline() const { return parts_->alarm.due(); }
 
 void Server::set_short_of_room(bool is_short) { parts_->quotas.set_short_of_room(is_short); }
 
+std::optional<Listing> Server::listing_after(Time now, const RecordId& record) {
+  parts_->set_time(now);
+  const std::optional<RecordId> next = parts_->context.records.after(record);
+  if (!next) return std::nullopt;
+  const Head head = parts_->context.records.head_of(*next);
+  return Listing{*next,
+                 head.log.node.end.position,
+                 head.bytes,
+                 static_cast<int64_t>(parts_->journal.meta().minute - head.minute) * 1min,
+                 parts_->connections.has_any(*next),
+                 head.promises.promised == kLastReign};
+}
+
+void Server::remove(Time now, const RecordId& record) {
+  if (Record* found = parts_->context.records.find(record, now)) found->remove();
+}
+
 Condition Server::condition() const { return parts_->condition(); }
 
 void Counters::add(const Counters& other) {

@@ -74,6 +74,16 @@ struct Counters {
   void add(const Counters& other);
 };
 
+// What the operator is told of a record.
+struct Listing {
+  RecordId record{};
+  Position entries = 0;
+  uint64_t bytes = 0;
+  Duration idle{};  // since it was last written
+  bool is_in_use = false;
+  bool is_removed = false;
+};
+
 enum class Condition : uint8_t {
   kStarting,
   kCatchingUp,
@@ -107,6 +117,11 @@ class Server {
 
   // While the disk is nearly full it takes no new calls, and little from the largest old ones.
   void set_short_of_room(bool is_short);
+
+  // The next record by its id.
+  std::optional<Listing> listing_after(Time now, const RecordId& record);
+  // For good, and at the other servers too.
+  void remove(Time now, const RecordId& record);
 
   Condition condition() const;
   Counters counters() const;

@@ -29,6 +29,8 @@ class Storage {
   virtual std::optional<Bytes> meta() = 0;
   virtual std::optional<Bytes> row(RowId row) = 0;
   virtual std::optional<Bytes> head(const RecordId& record) = 0;
+  // The next record that has a stored head, in the order of their ids.
+  virtual std::optional<RecordId> record_after(const RecordId& record) = 0;
   // Answered later by Server::handle_write_done. One is under way at a time, and one that has
   // failed is given again.
   virtual void write(std::shared_ptr<const Batch> batch) = 0;

@@ -79,6 +79,7 @@ enum class Standing : uint8_t {
   kLockedOut,  // not listed, and the door is locked
   kMustWait,   // not listed, and a moderator must admit it
   kBanned,
+  kRemoved,    // by the operator
   kForgotten,  // it may read, but the keeper may have lost events, so the call must be reopened
   kAdmitted,
 };

@@ -130,6 +130,9 @@ uint32_t KeeperElection::supporters() const {
 
 KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
   note_leader();
+  if (const keeper::Client* client = replica_.keeper.client();
+      client && client->view().standing == keeper::Standing::kRemoved)
+    return Verdict::kCallRemoved;
   // By value, since a step may change the state.
   return std::visit([&](auto state) { return step(state, alarm); }, state_);
 }
