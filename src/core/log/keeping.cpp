@@ -16,6 +16,12 @@ void ControlLog::follow_keeper() {
   if (replica_.context.config.creates_call)
     tell_creator_of(leader()->replication().keeper().view());
   const bool is_kept = replica_.store.is_kept();
+  const keeper::Client& client = leader()->replication().keeper();
+  if (client.view().standing == keeper::Standing::kRemoved)
+    return stop(Standing::kRefused, explain(Verdict::kCallRemoved), false);
+  // A meeting that is under way among members goes on without the servers.
+  if (client.refusal() == keeper::Refusal::kNeedsToken && leader()->replication().members().empty())
+    return stop(Standing::kRefused, explain(Verdict::kNeedsToken), false);
   const Term newest =
       std::max(leader()->term(), leader()->replication().keeper().view().newest.term);
   switch (leader()->replication().keeper_seat().wish()) {
