@@ -85,6 +85,7 @@ class Tab final : private Platform, private PageStore::Listener {
 
   Secret secret_for(std::string_view purpose) const;
   void on_welcome(Time now, const gateway::Welcome& welcome);
+  void warn_of_upgrade(uint8_t version);
   void load_once_welcomed();
   void start(Time now, KeptMember kept);
   void report(const Event& event);

@@ -150,6 +150,21 @@ def test_two_pages_meet_behind_routers_that_have_no_firewall(
         everyone_chats([call.enter(tab) for tab in tabs])
 
 
+def test_a_page_needs_the_token_to_start_a_meeting_but_not_to_join(
+    internet: Internet, tmp_path: Path
+) -> None:
+    (tmp_path / "tokens").write_text("the-operators-token")
+    with meeting(internet, tmp_path, "--token-file", tmp_path / "tokens") as call:
+        ada, bo = (call.open_browser("chromium", home(internet)) for _ in range(2))
+        ada.in_preview = "document.querySelector('#token').value = 'a guess'"
+        ada.join(call.server.url)
+        wait_until(lambda: "operator's token" in ada.evaluate("document.body.innerText"),
+                   "the refusal", LOADS_WITHIN_S)
+        assert ada.evaluate("location.hash === '' && !document.querySelector('#token').hidden")
+        ada.in_preview = "document.querySelector('#token').value = 'the-operators-token'"
+        everyone_chats([call.enter(ada), call.enter(bo)])
+
+
 def test_pages_outlive_the_server_that_served_them(internet: Internet, tmp_path: Path) -> None:
     hosts = [f"{PUBLIC_V4}.{number}" for number in (1, 2, 3)]
     machines = [internet.public_machine() for _ in hosts[1:]]
