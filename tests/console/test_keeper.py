@@ -171,7 +171,7 @@ def test_the_operator_decides_who_starts_a_call_and_when_it_goes(call: Call, cou
 
     def run(*words: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run([PROGRAM, *map(str, words)], stdin=subprocess.DEVNULL,
-                              capture_output=True, text=True, timeout=120)
+                              capture_output=True, text=True, timeout=60)
 
     def records(*words: object) -> list[Any]:
         done = run("records", "--state-dir", server.folder, *words)

@@ -109,7 +109,7 @@ struct Removal {
 };
 
 // What a removed record has promised, so that nobody is elected, and by which partners learn of it.
-inline constexpr Reign kLastReign{UINT64_MAX, std::numeric_limits<Term>::max()};
+inline constexpr Reign kLastReign{uint64_t{1} << 56, uint64_t{1} << 56};  // the most that decodes
 
 struct Row {
   RecordId record{};

@@ -118,7 +118,7 @@ struct Ballot {
 
   static void fields(auto& self, auto& codec) {
     codec(self.purpose, self.reign, self.hears);
-    if (opens(self.purpose)) codec(self.permit);
+    if (opens(self.purpose)) codec.fixed(self.permit);
     codec.require(self.purpose <= Purpose::kReopen);
   }
 };
