@@ -134,7 +134,9 @@ Verdict Elections::on_ballot(Visitor& visitor, const Ballot& ballot) {
   advance(id, &visitor);
   if (const auto contest = contests_.find(id); contest != contests_.end()) {
     const auto own = of_its_key();
-    if (own != bids.end() && own->ballot.reign == ballot.reign) bid.refusal = own->refusal;
+    if (own != bids.end() && own->ballot.reign == ballot.reign &&
+        own->ballot.permit == ballot.permit)
+      bid.refusal = own->refusal;
   }
   return verdict_on(bid, visitor, context_.records.find(id, context_.now));
 }
