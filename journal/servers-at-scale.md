@@ -1,0 +1,50 @@
+# The servers at scale
+
+The goals were 400,000 live calls and a million stored ones on three servers, 30,000 joins a second at one, and no harm from overload, a death or a restart. One thread
+had been full at 25,000 live calls, and had collapsed at 14,000 joins a second.
+
+## The roofline
+
+On a busy virtual EPYC core, with libsodium and ipsec-mb:
+
+| step | cost |
+| --- | --- |
+| To check a signature; to agree a key | 74 µs; 39 µs |
+| To expand an AES key; to seal 250 bytes; to hash 100 | 0.14, 0.07 and 0.36 µs |
+| To send and receive one datagram, in warm batches of 32 on loopback | 4 µs |
+| A sync | 1.3 to 1.7 ms of waiting |
+
+So a handshake costs at least 113 µs, and a request 4. A live call used to bring each server up to 1.8 requests a second for the keeper, and 0.45 for the rendezvous. At 400,000 calls
+that is 900,000, or 3.6 cores at best. Syncs do not matter as long as all writes share them. A restart costs a handshake for each connection, which was 2 million.
+
+Under the real load a request costs about 12 µs, of which the kernel has 58%. Its caches are cold, and each datagram has another address. The table of connections is the largest part
+of ours, at 6%. What is left to gain is therefore in fewer datagrams, and not in faster code.
+
+## Choices
+
+**Shards, each a whole `keeper::Server`.** The other design keeps one thread for the logic and gives the others the sockets and ciphers. It was not built: at 5 µs of our own for a request, that thread is full
+at 200,000 a second. There are always 16 shards, so that servers with different numbers of cores can follow each other, and a store never needs dividing again.
+
+**One file and one committing thread.** Sixteen files would mean sixteen times the syncs, and backups that are no one moment. The shards share what they learn of the disk's age, or a receipt would expose
+an old disk for only a sixteenth of its calls. They share each address's rations too.
+
+**The rendezvous's shards have locks.** A call changes its id, and so its shard, with its invite. That, and a full server's search for a spare room, take all sixteen.
+
+**The kernel sorts.** A filter of 17 instructions gives each thread two sockets, so no datagram crosses threads, and a flood of newcomers overflows only their own queue.
+
+**A thread is behind when a queue has not been empty for 50 ms.** It then drops whatever needs a signature checked. Judging by a datagram's age would shed everything on a machine that stalls.
+With 20 ms, a mere burst of 128 new calls was shed about once for each handshake.
+
+**A thread naps between turns.** We had guessed that ciphers would be the cost. In the first profile, 42% of a server and 39% of the load went to waking threads. Turns are now 1 ms apart.
+
+**Members ask less.** Two of a call's four deputies stay connected, and ping three servers every 12 s. A host's heartbeat goes to two servers, and to the third every 5 s or when an answer is late. By arithmetic,
+that takes 1.8 requests a second to 0.9, and five connections to three.
+
+**A Hello says whether it can wait.** A member with a quorum calls a silent server every 2 to 6 s, and the server welcomes 4,000 of those a second for each thread.
+
+## What failed
+
+The first load collapsed before the servers did, three times. On bare loopback a client repeats a request after 15 ms, so a process that fell behind repeated requests whose answers it had yet to read, until its one
+socket overflowed. Runs of 150,000 and 400,000 calls on three servers never finished opening. The load now has a round trip of 40 ms, and takes answers and timers in their order.
+
+The changes were not timed one by one.
