@@ -157,6 +157,8 @@ class Load {
     if (&member == &host) review_office(call, host);
     member.client.poll(loop_.now());
     member.timer.set(member.client.deadline());
+    // A ballot may also be refused in a poll, when the wait for a dead server ends.
+    if (host.client.office() == Office::kRefused) return host.timer.set(loop_.now());
     const auto is_connected = [](const auto& one) { return one->client.in_touch(); };
     if (call.stage == Stage::kOpening) {
       if (host.client.stored() == 0) return;
@@ -191,7 +193,7 @@ class Load {
         opening.access.push_back(Change::admit(suite_.member_id(identity_of(call, run).key)));
       client.open(std::move(opening));
     } else if (call.stage == Stage::kElecting) {
-      lost_ += call.stored - std::min(call.stored, host.read);
+      count_lost(call, host);
       call.stage = Stage::kLive;
       client.lead();
       call.unsaved.push_back(loop_.now());
@@ -318,8 +320,17 @@ class Load {
     stand(call);
   }
 
+  void count_lost(const Call& call, const Member& reader) {
+    if (reader.read >= call.stored) return;
+    lost_ += call.stored - reader.read;
+    const Client& client = reader.client;
+    fmt::print(stderr, "read {} of {} entries: office {}, base {}, standing {}, term {}. {}\n",
+               reader.read, call.stored, static_cast<int>(client.office()), client.base().position,
+               static_cast<int>(client.view().standing), call.term, explain(client.refusal()));
+  }
+
   void on_read_back(Call& call, const Member& reader) {
-    lost_ += call.stored - std::min(call.stored, reader.read);
+    count_lost(call, reader);
     end(call);
     read_next();
     if (--reading_ == 0) loop_.stop();

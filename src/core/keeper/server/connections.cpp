@@ -111,14 +111,13 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   ++context_.counters.handshakes;
   by_record_.emplace(shown->record, id);
   // A replayed Enter gives the same secrets again, so numbers go on from all that were ever used.
-  Connection connection{{id, from, source, *shown, holder},
-                        {suite, secrets.to_client, sealed_},
-                        std::move(opener),
-                        context_.now,
-                        false,
-                        orders_[0].insert(orders_[0].end(), id)};
-  return Heard{table_.emplace(id, std::move(connection)).first->second.visitor, request_ = {},
-               true};
+  const Connection connection{{id, from, source, *shown, holder},
+                              {suite, secrets.to_client, sealed_},
+                              opener,
+                              context_.now,
+                              false,
+                              orders_[0].insert(orders_[0].end(), id)};
+  return Heard{table_.emplace(id, connection).first->second.visitor, request_ = {}, true};
 }
 
 std::optional<Connections::Heard> Connections::on_request(const Address& from, const Header& header,

@@ -49,7 +49,7 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
     }
     renew_challenge();
     their_salt_ = header.connection;
-    opener_ = std::move(fresh);
+    opener_ = fresh;
     context_.runs.of[partner_] = message->run;
   }
   their_challenge_ = message->challenge;
