@@ -42,6 +42,27 @@ that takes 1.8 requests a second to 0.9, and five connections to three.
 
 **A Hello says whether it can wait.** A member with a quorum calls a silent server every 2 to 6 s, and the server welcomes 4,000 of those a second for each thread.
 
+## Runs
+
+Each is one run of `make bench-servers`, on a quiet virtual machine of 32 EPYC cores that also ran the load. Calls have two deputies, write every 10 s, and lose 1% of the keeper's datagrams each way.
+Times are medians and p99s in ms. The first two rows have no added round trip, and the others 40 ms. No server shed a write in any.
+
+| servers, threads | live calls | joins offered a second | a write waits | a join takes | joins over 2 s | cores of a server; of the load | MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, 4 | 40,000 | 30,000 | 4; 20 | 4; 6 | 0 | 3.2; 3.0 | 329 |
+| 1, 2 | 20,000 | 120,000 | 3; 19 | 461; 1,613 | 75% | 2.4; 8.4 | 190 |
+| 1, 16 | 400,000 | 30,000 | 143; 570 | 310; 1,874 | 32% | 15.9; 15.5 | 2,913 |
+| 3, 8 | 200,000, of a million stored | 5,000 | 655; 2,411 | | all | 5.7; 14.6 | 2,415 |
+| 3, 8 | 100,000 | 5,000 | 48; 67 | 87; 126 | 0 | 4.6; 10.8 | 837 |
+| with one dead | | | 49; 134 | 92; 735 | 0 | 5.3; 14.6 | |
+| as it returns | | | 58; 611 | 104; 1,538 | 0.6% | 4.2; 12.3 | |
+
+In the third and fourth rows the machine had no idle core, so they show its limit and not the servers'. The longest write there waited 18 s, and the fourth run was stopped before it had read anything back.
+**Three servers have not been run with 400,000 calls.** That needs a machine for each. The returning server answered after 5 s, and had 99% of its members after 29.
+
+**The last run's reading back counted 29 of 642,081 entries as lost, and that is not explained.** The load could take a ballot that was refused late for a finished read, and 29 is about the log of one of the busiest calls. That fault is
+mended, but smaller runs did not reproduce the count with it. The load now describes each call that lacks entries.
+
 ## What failed
 
 The first load collapsed before the servers did, three times. On bare loopback a client repeats a request after 15 ms, so a process that fell behind repeated requests whose answers it had yet to read, until its one
