@@ -62,3 +62,16 @@ Without fibre, a call of 60 showed 94% of its tiles and a talker of 170 kbit/s. 
 | **After the first 21, in a view that leaves cameras out anyway** | 272, 98% | 243, 89% |
 
 The delay's p99 is then 344 ms. Changes of parent in `no-fibre` ranged from 6 to 28 a peer-hour among seeds and variants, before and after alike. Fifty seconds into 13 calls they were 12.
+
+## On a fresh seed
+
+With all that was kept, on seed 9301:
+
+| | 12 | 25 | 60 | target |
+| --- | --- | --- | --- | --- |
+| `all-phones`, 47 calls: talker seen | 99.5% | 98.2% | **85.9%** | 98%, 97%, 95% |
+| `no-fibre`, 22 calls: talker's kbit/s | 1,121 | 318 | **138** | 900, 300, 200 |
+| The same: tiles | 100% | **96%** | 91% | 100%, 98%, 80% |
+
+Among phones the audio gap's p99 was 252 ms at a transfer, and **729** at a death, against 300 and 600. The three calls of 60 without fibre did not repeat the 243 and 256 kbit/s
+that two runs on the earlier seed gave, so that gain is uncertain.
