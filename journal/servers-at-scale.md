@@ -60,8 +60,8 @@ Times are medians and p99s in ms. The first two rows have no added round trip, a
 In the third and fourth rows the machine had no idle core, so they show its limit and not the servers'. The longest write there waited 18 s, and the fourth run was stopped before it had read anything back.
 **Three servers have not been run with 400,000 calls.** That needs a machine for each. The returning server answered after 5 s, and had 99% of its members after 29.
 
-**The last run's reading back counted 29 of 642,081 entries as lost, and that is not explained.** The load could take a ballot that was refused late for a finished read, and 29 is about the log of one of the busiest calls. That fault is
-mended, but smaller runs did not reproduce the count with it. The load now describes each call that lacks entries.
+The last run counted 29 of 642,081 entries as lost. The load could take a ballot that was refused late for a finished read, and 29 is about the log of one of the busiest calls. On overloaded servers
+that fault gave a false count of 22 in one run of two, and three runs after it was mended lost nothing. The load now describes each call that lacks entries.
 
 ## What failed
 

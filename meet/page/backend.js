@@ -48,7 +48,7 @@ const earlierName = () => history.state?.name ?? recall("localStorage", keyOfNam
  */
 function rememberPlace(view) {
   // A meeting that the server would not start has no link.
-  if (backend.startsMeeting && view.state === "refused" && !history.state) return history.replaceState(null, "", "/");
+  if (backend.startsMeeting && view.ended && !history.state) return history.replaceState(null, "", "/");
   // Until the call has let this tab in, "Join again" needs the link as it came, which may be a moderator's.
   if (location.hash && view.members.length === 0) return;
   if (location.href !== linkIn(view)) history.replaceState(history.state, "", linkIn(view));

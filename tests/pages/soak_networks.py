@@ -160,7 +160,8 @@ def test_a_page_needs_the_token_to_start_a_meeting_but_not_to_join(
         ada.join(call.server.url)
         wait_until(lambda: "operator's token" in ada.evaluate("document.body.innerText"),
                    "the refusal", LOADS_WITHIN_S)
-        assert ada.evaluate("location.hash === '' && !document.querySelector('#token').hidden")
+        assert ada.evaluate("[location.hash, document.querySelector('#token').hidden]") == [
+            "", False]
         ada.in_preview = "document.querySelector('#token').value = 'the-operators-token'"
         everyone_chats([call.enter(ada), call.enter(bo)])
 
