@@ -187,7 +187,7 @@ TEST(KeeperCouncil, AllOfTheHostsSmallerPartSayInTimeThatTheyAreDisconnected) {
     call.join_all(kSeven);
     call.run_for(3s);
     const std::string host = call.host();
-    const std::string fellow = kSeven[host == kSeven[seed % 7] ? (seed + 1) % 7 : seed % 7];
+    const std::string& fellow = kSeven[host == kSeven[seed % 7] ? (seed + 1) % 7 : seed % 7];
     call.partition({host, fellow}, 8s, false, true);
     call.run_for(6s);
     EXPECT_EQ(call.state(host), PeerState::kDisconnected) << seed;
@@ -203,7 +203,7 @@ TEST(KeeperCouncil, ButNotIfTheSplitHealsBeforeTheHostIsReplaced) {
     call.join_all(kSeven);
     call.run_for(3s);
     const std::string host = call.host();
-    const std::string fellow = kSeven[host == kSeven[6] ? 5 : 6];
+    const std::string& fellow = kSeven[host == kSeven[6] ? 5 : 6];
     call.partition({host, fellow}, 2500ms, false, true);
     for (int step = 0; step < 80; ++step) {
       call.run_for(100ms);
