@@ -356,6 +356,30 @@ def test_a_mute_binds_only_those_whom_it_has_reached() -> None:
     assert not verdict(sample_record(), "mute_holds", unheeded_mute(ADA, BO, CY)).broken
 
 
+@pytest.mark.parametrize("t, answer, broken", [
+    (12.5, {"event": "refused", "why": "only another moderator can lift this mute"}, False),
+    (13.5, {"event": "refused", "why": "only another moderator can lift this mute"}, True),
+    (12.5, {"event": "refused", "why": "not a moderator"}, True),
+    (12.9, {"event": "acked", "index": 8}, True)])
+def test_only_anothers_mute_binds_a_moderator(t: float, answer: Json, broken: bool) -> None:
+    asked = add(entry("request", 1, run=ADA, line={"do": "promote", "request": 1, "target": "bo"}),
+                entry("request", t, run=BO, line={"do": "unmute", "request": 1, "target": "bo"}),
+                entry("event", t + 0.1, run=BO, line={"request": 1, **answer}))
+    assert bool(verdict(sample_record(), "moderators_only", asked).broken) == broken
+
+
+def test_one_of_three_voters_may_wait_only_while_the_third_is_listed() -> None:
+    late = retime(14.1, event="acked", index=2)
+    third = add(
+        entry("started", 0, run=6, name="cy", seat=CY, max_children=3, state="new"),
+        event(0, 6, "stats", voter=True), entry("signal", 6, run=6, signal="KILL"),
+        entry("exited", 6, run=6, code=-9, stderr=""),
+        event(0, ADA, "applied", index=1, kind="join", **{"from": "cy"}))
+    dropped = add(event(6.5, ADA, "applied", index=2, kind="leave", **{"from": "cy"}))
+    assert not verdict(pair_record(), "outlives_its_fellow", late, third).broken
+    assert verdict(pair_record(), "outlives_its_fellow", late, third, dropped).broken
+
+
 def test_an_order_may_pass_a_kilobyte_of_chat() -> None:
     assert not verdict(sample_record(), "senders_order", overtaken("x" * 1000)).broken
 

@@ -25,9 +25,18 @@ def _left_behind(history: History, signal: str) -> Iterator[tuple[Run, Run, Span
             yield gone, rest[0], (gone.end, min(rest[0].stop, _next_start(history, gone.end)))
 
 
+def _third_seat_is_held(history: History, gone: Run, survivor: Run) -> bool:
+    """A dead voter of three keeps its seat until the call drops it."""
+    latest = {run.name: run for run in history.runs if run.start <= gone.end}
+    moves = {event["from"]: event["kind"] for event in survivor.printed("applied", gone.end)
+             if event["kind"] in ("join", "leave")}
+    return any(run.had_seat(gone.end) and moves.get(name) == "join"
+               for name, run in latest.items() if name not in (gone.name, survivor.name))
+
+
 def _without_second_disk(history: History) -> Iterator[tuple[Run, Span]]:
     for gone, survivor, span in _left_behind(history, "KILL"):
-        if gone.had_seat(gone.end):
+        if gone.had_seat(gone.end) and not _third_seat_is_held(history, gone, survivor):
             yield survivor, span
     for fault in history.entries["fault"]:
         pair = history.running(fault["t"])

@@ -128,8 +128,29 @@ def senders_order(history: History, tally: Tally) -> None:
                          f"{run} had {ack['request']} applied before its index {due}")
 
 
+def _muted_by_another(history: History, name: str) -> set[int]:
+    """The indexes after which another moderator's mute of that member stands."""
+    indexes, stands = set(), False
+    for index, event in sorted(history.log.items()):
+        if event["kind"] in ("mute", "unmute") and event["target"] == name:
+            stands = event["kind"] == "mute" and (stands or event["from"] != name)
+        if stands:
+            indexes.add(index)
+    return indexes
+
+
+def _own_unmute_is_wrong(history: History, run: Run, sent: float, answer: Json) -> bool:
+    bound = _muted_by_another(history, run.name)
+    if answer["event"] == "acked":
+        return answer["index"] - 1 in bound
+    if "only another moderator" not in answer["why"]:
+        return "moderator" in answer["why"]
+    known = max((event["index"] for event in run.printed("applied", sent)), default=0)
+    return not any(index >= known and history.log[index]["t"] <= answer["t"] for index in bound)
+
+
 def moderators_only(history: History, tally: Tally) -> None:
-    """Moderators alone give orders, and stay moderators across restarts."""
+    """Moderators alone give orders, also after restarts, and none lifts another's mute of it."""
     moderators = {history.runs[0].name} | {request.line["target"] for run in history.runs
                                            for request in run.asked("promote")}
     for run in history.runs:
@@ -137,6 +158,9 @@ def moderators_only(history: History, tally: Tally) -> None:
             for answer in request.answers:
                 wrong = ("moderator" in answer.get("why", "") if run.name in moderators
                          else answer["event"] == "acked")
+                if (run.name in moderators and request.line["do"] == "unmute"
+                        and request.line["target"] == run.name):
+                    wrong = _own_unmute_is_wrong(history, run, request.sent[0], answer)
                 tally.expect(not wrong, answer["t"], f"{run} got {answer} for {request.line}")
 
 
