@@ -61,7 +61,7 @@ In the third and fourth rows the machine had no idle core, so they show its limi
 **Three servers have not been run with 400,000 calls.** That needs a machine for each. The returning server answered after 5 s, and had 99% of its members after 29.
 
 The last run counted 29 of 642,081 entries as lost. The load could take a ballot that was refused late for a finished read, and 29 is about the log of one of the busiest calls. On overloaded servers
-that fault gave a false count of 22 in one run of two, and three runs after it was mended lost nothing. The load now describes each call that lacks entries.
+that fault gave false counts in three runs of five, each from a refused reader, and six runs after it was mended lost nothing. The load now describes each call that lacks entries.
 
 ## What failed
 

@@ -184,12 +184,15 @@ def test_the_operator_decides_who_starts_a_call_and_when_it_goes(call: Call, cou
     assert refused.returncode == 1 and "operator's token" in refused.stdout
     ada = call.network.spawn([PROGRAM, *start, "--token", " the-first-token"])
     wait_until(lambda: [one for one in records() if one["entries"] > 0], "the call to be stored")
-    assert records("--idle-days", 1, "--remove") == []
+    assert records("--idle-days", 1) == []
     ada.kill()
     ada.wait()
     server.kill()
     server.start()
-    assert len(records("--idle-days", 0, "--remove")) == 1
+    remove = ["records", "--state-dir", server.folder, "--idle-days", 0, "--remove"]
+    while "only just started" in (removal := run(*remove)).stderr:
+        time.sleep(1)
+    assert json.loads(removal.stdout)["removed"]
     assert records() == []
     refused = run(*start, "--token", "the-first-token")
     assert refused.returncode == 1 and "removed this call" in refused.stdout

@@ -42,6 +42,13 @@ TEST_F(Removal, ReachesEveryServerThroughRestartsAndOldDisks) {
   }
 }
 
+TEST_F(Removal, IsNotForAServerThatIsCutOff) {
+  EXPECT_TRUE(bed.server(0).server()->knows_what_is_idle(bed.now));
+  bed.set_cut(Bed::address_of(0), Bed::address_of(1));
+  bed.run_for(3s);
+  EXPECT_FALSE(bed.server(0).server()->knows_what_is_idle(bed.now));
+}
+
 TEST_F(Removal, LetsNobodyWriteOrBeginTheCallAgain) {
   bed.server(0).server()->remove(bed.now, listing(0).record);
   bed.run_for(2s);

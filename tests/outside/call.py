@@ -163,5 +163,6 @@ class Call:
         member.process.signal(signal.SIGSTOP)
         await asyncio.sleep(0.01)
         shutil.rmtree(folder.with_suffix(f".{state}"), ignore_errors=True)
-        shutil.copytree(folder, folder.with_suffix(f".{state}"))
+        shutil.copytree(folder, folder.with_suffix(f".{state}"),
+                        ignore=shutil.ignore_patterns("*.socket"))
         member.process.signal(signal.SIGCONT)

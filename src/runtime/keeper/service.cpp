@@ -121,26 +121,50 @@ void Service::handle(const ServerThread::Arrival& arrival) {
                                  arrival.pace);
 }
 
+void Service::await_sync(const std::array<uint64_t, kShards>& batches) {
+  for (const Time patience = boot_time() + 1min; boot_time() < patience;) {
+    std::atomic<bool> is_synced = true;
+    threads_.for_each_shard([&](size_t shard) {
+      if (!shards_[shard]->server().has_synced(batches[shard])) is_synced = false;
+    });
+    if (is_synced) return;
+    std::this_thread::sleep_for(2ms);
+  }
+  throw std::runtime_error(
+      "the server cannot write. Some further calls may be removed once it can");
+}
+
 void Service::list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell) {
   // So few that live calls hardly wait.
   constexpr size_t kAtOnce = 64;
   if (status().condition != Condition::kServing)
     throw std::runtime_error("the server has yet to catch up with the others");
+  // It sees its partners' writes, but not who is connected to them.
+  if (removes && has_partners_ && idle == 0s)
+    throw std::runtime_error(
+        "one of three servers removes only calls that have been idle for a day");
   std::vector<std::optional<RecordId>> cursors(kShards, RecordId{});
   while (std::ranges::any_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) {
     std::array<std::vector<Listing>, kShards> found;
+    std::array<uint64_t, kShards> batches{};
     threads_.for_each_shard([&](size_t index) {
       Shard& shard = *shards_[index];
       std::optional<RecordId>& cursor = cursors[index];
+      if (removes && !shard.server().knows_what_is_idle(shard.now())) {
+        throw std::runtime_error(
+            "the server has only just started, or is out of touch with another, so it cannot tell "
+            "which calls are idle");
+      }
       for (size_t n = 0; n < kAtOnce && cursor; ++n) {
         const std::optional<Listing> next = shard.server().listing_after(shard.now(), *cursor);
         cursor = next ? std::optional(next->record) : std::nullopt;
         if (!next || next->is_removed || next->idle < idle) continue;
         if (next->is_in_use && (removes || idle > 0s)) continue;
-        if (removes) shard.server().remove(shard.now(), next->record);
+        if (removes) batches[index] = shard.server().remove(shard.now(), next->record);
         found[index].push_back(*next);
       }
     });
+    await_sync(batches);
     for (const std::vector<Listing>& some : found) {
       if (!std::ranges::all_of(some, tell)) return;
     }

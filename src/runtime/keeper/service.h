@@ -51,6 +51,7 @@ class Service {
 
   ServerConfig config_for(const ServiceOptions& options);
   void stop();
+  void await_sync(const std::array<uint64_t, kShards>& batches);
   void purge();
   void review_room();
   void review_condition();

@@ -64,7 +64,11 @@ void ServerProcesses::schedule(Server& server, const scenario::Outage& outage) {
     agenda_.at(outage.from - scenario::kOldDiskAge, [&server, copy] {
       if (server.process) server.process->signal(SIGSTOP);
       fs::remove_all(copy);
-      if (fs::exists(server.folder)) fs::copy(server.folder, copy, fs::copy_options::recursive);
+      std::error_code missing;
+      for (const fs::directory_entry& file : fs::directory_iterator(server.folder, missing)) {
+        fs::create_directories(copy);
+        if (file.is_regular_file()) fs::copy(file, copy);
+      }
       if (server.process) server.process->signal(SIGCONT);
     });
   }

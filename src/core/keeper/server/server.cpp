@@ -10,6 +10,8 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kVouchAfter = 2s;
+constexpr Duration kHostsReturnWithin = 7s;
+constexpr RowId kRowsUnderWay = 512;
 // While the disk is this far behind, requests are dropped. Clients send them again.
 constexpr size_t kMostUnwrittenBytes = 16'000'000;
 constexpr size_t kMostHeldReplies = 65'536;
@@ -88,6 +90,16 @@ class Server::Parts {
     if (const uint32_t days = context.config.limits.chat_days; days > 0)
       context.records.expire(days, context.now, alarm);
     journal.poll(context.now, alarm);
+  }
+
+  bool knows_what_is_idle(Time now) {
+    const auto is_followed = [&](Partner& partner) {
+      const auto& [copied, seen] = journal.meta().partners[partner.link().partner()];
+      return now - partner.link().heard_at() < kVouchAfter && partner.serves() &&
+             copied.run == seen.run && copied.row + kRowsUnderWay >= seen.row;
+    };
+    return now - context.started >= kHostsReturnWithin &&
+           std::ranges::all_of(partners_, is_followed);
   }
 
   ServerContext context;
@@ -295,9 +307,15 @@ std::optional<Listing> Server::listing_after(Time now, const RecordId& record) {
                  head.promises.promised == kLastReign};
 }
 
-void Server::remove(Time now, const RecordId& record) {
-  if (Record* found = parts_->context.records.find(record, now)) found->remove();
+uint64_t Server::remove(Time now, const RecordId& record) {
+  Record* found = parts_->context.records.find(record, now);
+  if (found) found->remove();
+  return found ? found->batch() : 0;
 }
+
+bool Server::has_synced(uint64_t batch) const { return parts_->journal.durable_batch() >= batch; }
+
+bool Server::knows_what_is_idle(Time now) const { return parts_->knows_what_is_idle(now); }
 
 Condition Server::condition() const { return parts_->condition(); }
 

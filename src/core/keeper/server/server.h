@@ -120,8 +120,12 @@ class Server {
 
   // The next record by its id.
   std::optional<Listing> listing_after(Time now, const RecordId& record);
-  // For good, and at the other servers too.
-  void remove(Time now, const RecordId& record);
+  // For good, and at the other servers too. Gives the batch that must be synced before that is
+  // said.
+  uint64_t remove(Time now, const RecordId& record);
+  bool has_synced(uint64_t batch) const;
+  // A server that has just started, or is cut off, would take live calls for idle ones.
+  bool knows_what_is_idle(Time now) const;
 
   Condition condition() const;
   Counters counters() const;
