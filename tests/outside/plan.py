@@ -246,7 +246,7 @@ def failing_disk_plan(seed: int, size: int) -> Plan:
     """One disk, or those of most voters, hang or are full. Or one hangs as its owner leaves."""
     draw = random.Random(f"{seed}/{size}")
     steps = [Step(f"{whose}_{how}", role, 0.5, draw.uniform(7, 11))
-             for whose in ("disk", "most_disks")[size < 3:] for how in ("hung", "full")
+             for whose in ("disk", "most_disks") for how in ("hung", "full")
              for role in ("host", "voter")]
     steps += [Step("leave_hung", role, 0.5, draw.choice((0.1, 1.2, 6)))
               for role in ("host", "voter")]

@@ -96,7 +96,8 @@ class Steps:
         voters = [each for each in self._call.draw.sample(everyone, len(everyone))
                   if stats[each.name].get("voter")]
         voters.sort(key=lambda each: (each is not member, each.seat < SPEAKERS))
-        return voters[:(len(voters) + 1) // 2]
+        seats = 3 if len(voters) == 2 else len(voters)  # The keeper has a pair's third.
+        return voters[:(seats + 1) // 2]
 
     async def _kill_majority(self, member: Member, step: Step) -> None:
         lost = await self._majority_with(member)

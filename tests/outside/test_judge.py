@@ -380,6 +380,17 @@ def test_one_of_three_voters_may_wait_only_while_the_third_is_listed() -> None:
     assert verdict(pair_record(), "outlives_its_fellow", late, third, dropped).broken
 
 
+@pytest.mark.parametrize("kind, settled, broken", [
+    ("divide_in", 8, False), ("divide_in", 10, True),
+    ("divide_out", 8, True), ("divide", 8, True)])
+def test_only_a_part_that_is_heard_may_learn_what_the_majority_settled(
+        kind: str, settled: float, broken: bool) -> None:
+    tally = verdict(divided_record(), "minority_settles_nothing", retime(9, event="acked"),
+                    change({"kind": kind}, kind="divide"),
+                    add(event(settled, BO, "applied", index=1, kind="chat", text="held")))
+    assert bool(tally.broken) == broken
+
+
 def test_an_order_may_pass_a_kilobyte_of_chat() -> None:
     assert not verdict(sample_record(), "senders_order", overtaken("x" * 1000)).broken
 

@@ -27,11 +27,12 @@ def _left_behind(history: History, signal: str) -> Iterator[tuple[Run, Run, Span
 
 def _third_seat_is_held(history: History, gone: Run, survivor: Run) -> bool:
     """A dead voter of three keeps its seat until the call drops it."""
-    latest = {run.name: run for run in history.runs if run.start <= gone.end}
-    moves = {event["from"]: event["kind"] for event in survivor.printed("applied", gone.end)
-             if event["kind"] in ("join", "leave")}
-    return any(run.had_seat(gone.end) and moves.get(name) == "join"
-               for name, run in latest.items() if name not in (gone.name, survivor.name))
+    latest = {run.seat: run for run in history.runs if run.start <= gone.end}
+    moves = {event.get("target", event["from"]): event["kind"]
+             for _, event in sorted(history.log.items())
+             if event["kind"] in ("join", "leave", "kick") and event["t"] <= gone.end}
+    return any(run.signal == "KILL" and run.had_seat(gone.end) and moves.get(run.name) == "join"
+               for run in latest.values() if run not in (gone, survivor))
 
 
 def _without_second_disk(history: History) -> Iterator[tuple[Run, Span]]:

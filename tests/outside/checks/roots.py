@@ -25,6 +25,7 @@ class Part(NamedTuple):
     span: Span
     has_majority: bool
     overhears: bool = False  # The other part's packets still reach it.
+    is_heard: bool = False  # Its own still reach the other part.
 
     def can_be_a_tree(self) -> bool:
         return 0 < len(self.runs) - 1 <= sum(run.max_children for run in self.runs)
@@ -42,7 +43,8 @@ def _parts(history: History) -> Iterator[Part]:
             rest = [run for run in everyone if run not in struck]
             for runs in (rest, struck) if kind in DIVIDES else (rest,):
                 yield Part(runs, span, 2 * sum(run.name in voters for run in runs) > len(voters),
-                           overhears=kind == ("divide_out" if runs is struck else "divide_in"))
+                           overhears=kind == ("divide_out" if runs is struck else "divide_in"),
+                           is_heard=kind == ("divide_in" if runs is struck else "divide_out"))
 
 
 def _lasting_root(run: Run, t: float) -> str | None:
@@ -153,11 +155,22 @@ def minority_says_so(history: History, tally: Tally) -> None:
                                  f"{run} had no majority, and did not say so for")
 
 
+def _first_applied(runs: list[Run], until: float) -> dict[str, float]:
+    """When any of them first applied each line."""
+    lines = [(event["t"], event["text"]) for run in runs
+             for event in run.printed("applied", until) if "text" in event]
+    return {text: t for t, text in sorted(lines, reverse=True)}
+
+
 def minority_settles_nothing(history: History, tally: Tally) -> None:
-    """Without a majority, nothing new is acknowledged or applied, and nobody becomes host."""
+    """Without a majority, nothing new is acknowledged or applied, and nobody becomes host.
+
+    A deaf part is still heard, and may read from the keeper that the majority has settled its line.
+    """
     for part in _parts(history):
         start, end = part.span[0] + SIGNAL_S, part.span[1] - SIGNAL_S
-        applied = {event.get("text") for run in part.runs for event in run.printed("applied", end)}
+        rest = [run for run in history.running(start) if part.is_heard and run not in part.runs]
+        applied, elsewhere = _first_applied(part.runs, end), _first_applied(rest, end)
         for run in part.runs if not part.has_majority else ():
             hosts = [each for each in run.printed("host", end) if each["t"] > start + IN_FLIGHT_S]
             if part.overhears:
@@ -166,8 +179,10 @@ def minority_settles_nothing(history: History, tally: Tally) -> None:
             tally.expect(not hosts, start, f"{run} had no majority, and printed {hosts[:1]}")
             for request in run.asked(*ORDERED):
                 if start < request.sent[0] < end:
-                    acked = request.fate == "acked" and request.answers[0]["t"] < end
-                    tally.expect(not acked and request.line.get("text", "") not in applied,
+                    text = request.line.get("text", "")
+                    due = elsewhere.get(text, part.span[1]) - SIGNAL_S
+                    acked = request.fate == "acked" and request.answers[0]["t"] < due
+                    tally.expect(not acked and applied.get(text, due) >= due,
                                  request.sent[0], f"{run} settled {request.line['request']}")
 
 
