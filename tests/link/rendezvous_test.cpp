@@ -280,48 +280,11 @@ TEST_F(Rendezvous, AFullServerRefusesNewCallsAndKeepsThoseItHas) {
   EXPECT_TRUE(ask(2, {.call = {kMaxCalls}, .seeking = true}).full);
 }
 
-class VisitedRendezvous : public Rendezvous {
- protected:
-  Reply visit(uint8_t call, uint8_t who) {
-    Warrant warrant = holding(who);
-    warrant.wish = Warrant::Wish::kVisit;
-    return enrol(who, {.call = {call}, .seeking = true, .warrant = warrant});
-  }
-};
-
-TEST_F(VisitedRendezvous, HoldsAllItsCallsThoughVisitorsHaveTakenEveryRoomThatTheyMay) {
-  for (uint8_t who = 10; who < 200; ++who) visit(0, who);
-  ASSERT_TRUE(visit(0, 200).full);
-  for (uint8_t call = 100; call < 100 + kMaxCalls; ++call)
-    EXPECT_FALSE(enrol(1, {.call = {call}, .anchor = true}).full);
-}
-
-// Sixty stand for all other askers, so that the count for each call decides.
-TEST_F(VisitedRendezvous, HasRoomForAnEnquiryBesideTheWordsOfEveryPair) {
-  uint8_t who = 10;
-  for (uint8_t call = 0; call < kMaxCalls; ++call) enrol(1, {.call = {call}, .anchor = true});
-  for (int other = 0; other < 60; ++other) visit(0, who++);
-  for (uint8_t call = 0; call < kMaxCalls; ++call) {
-    for (int visitor = 0; visitor < 3; ++visitor) EXPECT_FALSE(visit(call, who++).full);
-  }
-}
-
-TEST_F(VisitedRendezvous, VisitorsAreListedAndTakeNoCallsPlace) {
-  for (uint8_t call = 0; call < 3 * kMaxCalls; ++call) EXPECT_FALSE(visit(call, 10 + call).full);
-  EXPECT_EQ(ask(2, {.call = {0}, .seeking = true, .warrant = holding(2)}).count, 1);
-  EXPECT_EQ(server.counters().calls, 0);
-  for (uint8_t call = 100; call < 100 + kMaxCalls; ++call)
-    EXPECT_FALSE(enrol(1, {.call = {call}, .anchor = true}).full);
-
-  EXPECT_TRUE(enrol(1, {.call = {0}, .anchor = true}).full);
-  EXPECT_TRUE(visit(0, 10).full);
-  EXPECT_FALSE(visit(100, 50).full);
-  for (uint8_t who = 51; who < 200; ++who) visit(100, who);
-  EXPECT_TRUE(visit(100, 200).full);
-  now += kAnchorLifetime;
-  server.forget_ended_calls(now);
-  EXPECT_EQ(server.counters().calls, 0);
-  EXPECT_FALSE(visit(0, 200).full);
+TEST_F(Rendezvous, GivesAPlaceForAWishThatOnlyAnEarlierReleaseHas) {
+  Warrant warrant = holding(1);
+  warrant.wish = Warrant::Wish{3};
+  enrol(1, {.seeking = true, .warrant = warrant});
+  EXPECT_EQ(ask(2, {.seeking = true, .warrant = holding(2)}).count, 1);
 }
 
 TEST_F(Rendezvous, ServesTheLongerRequestsOfTheFirstRelease) {

@@ -44,8 +44,7 @@ struct Destination {
 // Requests under one key are listed together, in a room that only its holders can enter or see
 // into. Earlier releases show no key, and share a room that anyone can enter.
 struct Warrant {
-  // A visitor asks whether the call goes on. It gets a place too, which holds none for the call.
-  enum class Wish : uint8_t { kPlace, kIntroductionOnly, kWithdrawal, kVisit };
+  enum class Wish : uint8_t { kPlace, kIntroductionOnly, kWithdrawal };
 
   PublicKey key{};
   // Only a renewal of a place does without these two.

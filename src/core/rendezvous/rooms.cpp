@@ -11,10 +11,6 @@ constexpr size_t kMovesRemembered = 16'384;
 constexpr size_t kMovesFollowed = 16;
 // A call has a second room just after a kick, or while someone calls with an earlier invite.
 constexpr size_t kRoomsForEachCall = 2;
-// Each in a room of its own: the words of a pair, and one who asks whether the call goes on.
-constexpr size_t kVisitorsForEachCall = 3;
-// Beyond those, so that even the smallest server can be asked whether a call goes on.
-constexpr size_t kRoomsForVisitors = 64;
 
 }  // namespace
 
@@ -29,16 +25,14 @@ Rooms::Hold::~Hold() {
 void Rooms::Hold::widen_for(const Request& request) {
   const size_t most = rooms_.max_calls_;
   has_all_calls_ = rooms_.calls_held_ >= most;
-  has_all_rooms_ = rooms_.own_rooms_ >= kRoomsForEachCall * most;
-  has_all_visitors_ = rooms_.visitors_rooms_ >= kVisitorsForEachCall * most + kRoomsForVisitors;
+  has_all_rooms_ = rooms_.open_rooms_ >= kRoomsForEachCall * most;
   const bool moves = request.warrant && request.warrant->destination;
   if (!moves && !has_all_calls_ && !has_all_rooms_) return;
 
   Shard& own = rooms_.shards_[first_];
   const bool has_room = rooms_.find(request.call, key_of(request)) != nullptr;
-  const bool may_be_owed_room =
-      (!has_room || is_visit(request)) &&
-      (own.moved_to.contains(request.call) || (has_all_rooms_ && own.calls.contains(request.call)));
+  const bool may_be_owed_room = !has_room && (own.moved_to.contains(request.call) ||
+                                              (has_all_rooms_ && own.calls.contains(request.call)));
   if (!(moves ? has_room : may_be_owed_room)) return;
   own.mutex.unlock();
   for (Shard& shard : rooms_.shards_) shard.mutex.lock();
@@ -47,12 +41,11 @@ void Rooms::Hold::widen_for(const Request& request) {
 }
 
 bool Rooms::Hold::is_full_for(const Request& request) const {
-  return has_all_rooms_ || (is_visit(request) && has_all_visitors_) ||
-         (has_all_calls_ && !rooms_.is_held(request.call));
+  return has_all_rooms_ || (has_all_calls_ && !rooms_.is_held(request.call));
 }
 
 Room* Rooms::Hold::room_to_take_over(const Request& request) const {
-  if (!has_all_rooms_ || is_visit(request) || !rooms_.is_held(request.call)) return nullptr;
+  if (!has_all_rooms_ || !rooms_.is_held(request.call)) return nullptr;
   Room* oldest = nullptr;
   for (const Shard& shard : rooms_.shards_) {
     if (shard.waiting.empty()) continue;
@@ -83,7 +76,7 @@ Room* Rooms::find(const CallId& call, const RoomKey& key) {
 
 bool Rooms::is_held(CallId id) {
   for (size_t moves = 0; moves <= kMovesFollowed; ++moves) {
-    if (const Call* call = find_call(id); call != nullptr && call->own_rooms > 0) return true;
+    if (find_call(id) != nullptr) return true;
     const Shard& shard = shard_of(id);
     const auto move = shard.moved_to.find(id);
     if (move == shard.moved_to.end()) break;
@@ -94,14 +87,14 @@ bool Rooms::is_held(CallId id) {
 
 Room& Rooms::open(const Request& request, bool waits) {
   Shard& shard = shard_of(request.call);
-  Room& room = shard.rooms.emplace_back(Room{request.call, key_of(request), is_visit(request)});
+  Room& room = shard.rooms.emplace_back(Room{request.call, key_of(request)});
   room.age = std::prev(shard.rooms.end());
   if (waits) room.turn = shard.waiting.insert(shard.waiting.end(), &room);
   Call& call = shard.calls[request.call];
   if (!call.rooms.empty()) shard.later_rooms.emplace(std::pair(room.call, room.key), &room);
   room.place = call.rooms.insert(call.rooms.end(), &room);
-  ++(room.is_visitors ? visitors_rooms_ : own_rooms_);
-  if (!room.is_visitors && call.own_rooms++ == 0) ++calls_held_;
+  ++open_rooms_;
+  if (call.rooms.size() == 1) ++calls_held_;
   shard.refused.erase(request.call);
   return room;
 }
@@ -115,9 +108,11 @@ void Rooms::close(Room& room) {
   Shard& shard = shard_of(room.call);
   Call& call = shard.calls[room.call];
   call.rooms.erase(room.place);
-  --(room.is_visitors ? visitors_rooms_ : own_rooms_);
-  if (!room.is_visitors && --call.own_rooms == 0) --calls_held_;
-  if (call.rooms.empty()) shard.calls.erase(room.call);
+  --open_rooms_;
+  if (call.rooms.empty()) {
+    --calls_held_;
+    shard.calls.erase(room.call);
+  }
   shard.later_rooms.erase({room.call, room.key});
   shard.rooms.erase(room.age);
 }

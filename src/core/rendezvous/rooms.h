@@ -40,7 +40,6 @@ using RoomKey = std::optional<PublicKey>;
 struct Room {
   CallId call{};
   RoomKey key;
-  bool is_visitors = false;
   std::list<Room>::iterator age;                   // among its shard's
   std::list<Room*>::iterator place;                // among its call's
   std::optional<std::list<Room*>::iterator> turn;  // among those that never had an anchor
@@ -53,7 +52,6 @@ struct Room {
 
 struct Call {
   std::list<Room*> rooms;  // oldest first
-  size_t own_rooms = 0;    // those that are no visitor's
   RateLimit crossings;     // from one room to another
 };
 
@@ -64,8 +62,6 @@ inline RoomKey key_of(const Request& request) {
 inline Warrant::Wish wish_of(const Request& request) {
   return request.warrant ? request.warrant->wish : Warrant::Wish::kPlace;
 }
-
-inline bool is_visit(const Request& request) { return wish_of(request) == Warrant::Wish::kVisit; }
 
 // Whatever concerns a call needs a Hold on its shard.
 class Rooms {
@@ -93,7 +89,6 @@ class Rooms {
     // As they were when it was decided which shards to take.
     bool has_all_calls_ = false;
     bool has_all_rooms_ = false;
-    bool has_all_visitors_ = false;
   };
 
   Rooms(size_t shards, size_t max_calls, uint64_t seed);
@@ -132,9 +127,8 @@ class Rooms {
 
   size_t max_calls_;
   std::deque<Shard> shards_;
-  std::atomic<size_t> calls_held_ = 0;  // those that have a room of their own
-  std::atomic<size_t> own_rooms_ = 0;
-  std::atomic<size_t> visitors_rooms_ = 0;
+  std::atomic<size_t> calls_held_ = 0;
+  std::atomic<size_t> open_rooms_ = 0;
 };
 
 }  // namespace lanternhall::rendezvous

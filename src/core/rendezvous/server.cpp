@@ -42,8 +42,10 @@ struct Addressee {
   }
 };
 
+// So does any wish that this release does not know.
 bool wants_place(const Request& request) {
-  return wish_of(request) == Warrant::Wish::kPlace || is_visit(request);
+  return wish_of(request) != Warrant::Wish::kIntroductionOnly &&
+         wish_of(request) != Warrant::Wish::kWithdrawal;
 }
 
 bool only_looks(const Request& request) { return key_of(request) == PublicKey{}; }
@@ -205,18 +207,17 @@ class RendezvousServer::Desk {
       list(*room, now, request, (calls || overdue) && (is_member || !room->key), reply);
     if (Call* call = rooms_.find_call(request.call))
       list_other_rooms(*call, now, request, calls && reply.proven, reply);
-    // An empty list shows a visitor nothing while the call itself would be refused.
-    const bool lacks_room = (room == nullptr || is_visit(request)) && hold.is_full_for(request);
+    const bool lacks_room = room == nullptr && hold.is_full_for(request);
     Room* const taken_over = lacks_room ? hold.room_to_take_over(request) : nullptr;
     reply.full = lacks_room && taken_over == nullptr;
     send(from, reply, reply.proven ? kMaxBytes : std::min(request_bytes, kMaxBytes));
     if (!reply.proven || !wants_place(request)) return;
     if (reply.full) {
-      if (!is_visit(request) && rooms_.note_refusal(request.call)) ++counters_.refused_full;
+      if (rooms_.note_refusal(request.call)) ++counters_.refused_full;
       return;
     }
     if (taken_over != nullptr) rooms_.close(*taken_over);
-    Room& place = room != nullptr ? *room : rooms_.open(request, !is_visit(request));
+    Room& place = room != nullptr ? *room : rooms_.open(request, true);
     Slot& slot = own != nullptr ? *own : slot_for(place, now, from, request);
     store(place, slot, now, from, request);
     if (own != nullptr) return;
@@ -368,7 +369,7 @@ class RendezvousServer::Desk {
   void withdraw(const Rooms::Hold& hold, Room& room, Time now, const Address& from,
                 const Request& request) {
     const std::optional<Destination>& to = request.warrant->destination;
-    const bool opens = to && !room.is_visitors && rooms_.find(to->call, to->key) == nullptr;
+    const bool opens = to && rooms_.find(to->call, to->key) == nullptr;
     Slot* const own = own_slot(&room, now, from, request);
     if (own == nullptr && room.kept_for != std::pair(from, request.token)) return;
     const std::unique_ptr<Claim> claim = own != nullptr ? std::move(own->claim) : nullptr;
@@ -386,7 +387,7 @@ class RendezvousServer::Desk {
       if (gives_way) return rooms_.close(room);
     }
     const auto is_live = [now](const Slot& slot) { return slot.expires > now; };
-    if (std::ranges::none_of(room.slots, is_live) && rooms_.find_call(room.call)->own_rooms > 1)
+    if (std::ranges::none_of(room.slots, is_live) && rooms_.find_call(room.call)->rooms.size() > 1)
       rooms_.close(room);
   }
 
