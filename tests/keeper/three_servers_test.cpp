@@ -79,6 +79,22 @@ TEST_F(ThreeServers, AHostReadsExactlyTheLogThatItBuildsOn) {
   EXPECT_EQ(bo.last(), bo.client.base().position);
 }
 
+TEST_F(ThreeServers, AReaderAsksForNoMoreThanItsDownlinkLetsThrough) {
+  for (int line = 0; line < 100; ++line) ada.append(std::string(800, '.'));
+  ASSERT_TRUE(ada.say("last"));
+  Member& bo = bed.add(2);
+  std::map<Time, int> bursts;
+  int dropped = 0;
+  bed.tap = [&](const Address& /*from*/, const Address& to, const Bytes& datagram) {
+    const bool overflows = to == bo.address && datagram.size() > 800 && ++bursts[bed.now] > 4;
+    dropped += overflows ? 1 : 0;
+    return !overflows;
+  };
+  ASSERT_TRUE(bo.read());
+  EXPECT_EQ(bo.texts(), ada.texts());
+  EXPECT_LT(dropped, 100);
+}
+
 TEST_F(ThreeServers, EachDiskMayBeLostInTurn) {
   for (size_t server = 0; server < 3; ++server) {
     bed.restart(server, server == 1 ? backup : kLongAgo);

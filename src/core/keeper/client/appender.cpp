@@ -244,6 +244,9 @@ void Appender::serve(Connection& server, Alarm& alarm) {
 
   // What is unanswered goes again with what is new, if they fit together.
   uint64_t after = send_items(server, held);
+  // The whole call waits for a reign's first write.
+  if (!following.state && following.told_of == 0 && !opens(certificate_.purpose))
+    send_items(server, held);
   if (is_fresh) after = std::max(after, following.sent);
   for (size_t n = 1; follows && n < kWindow && after < last_index(); ++n)
     after = send_items(server, after);

@@ -6,6 +6,9 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr size_t kMostEarlyPages = 64;
+// The end of an answer may overtake its pages, and to ask at once would bring those again.
+constexpr Duration kReordering = 10ms;
+constexpr Duration kLongestBurst = 50ms;
 
 }  // namespace
 
@@ -42,13 +45,26 @@ Connection* LogReader::choose_source() const {
   return able[failures_ % able.size()];
 }
 
+// Pages come in one burst, behind which this member's audio waits, or with which it is dropped.
+void LogReader::fit_pages_to_downlink() {
+  const Burst burst = std::exchange(burst_, {});
+  if (burst.pages == 0) return;
+  const int64_t in_time = burst.pages * kLongestBurst / (burst.last - burst.first + 1ms);
+  const int64_t whole = burst.pages >= pages_       ? 2 * int64_t{pages_}
+                        : 2 * burst.pages <= pages_ ? burst.pages
+                                                    : pages_;
+  pages_ = static_cast<uint8_t>(std::clamp<int64_t>(std::min(in_time, whole), 2, Read::kMostPages));
+}
+
 void LogReader::poll(Alarm& alarm) {
   if (done_) return;
   if (retry_.due <= context_.now) {
     if (awaits_answer_ && retry_.tries > 1) ++failures_;
     Connection* source = choose_source();
     if (!source) return;
-    source->send(Read{++attempt_, after_, cursor_, target_, context_.config.reads_whole_log});
+    fit_pages_to_downlink();
+    source->send(
+        Read{++attempt_, after_, cursor_, target_, context_.config.reads_whole_log, pages_});
     awaits_answer_ = true;
     // A repeat may bring many pages again, so none is sent early.
     retry_.tries = std::max(retry_.tries, 1);
@@ -61,6 +77,7 @@ void LogReader::poll(Alarm& alarm) {
 void LogReader::on_page(const Connection& from, Page page) {
   const std::optional<Secret> key = from.log_key();
   if (done_ || !key || page.attempt < first_attempt_ || page.attempt > attempt_) return;
+  burst_ = {burst_.pages + 1, std::min(burst_.first, context_.now), context_.now};
   if (!cursor_) {
     cursor_ = page.start;
     snapshot_at_ = page.snapshot_at;
@@ -78,6 +95,7 @@ void LogReader::on_page(const Connection& from, Page page) {
     }
     retry_ = {context_.now + 2 * from.round_trip() + 15ms};
   }
+  if (!awaits_answer_) retry_ = {burst_.pages >= pages_ ? kLongAgo : context_.now + kReordering};
   std::erase_if(early_, [this](const auto& early) { return early.first.index < cursor_->index; });
   done_ = cursor_ == target_ && snapshot_at_ == 0;
   if (!done_ && target_ && cursor_->index >= target_->index) start_again();
@@ -138,7 +156,7 @@ void LogReader::on_end(const Report& report, const ReadEnd& end) {
     return;
   }
   done_ = is_at_its_end;
-  retry_ = {};
+  retry_ = {burst_.pages >= pages_ ? kLongAgo : context_.now + kReordering};
 }
 
 }  // namespace lanternhall::keeper

@@ -32,6 +32,7 @@ class LogReader {
   };
 
   void start_again();
+  void fit_pages_to_downlink();
   Connection* choose_source() const;
   void take(const Secret& key, const Stamped& stamped);
   void give(const LogEnd& end, ByteView body);
@@ -48,6 +49,13 @@ class LogReader {
   uint32_t first_attempt_ = attempt_ + 1;  // of those whose pages are still of use
   size_t failures_ = 0;
   size_t denials_ = 0;
+  uint8_t pages_ = Read{}.pages;  // asked for at a time
+  struct Burst {
+    int64_t pages = 0;
+    Time first = kNever;
+    Time last = kLongAgo;
+  };
+  Burst burst_;  // since the last request
   Retry retry_;
   bool awaits_answer_ = false;
 

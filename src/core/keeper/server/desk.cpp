@@ -1,11 +1,6 @@
 #include "core/keeper/server/desk.h"
 
 namespace lanternhall::keeper {
-namespace {
-
-constexpr size_t kPagesPerRead = 16;
-
-}  // namespace
 
 void Desk::examine_receipt(const Visitor& visitor) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
@@ -135,7 +130,7 @@ void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, 
   }
   page.previous = page.start;
   const Position withheld = record->withheld_from(visitor.holder.member, context_.now);
-  for (std::vector<Stamped>& items : chain.pages(last, page.start.index, kPagesPerRead, withheld)) {
+  for (std::vector<Stamped>& items : chain.pages(last, page.start.index, read.pages, withheld)) {
     page.items = std::move(items);
     connections_.send_after(record->batch(), visitor.id, page);
     ++context_.counters.pages_read;

@@ -242,7 +242,9 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
       decide(bid, *visitor, refusal);
       has_voted |= bid.refusal == Refusal::kNone;
       record = context_.records.find(id, context_.now);
-      if (visitor != asker) desk_.report(*visitor, record, 0, verdict_on(bid, *visitor, record));
+      // A call without a host waits for this, and its candidate would ask again only a trip later.
+      for (int copies = visitor == asker ? 0 : 2; copies > 0; --copies)
+        desk_.report(*visitor, record, 0, verdict_on(bid, *visitor, record));
     }
     bid.waits = false;
     contest.probing.reset();

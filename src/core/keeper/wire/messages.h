@@ -137,14 +137,18 @@ struct Append {
 };
 
 struct Read {
+  static constexpr uint8_t kMostPages = 64;
+
   uint32_t attempt = 0;
   Position after = 0;
   std::optional<Link> from;     // once a page has come, in place of `after`
   std::optional<Link> through;  // in place of the server's tip
   bool whole = false;           // an empty reader wants every entry that there is, not the snapshot
+  uint8_t pages = 16;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.attempt, self.after, self.from, self.through, self.whole);
+    codec(self.attempt, self.after, self.from, self.through, self.whole, self.pages);
+    codec.require(self.pages > 0 && self.pages <= kMostPages);
   }
 };
 
