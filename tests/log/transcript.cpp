@@ -91,6 +91,8 @@ std::string spell(ByteView message) {
       return "signed line";
     case MessageType::kWitness:
       return "witness";
+    case MessageType::kDeferral:
+      return "deferral";
     case MessageType::kLinesHeld:
       return "lines held";
     case MessageType::kUnmuted:

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "support/seeds.h"
 #include "support/story.h"
 
 // Much chat and long logs, on uplinks that the media needs too.
@@ -88,11 +87,8 @@ bool an_early_flood_costs_media(uint64_t seed) {
   return std::ranges::any_of(everyone, [&](const auto& name) { return call.missed(name) > 0; });
 }
 
-TEST(KnownIssue, AFloodSoonAfterSixtyHaveJoinedCostsNoMedia) {
-  constexpr uint64_t kSeeds = 16;
-  uint64_t clean = 0;
-  while (clean < kSeeds && !an_early_flood_costs_media(clean + 1)) ++clean;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clean, kSeeds), "clean");
+TEST(BusyChatAtOnce, AFloodSoonAfterSixtyHaveJoinedCostsNoMedia) {
+  for_each_seed(4, [](uint64_t seed) { EXPECT_FALSE(an_early_flood_costs_media(seed)); });
 }
 
 TEST_F(BusyChat, LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent) {

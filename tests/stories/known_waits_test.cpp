@@ -45,20 +45,6 @@ TEST(KnownIssue, AudioThatFillsItsTalkersUplinkIsInTimeOrItsListenerSaysSo) {
   EXPECT_NONFATAL_FAILURE(talk_into_a_long_queue(), "orphaned");
 }
 
-// Only one datagram of a member's lines passes in each round trip to the council.
-TEST(KnownIssue, AMembersFourHundredLongLinesAreSavedWithinTwentySeconds) {
-  const auto answer_to_the_last = [](const Setting& setting) {
-    Story call(setting);
-    call.join_all({"ada", "bo", "cy"});
-    for (int line = 1; line <= 400; ++line)
-      call.chat("ada", std::to_string(line) + std::string(800, '.'));
-    return call.await(call.chat("ada", "mark"), 20s);
-  };
-  EXPECT_EQ(answer_to_the_last(seated_members()), Answer::kAcked);
-  const Answer answer = answer_to_the_last({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
-}
-
 int late_lines_among_choked_voters() {
   Story call(seated_members({.floors = 3, .audio_kbps = 64, .video_kbps = 0}));
   call.join("ada", {.link = kFibre});

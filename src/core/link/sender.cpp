@@ -37,8 +37,12 @@ size_t overhead_of(const Route& route, Sender::Wrapping wrapping) {
 
 }  // namespace
 
+void Sender::charge(const Address& to, size_t bytes, Priority priority) {
+  uplink_.throttle.charge(context_.now, bytes + ip_and_udp_bytes(to), priority);
+}
+
 void Sender::send_raw(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
-  uplink_.throttle.charge(context_.now, datagram.size() + ip_and_udp_bytes(to), priority);
+  charge(to, datagram.size(), priority);
   emit(to, datagram, priority, hops);
 }
 

@@ -37,6 +37,7 @@ class Sender {
   static uint16_t largest_whole_message(const Link& link);
   // `link` is null if only the uplink is of interest.
   Time clear_at(const Link* link, Priority priority) const;
+  void charge(const Address& to, size_t bytes, Priority priority);
   void make_way_until(Time time) { way_made_until_ = time; }
   flow::Bottleneck& uplink() { return uplink_; }
   const flow::Bottleneck& uplink() const { return uplink_; }

@@ -148,6 +148,8 @@ class Transport {
   virtual Time clear_at(MemberId to, Priority priority) const = 0;
   // Only control leaves until then.
   virtual void make_way_until(Time time) = 0;
+  // A datagram has left by another way than the links, and takes its room in the uplink too.
+  virtual void count_sent(const Address& /*to*/, size_t /*bytes*/) {}
 
   virtual const Contact& self() const = 0;
   // Pointers and spans hold until the peer's next input.

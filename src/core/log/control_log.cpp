@@ -92,6 +92,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<SignedLine>(from, body);
     case MessageType::kWitness:
       return receive<Witness>(from, body);
+    case MessageType::kDeferral:
+      return receive<Deferral>(from, body);
     case MessageType::kLinesHeld:
       return receive<LinesHeld>(from, body);
   }

@@ -143,6 +143,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::LinesHeld& held);
   bool handle(const Contact& from, const control::Witness& witness);
   bool handle(const Contact& from, const control::Visit& visit);
+  bool handle(const Contact& from, const control::Deferral& deferral);
 
   void knock_at_own_door();
   void on_told_to_wait();

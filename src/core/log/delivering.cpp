@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kAskParentAfter = 3s;
 constexpr Duration kAskParentEvery = 500ms;
 constexpr Duration kCheckOnEvery = 200ms;
+constexpr Duration kElectedWithin = 1s;
 constexpr uint64_t kMostHops = 16;
 
 }  // namespace
@@ -90,6 +91,11 @@ bool ControlLog::handle(const Contact& from, const Submit& submit) {
   return leader()->on_submit(from, submit);
 }
 
+bool ControlLog::handle(const Contact& from, const Deferral& deferral) {
+  if (from.id == replica_.leader.id()) requests_.on_deferral(deferral.wait);
+  return true;
+}
+
 bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
   if (leader()) {
     const Contact author{.id = errand.from.member, .boot = errand.from.boot, .key = errand.key};
@@ -148,6 +154,12 @@ void ControlLog::offer(const Submit& submit) {
     return;
   }
   const MemberId parent = replica_.tree.parent();
+  // A new root is most likely being elected, and need not first say so.
+  const MemberId root = replica_.tree.root();
+  if (root != replica_.leader.id() && root != replica_.id() &&
+      replica_.now() - replica_.tree.root_since() < kElectedWithin) {
+    replica_.post.send(root, submit);
+  }
   const bool detour = !replica_.leader.is_heard() || requests_.wants_another_way();
   if (detour && parent != kNobody && parent != replica_.leader.id()) {
     replica_.post.send_urgently(parent, replica_.errand(submit));

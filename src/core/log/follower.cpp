@@ -40,7 +40,8 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   if (!fits) fetcher_.note_ahead(from, append.commit, on_its_way ? kWayDownTheTree : Duration{});
   const bool advanced =
       replica_.commit() > std::exchange(commit_at_last_append_, replica_.commit());
-  if (advanced || replica_.commit() >= append.commit) {
+  // A newcomer would otherwise wait for the next heartbeat when it has caught up.
+  if (advanced || replica_.commit() >= append.commit || replica_.store.last() == 0) {
     replica_.host.on_able(replica_.now() - append.majority_age, append.host_root, append.commit);
   }
   replica_.host.set_minority_since(

@@ -43,6 +43,7 @@ void Leader::on_reply(const Contact& from, const AppendReply& reply) {
   const Progress* known = replication_.find(from.id);
   const Fitness before = known ? known->fitness : Fitness::kFit;
   replication_.on_reply(from, reply);
+  admission_.on_reply(from, reply.commit);
   if (known && known->fitness != before) voter_changes_.review_now();
   if (reply.rest != 0 && replica_.host.is_self()) voter_changes_.release(from.id, reply.rest);
 }

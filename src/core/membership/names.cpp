@@ -6,6 +6,10 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <utility>
 
 #include "core/base/require.h"
 #include "core/boundary/config.h"
@@ -75,23 +79,82 @@ icu::UnicodeString plain_skeleton(const icu::UnicodeString& text) {
   return skeleton(plain_forms->normalize(text, status));
 }
 
-bool can_be_confused(const icu::UnicodeString& first, const icu::UnicodeString& second) {
-  // Skeletons would also make one name of "Bern" and "Bem".
-  if (is_ascii(first) && is_ascii(second)) return first == second;
+// One way in which a name may be drawn.
+class Drawing {
+ public:
+  explicit Drawing(icu::UnicodeString text) : text_(std::move(text)), is_ascii_(is_ascii(text_)) {}
+
+  bool operator==(const Drawing& other) const { return text_ == other.text_; }
+  bool can_be_confused(Drawing& other) {
+    // Skeletons would also make one name of "Bern" and "Bem".
+    if (is_ascii_ && other.is_ascii_) return text_ == other.text_;
+    return skeletons().first == other.skeletons().first ||
+           skeletons().second == other.skeletons().second;
+  }
+
+ private:
+  using Skeletons = std::pair<icu::UnicodeString, icu::UnicodeString>;
+
   // Each step can hide a likeness from the other: the plain form of a lunate sigma is no C.
-  return plain_skeleton(first) == plain_skeleton(second) ||
-         plain_skeleton(skeleton(first)) == plain_skeleton(skeleton(second));
+  const Skeletons& skeletons() {
+    if (!skeletons_) skeletons_.emplace(plain_skeleton(text_), plain_skeleton(skeleton(text_)));
+    return *skeletons_;
+  }
+
+  icu::UnicodeString text_;
+  bool is_ascii_;
+  std::optional<Skeletons> skeletons_;
+};
+
+struct Looks {
+  explicit Looks(std::string_view name)
+      : joined(visible_part(name, false)), spaced(visible_part(name, true)) {}
+
+  bool are_like(Looks& other) {
+    return joined.can_be_confused(other.joined) ||
+           ((spaced != joined || other.spaced != other.joined) &&
+            spaced.can_be_confused(other.spaced));
+  }
+
+  Drawing joined;
+  Drawing spaced;
+};
+
+std::optional<bool> plainly_alike(std::string_view one, std::string_view other) {
+  if (std::max(one.size(), other.size()) > kMostComparedBytes) return false;
+  if (is_one_ascii_word(one) && is_one_ascii_word(other)) return one == other;
+  return std::nullopt;
 }
 
 }  // namespace
 
 bool look_alike(std::string_view one, std::string_view other) {
-  if (std::max(one.size(), other.size()) > kMostComparedBytes) return false;
-  if (is_one_ascii_word(one) && is_one_ascii_word(other)) return one == other;
-  const std::pair joined(visible_part(one, false), visible_part(other, false));
-  const std::pair spaced(visible_part(one, true), visible_part(other, true));
-  return can_be_confused(joined.first, joined.second) ||
-         (spaced != joined && can_be_confused(spaced.first, spaced.second));
+  if (const std::optional<bool> answer = plainly_alike(one, other)) return *answer;
+  Looks others(other);
+  return Looks(one).are_like(others);
+}
+
+struct Likenesses::Known {
+  static constexpr size_t kMost = 4096;  // more than a ledger has
+  struct Hash : std::hash<std::string_view> {
+    using is_transparent = void;
+  };
+
+  Looks& operator[](std::string_view name) {
+    const auto found = looks.find(name);
+    return (found != looks.end() ? found : looks.emplace(name, name).first)->second;
+  }
+
+  std::unordered_map<std::string, Looks, Hash, std::equal_to<>> looks;
+};
+
+Likenesses::Likenesses() : known_(std::make_unique<Known>()) {}
+Likenesses::~Likenesses() = default;
+
+bool Likenesses::operator()(std::string_view one, std::string_view other) const {
+  if (const std::optional<bool> answer = plainly_alike(one, other)) return *answer;
+  if (known_->looks.size() > Known::kMost) known_->looks.clear();
+  return (*known_)[one].are_like((*known_)[other]);
 }
 
 }  // namespace lanternhall::control

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string_view>
 
 namespace lanternhall::control {
@@ -9,5 +10,18 @@ namespace lanternhall::control {
 // The answer depends on the Unicode release, so no verdict on a log entry may rest on it.
 // Text that is far too long for a name looks like nothing.
 bool look_alike(std::string_view one, std::string_view other);
+
+// The same answers, for one who compares each newcomer with everyone who has ever come.
+class Likenesses {
+ public:
+  Likenesses();
+  ~Likenesses();
+
+  bool operator()(std::string_view one, std::string_view other) const;
+
+ private:
+  struct Known;
+  std::unique_ptr<Known> known_;
+};
 
 }  // namespace lanternhall::control

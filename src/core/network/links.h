@@ -50,6 +50,9 @@ class Links final : public Transport {
   bool must_link_to_hub(MemberId hub) const override;
   void introduce(MemberId member, MemberId to) override { gossip_.introduce(member, to); }
   void make_way_until(Time time) override { sender_.make_way_until(time); }
+  void count_sent(const Address& to, size_t bytes) override {
+    sender_.charge(to, bytes, Priority::kControl);
+  }
   const Budget& budget() const override { return congestion_.budget(); }
   void measure_up_to(uint32_t kbps) override { uplink_trains_.send_if_due(kbps); }
   void seek_members() override { finder_.seek_members(); }

@@ -266,6 +266,12 @@ void EventPush::serve(MemberId member, Listener& listener) {
   }
   listener.due = kNever;
   if (commit_of(member) >= through || !replica_.ledger().may_read(member)) return;
+  // Once the call is busy, the tree takes over, or one who is never up to date would be told for
+  // ever.
+  if (listener.everyone && !calm_ && listener.order == 0 && !listener.waiting &&
+      std::ranges::count(replica_.tree.children(), member) == 0) {
+    return;
+  }
   const Priority priority = listener.waiting               ? Priority::kControl
                             : calm_ || listener.order != 0 ? Priority::kEvents
                                                            : Priority::kBulk;

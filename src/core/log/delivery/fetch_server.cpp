@@ -6,6 +6,7 @@ namespace lanternhall::control {
 namespace {
 
 constexpr size_t kBytesInARead = 128'000;
+constexpr double kBusySeconds = 0.05;
 constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
 
 }  // namespace
@@ -15,6 +16,16 @@ constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
 bool FetchServer::may_read(MemberId member) const {
   const bool votes = replica_.leader.is_self() && seat_of(replica_.store.council(), member);
   return votes || replica_.ledger().may_read(member);
+}
+
+// A crowd that shares one source all finish last. Those who are served first can serve the rest.
+bool FetchServer::is_too_busy_for(const Snapshot& start) const {
+  const LogStore& store = replica_.store;
+  const Position after = std::max(start ? start->covers : 0, store.base());
+  const size_t each =
+      (start ? start->bytes.size() : 0) + store.bytes_between(after, replica_.shareable());
+  return static_cast<double>(each) * static_cast<double>(jobs_.size() - 1) >
+         replica_.post.uplink_bytes_per_second() * kBusySeconds;
 }
 
 void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
@@ -34,6 +45,13 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
     const bool joined = replica_.ledger().present({from.id, from.boot}) != nullptr;
     const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
     if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id);
+    if (joined && !job->reading && first.after == 0 && fetch.wanted.size() == 1 &&
+        is_too_busy_for(job->snapshot)) {
+      jobs_.erase(job);
+      News news = replica_.news();
+      news.answer = {fetch.question, true, true};
+      return replica_.post.send(from.id, news, 1, Priority::kRoutine);
+    }
     if (job->snapshot) return;
     job->fetch.wanted = {};
     job->fetch.wanted.push_back({0, joined || needed ? replica_.shareable() : 0});

@@ -39,6 +39,7 @@ class FetchServer {
   };
 
   bool may_read(MemberId member) const;
+  bool is_too_busy_for(const Snapshot& start) const;
   // False if that was the last.
   bool send_next(Job& job);
   // Marks the answer's next datagram, which ends at `reached`.

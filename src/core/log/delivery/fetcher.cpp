@@ -132,12 +132,16 @@ std::optional<StoredSnapshot> Fetcher::on_part(MemberId from, const SnapshotPart
 
 void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   const Time now = replica_.now();
+  // An answer that comes after its source was given up is still better than none.
+  const bool is_late = of_use && answer.question != question_ && (failures_ > 0 || from == source_);
+  if (is_late) source_ = from;
   if (of_use) {
     failures_ = 0;
     proven_ = from;
   }
-  if (from != source_ || answer.question != question_ || answered_) return;
+  if (!is_late && (from != source_ || answer.question != question_ || answered_)) return;
   answered_ = answer.last;
+  if (answer.busy) found_busy_at_ = now;
   if (!answer.last) {
     due_ = now + std::max(fastest_retry(), replica_.post.timeout(source_) / 2);
   } else if (goal_ <= replica_.commit() && left_out()) {
@@ -147,6 +151,7 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
     due_ = now + kReordering;
   } else {
     source_ = kNobody;
+    if (now - found_busy_at_ <= kSlowestRetry) due_ = std::min(due_, now + kFastestRetry);
     if (goal_ > replica_.commit() && from == replica_.leader.id()) {
       refused_since_ = std::min(refused_since_, now);
       hopeless_ = now - refused_since_ > kHopelessAfter && has_asked_everyone();
@@ -154,7 +159,10 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   }
 }
 
-bool Fetcher::stuck() const { return goal_ > replica_.commit() && failures_ > kTriesOfASource; }
+bool Fetcher::stuck() const {
+  return goal_ > replica_.commit() && failures_ > kTriesOfASource &&
+         replica_.now() - found_busy_at_ > kSlowestRetry;
+}
 
 bool Fetcher::has_asked_everyone() const {
   return failures_ > 2 * replica_.transport.contacts().size();
@@ -260,7 +268,10 @@ void Fetcher::poll(Alarm& alarm) {
                        failures_ < kTriesOfASource ? replica_.post.copies_for(source_) : 1);
     answered_ = prompted_ = false;
     const Duration wait = std::max(replica_.post.timeout(source_), fastest_retry());
-    due_ = now + std::min(wait * static_cast<int>(1 + failures_++ / 4), kSlowestRetry);
+    // In a crowd, more sources come to have it all the time.
+    const Duration slowest =
+        now - found_busy_at_ <= kSlowestRetry ? kPauseBehindVideo : kSlowestRetry;
+    due_ = now + std::min(wait * static_cast<int>(1 + failures_++ / 4), slowest);
   }
   alarm.no_later_than(due_);
 }

@@ -79,6 +79,7 @@ class Fetcher {
   bool hopeless_ = false;
   Time fetched_at_ = kLongAgo;    // when an answer last brought new entries
   Time backfill_until_ = kNever;  // once it has been asked for
+  Time found_busy_at_ = kLongAgo;
   Time told_at_ = kLongAgo;
   HistoryId history_ = 0;
   Time due_ = kLongAgo;

@@ -15,6 +15,8 @@ constexpr Duration kSlowestRepeat = 500ms;
 constexpr Duration kDetourAfter = 1s;
 constexpr Duration kUnheardFor = 3s;
 constexpr size_t kLengthBytes = 2;
+constexpr size_t kWindowBytes = 4 * kEntriesBudget;
+constexpr Duration kRepeatAllAfter = 150ms;  // and a round trip
 
 std::optional<EntryKind> entry_kind(const Request& request) {
   switch (request.kind) {
@@ -150,7 +152,23 @@ bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   for (const Waiting& request : waiting_) {
     if (request.order || &queue == &chats_) bytes += request.body.size() + kLengthBytes;
   }
-  return bytes < kEntriesBudget;
+  return bytes < (&queue == &chats_ && has_room_for_window() ? kWindowBytes : kEntriesBudget);
+}
+
+// More than a datagram at a time helps only while nothing but the round trip holds lines up.
+bool RequestQueue::has_room_for_window() const {
+  const Time now = replica_.now();
+  return now - answered_at_ < kSlowestRepeat && now > deferred_until_ + kSlowestRepeat &&
+         !replica_.post.uplink_is_thin();
+}
+
+void RequestQueue::on_deferral(Duration wait) {
+  const Time now = replica_.now();
+  // A leader that defers but cannot commit is of no use.
+  chat_moved_at_ = std::max(chat_moved_at_, replica_.host.current_at());
+  // Its share grows as others fall silent, which in a short rush is soon.
+  deferred_until_ = now + std::min(wait, (now - unanswered_since_) / 2);
+  if (!order_waits()) repeat_at_ = std::max(repeat_at_, deferred_until_);
 }
 
 void RequestQueue::number_more() {
@@ -286,7 +304,7 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   const std::optional<RequestId> id = waiting_.front().id;
   const bool again = id && asks_again(*id, outcome.verdict);
   waiting_.pop_front();
-  unanswered_since_ = replica_.now();
+  answered_at_ = unanswered_since_ = replica_.now();
   if (!is_order(entry.kind)) chat_moved_at_ = replica_.now();
   number_more();
   if (!id || again) return;
@@ -393,7 +411,8 @@ uint64_t RequestQueue::pack(uint64_t after, Writer& out) const {
 
 ByteView RequestQueue::rest_of_offer(std::span<uint8_t> buffer) {
   Writer out(buffer);
-  if (offered_through_ < last_order()) offered_through_ = pack(offered_through_, out);
+  if (offered_through_ < offer_ends_at_) offered_through_ = pack(offered_through_, out);
+  last_offered_ = std::max(last_offered_, offered_through_);
   return out.written();
 }
 
@@ -405,16 +424,22 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   const Time now = replica_.now();
   Writer out(buffer);
   const uint64_t packed = pack(0, out);
-  const uint64_t newest = std::max(packed, last_order());
+  const bool pipelines = has_room_for_window() && !held_back_ && waiting_.back().id;
+  const uint64_t newest = pipelines ? waiting_.back().number : std::max(packed, last_order());
   if (order_waits()) held_back_ = 0;
   const bool fresh = offered_to_ != std::pair(replica_.store.term(), replica_.leader.id()) ||
                      (held_back_ ? waiting_.front().number > held_back_ : newest > last_offered_);
   const bool due = fresh || now >= repeat_at_;
   if (due) {
+    // Beyond the first datagram, lines that are on their way go again only now and then.
+    const bool repeats_all = order_waits() || now >= repeat_all_at_ || replica_.leader.is_self();
+    if (repeats_all)
+      repeat_all_at_ = now + kRepeatAllAfter + replica_.post.round_trip(replica_.leader.id());
+    offered_through_ = repeats_all ? packed : std::max(packed, last_offered_);
+    offer_ends_at_ = newest;
     last_offered_ = std::max(last_offered_, newest);
     offered_to_ = {replica_.store.term(), replica_.leader.id()};
     ++offers_;
-    offered_through_ = packed;
     // Others are being served and this peer is not, so the leader would take one request at most.
     const bool passed_over = !fresh && log_moved_at_ > unanswered_since_ && !order_waits();
     held_back_ = passed_over ? waiting_.front().number : 0;

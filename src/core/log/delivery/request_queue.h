@@ -9,7 +9,7 @@ namespace lanternhall::control {
 inline constexpr size_t kMostWaitingRequests = 2048;
 
 // This peer's requests. Each is numbered, and offered to whoever leads until it is seen applied.
-// Only a datagram's worth of chat is numbered at a time, so that an order passes the rest.
+// Only a few datagrams of chat are numbered at a time, so that an order passes the rest.
 // Whatever else needs no moderator, such as a post or a hand, waits in line with the chat.
 class RequestQueue {
  public:
@@ -29,7 +29,8 @@ class RequestQueue {
 
   // What to offer the leader now, written to `buffer`. Empty if nothing.
   ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);
-  // An offer goes on for as many datagrams as it takes to include every order. Empty at its end.
+  // An offer goes on for as many datagrams as it takes to include every order, and the lines that
+  // are due. Empty at its end.
   ByteView rest_of_offer(std::span<uint8_t> buffer);
   // Or the leave does, which is as pressing.
   bool order_waits() const {
@@ -48,6 +49,7 @@ class RequestQueue {
   Time chat_waits_since() const { return chat_waits() ? chat_moved_at_ : kNever; }
   // The same for any request that has a number.
   Time unanswered_since() const { return waiting_.empty() ? kNever : unanswered_since_; }
+  void on_deferral(Duration wait);
   void repeat_at(Time time) { repeat_at_ = time; }
   // The leader may not hear this peer, so every other offer should take a detour.
   bool wants_another_way() const;
@@ -73,6 +75,7 @@ class RequestQueue {
   uint64_t pack(uint64_t after, Writer& out) const;
   void number_more();
   bool has_caught_up() const;
+  bool has_room_for_window() const;
   bool may_number(const std::list<Unnumbered>& queue) const;
   void number(const Unnumbered& next);
   bool aim(Entry& order, const Unnumbered& given);
@@ -93,13 +96,17 @@ class RequestQueue {
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
   uint64_t offered_through_ = 0;  // by the present offer
-  uint64_t held_back_ = 0;        // the request that is being offered alone
+  uint64_t offer_ends_at_ = 0;
+  uint64_t held_back_ = 0;  // the request that is being offered alone
   uint64_t offers_ = 0;
   std::pair<Term, MemberId> offered_to_;
   Time unanswered_since_ = kLongAgo;
+  Time answered_at_ = kLongAgo;
   Time chat_moved_at_ = kLongAgo;
   Time log_moved_at_ = kLongAgo;
   Time repeat_at_ = kLongAgo;
+  Time repeat_all_at_ = kLongAgo;
+  Time deferred_until_ = kLongAgo;
 };
 
 }  // namespace lanternhall::control

@@ -22,8 +22,9 @@ inline bool well_formed(ByteView entries, Term least, Term most) {
 struct InAnswer {
   uint64_t question = 0;  // 0 if nobody asked
   bool last = false;
+  bool busy = false;  // the sender has what was asked for, but too many others to send it to
 
-  static void fields(auto& self, auto& codec) { codec(self.question, self.last); }
+  static void fields(auto& self, auto& codec) { codec(self.question, self.last, self.busy); }
 };
 
 // How far the sender's log is committed, and perhaps some of its entries.
@@ -56,6 +57,18 @@ struct Unmuted {
   Duration age{};
 
   static void fields(auto& self, auto& codec) { codec(self.position, self.age); }
+};
+
+// Leader to member: its requests are heard, and the next only waits for its share of the log.
+struct Deferral {
+  static constexpr MessageType kType = MessageType::kDeferral;
+  static constexpr Duration kLongest = 1s;
+  Duration wait{};
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.wait);
+    codec.require(self.wait <= kLongest);
+  }
 };
 
 // To a restarted member that knocks while no host works: it is on the roster as of that entry.

@@ -58,6 +58,7 @@ void KeeperLink::poll(Alarm& alarm) {
 }
 
 void KeeperLink::send(const Address& to, ByteView datagram) {
+  transport_.count_sent(to, datagram.size());
   context_.driver.send(to, datagram, Cargo::kControl);
 }
 

@@ -26,7 +26,7 @@ class KeeperLink final : private keeper::Client::Listener {
 
   using RetiredSecrets = std::function<std::vector<Secret>()>;
 
-  KeeperLink(Context& context, const Transport& transport, const LogStore& store,
+  KeeperLink(Context& context, Transport& transport, const LogStore& store,
              RetiredSecrets retired_secrets)
       : context_(context),
         transport_(transport),
@@ -55,7 +55,7 @@ class KeeperLink final : private keeper::Client::Listener {
   bool objects_to(const keeper::Holder& candidate, uint32_t hears) override;
 
   Context& context_;
-  const Transport& transport_;
+  Transport& transport_;
   const LogStore& store_;
   RetiredSecrets retired_secrets_;
   std::unique_ptr<keeper::Client> client_;

@@ -27,6 +27,7 @@ enum class MessageType : uint8_t {
   kSignedLine,
   kLinesHeld,
   kWitness,
+  kDeferral,
 };
 
 // A member that the hosts have missed. Each host goes on counting where the last one stopped.

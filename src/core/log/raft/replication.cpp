@@ -420,8 +420,10 @@ bool Replication::send_window(Progress& member, Position through) {
     member.sent_through = member.resume_after;
     member.resend_at = kNever;
   }
-  // While all that is unconfirmed fits in one datagram, each carries all of it.
-  const bool small = store.bytes_between(member.resume_after, through) <= kEntriesBudget;
+  // While all that is unconfirmed fits in one datagram, each carries all of it. No commit waits
+  // for a deputy, so it is not sent long ones over and over.
+  const size_t most = through > replica_.commit() ? kEntriesBudget : kShortEntries;
+  const bool small = store.bytes_between(member.resume_after, through) <= most;
   bool sent = false;
   while (member.sent_through < through &&
          store.bytes_between(member.resume_after, member.sent_through) < kWindowBytes) {

@@ -13,8 +13,15 @@ constexpr double kMostRate = 128'000;
 // What any edge of the tree carries beside its media, and the copies that the host then sends.
 constexpr double kTreeRate = 6'000;
 constexpr double kTreeCopies = 24;
+// Most carry far more, which is tried for as long as no member falls behind by so much.
+constexpr double kBriskTreeRate = 40'000;
+constexpr size_t kMostBytesBehind = 24'000;
+constexpr Duration kSlowFor = 2500ms;  // until that member has replied again
 constexpr double kLeastSharers = 2;
 constexpr Duration kBurst = 250ms;
+// Its framing, and its seals at the keeper, outweigh a short line.
+constexpr size_t kBytesAroundAnEntry = 50;
+constexpr size_t kShortRequestBytes = 160 + kBytesAroundAnEntry;
 // An order or a leave takes along up to two datagrams of its author's chat, which were numbered
 // before it.
 constexpr double kCreditForOrders = 32 * kEntriesBudget;
@@ -33,7 +40,12 @@ uint64_t Admission::next_request(const Account& author) const {
 
 bool Admission::on_submit(const Contact& from, const Submit& submit) {
   const Seat run{from.id, from.boot};
-  if (!replication_.established()) return true;
+  // Chat is judged where it is applied, so it can go to the keeper with the term's first entry.
+  const bool only_chat = !replication_.established();
+  if (only_chat && !(replica_.store.is_kept() && replica_.ledger().present(replica_.seat()) &&
+                     replica_.ledger().present(run))) {
+    return true;
+  }
   const Account* author = replica_.ledger().present(run);
   if (!author) {
     const Account* gone = replica_.ledger().account(from.id);
@@ -55,12 +67,13 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     if (!request || !is_request(request->kind) || request->author != run || request->is_blank)
       return false;
     if (request->number != next) continue;
+    if (only_chat && request->kind != EntryKind::kChat) break;
     // A flood from a member whose kick waits would keep its successor from catching up.
     if (!is_order(request->kind) && request->kind != EntryKind::kLeave && progress &&
         progress->unwanted_until > replica_.now())
       break;
     if (!join_policy_.has_room() || !clear_the_way(*request) ||
-        !charge(from.id, body.size(), credit))
+        !charge(from.id, body.size() + kBytesAroundAnEntry, credit))
       break;
     if (request->kind == EntryKind::kKick &&
         replica_.ledger().judge(*request) == Verdict::kAccepted) {
@@ -108,26 +121,60 @@ bool Admission::relieve(MemberId member) {
   return member == replica_.id() ? clear_for_kick(member) : voter_changes_.vacate(member);
 }
 
+void Admission::on_reply(const Contact& from, Position commit) {
+  const Account* member = replica_.ledger().present({from.id, from.boot});
+  if (member && commit >= member->incarnation &&
+      replica_.store.bytes_between(commit, replica_.commit()) > kMostBytesBehind) {
+    slow_until_ = replica_.now() + kSlowFor;
+  }
+}
+
 // The log grows no faster than the host could send it to everyone, or else than the tree can.
 double Admission::bytes_per_second() const {
   const double share = replica_.post.uplink_bytes_per_second() * kShareOfUplink;
   const auto copies = static_cast<double>(1 + replication_.members().size());
+  const double tree_rate =
+      replica_.now() < slow_until_ || replica_.post.overloaded() ? kTreeRate : kBriskTreeRate;
   const double rate =
-      std::clamp(share / copies, std::min(share / kTreeCopies, kTreeRate), kMostRate);
+      std::clamp(share / copies, std::min(share / kTreeCopies, tree_rate), kMostRate);
   return replica_.post.overloaded() ? rate * kShareInOverload : rate;
 }
 
 // Senders pay off what they have put in the log at one pace, so a light one never waits for a
 // flood.
 bool Admission::charge(MemberId author, size_t bytes, double credit) {
-  const double each = bytes_per_second() / std::max<double>(debts_.size(), kLeastSharers);
-  const double paid = each * to_seconds(replica_.now() - std::exchange(paid_at_, replica_.now()));
+  const Time now = replica_.now();
+  const size_t senders = debts_.size() + turns_.size();
+  const double each = bytes_per_second() / std::max<double>(senders, kLeastSharers);
+  const double paid = each * to_seconds(now - std::exchange(paid_at_, now));
   for (auto& [sender, debt] : debts_) debt -= paid;
   std::erase_if(debts_, [](const auto& sender) { return sender.second <= 0; });
-  double& debt = debts_[author];
-  if (debt > each * to_seconds(kBurst) + credit) return false;
-  debt += static_cast<double>(bytes);
+  const auto debt = debts_.find(author);
+  const double owed = debt == debts_.end() ? 0 : debt->second - credit;
+  Duration wait = scaled(1s, owed / each) - kBurst;
+  if (wait <= Duration{}) {
+    const Time turn = turn_for(author, bytes);
+    if (bytes > kShortRequestBytes && credit == 0) wait = turn - now;
+  }
+  if (wait > Duration{}) {
+    const Deferral deferral{std::min(wait, Deferral::kLongest)};
+    if (author != replica_.id()) replica_.post.send(author, deferral);
+    return false;
+  }
+  turns_.erase(author);
+  debts_[author] += static_cast<double>(bytes);
   return true;
+}
+
+// Everyone's first line is on credit, so a crowd's would otherwise all go in at once.
+Time Admission::turn_for(MemberId author, size_t bytes) {
+  const Time now = replica_.now();
+  std::erase_if(turns_,
+                [&](const auto& turn) { return now - turn.second > 2 * Deferral::kLongest; });
+  busy_until_ = std::max(busy_until_, now);
+  const auto [turn, is_new] = turns_.try_emplace(author, busy_until_ - kBurst);
+  if (is_new) busy_until_ += scaled(1s, static_cast<double>(bytes) / bytes_per_second());
+  return turn->second;
 }
 
 }  // namespace lanternhall::control

@@ -30,6 +30,8 @@ class Admission {
   void on_visit(const Seat& run, const Visit& visit) { join_policy_.on_visit(run, visit); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
+  // How far that member says that the log has reached it.
+  void on_reply(const Contact& from, Position commit);
   void poll(Alarm& alarm) { join_policy_.poll(alarm); }
 
  private:
@@ -39,6 +41,7 @@ class Admission {
   bool relieve(MemberId member);
   double bytes_per_second() const;
   bool charge(MemberId author, size_t bytes, double credit);
+  Time turn_for(MemberId author, size_t bytes);
 
   Replica& replica_;
   Replication& replication_;
@@ -47,6 +50,9 @@ class Admission {
   JoinPolicy join_policy_;
   std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
   Time paid_at_ = kLongAgo;
+  std::map<MemberId, Time> turns_;  // of those who owe nothing, and wait for room
+  Time busy_until_ = kLongAgo;
+  Time slow_until_ = kLongAgo;
 };
 
 }  // namespace lanternhall::control

@@ -3,7 +3,6 @@
 #include "core/crypto/cipher_suite.h"
 #include "core/crypto/members_code.h"
 #include "core/log/council/voter_changes.h"
-#include "core/membership/names.h"
 
 namespace lanternhall::control {
 namespace {
@@ -105,12 +104,12 @@ bool JoinPolicy::must_wait(const Entry& join) const {
     if (is_order(entry.kind)) {
       if (!has_target(entry.kind)) return false;
       const Account* target = replica_.ledger().target_of(entry);
-      return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name) ||
-             (target && look_alike(target->member.name, join.name));
+      return entry.targets.contains(join.author.member) || look_alike_(entry.name, join.name) ||
+             (target && look_alike_(target->member.name, join.name));
     }
     const bool changes_presence = !is_request(entry.kind) || entry.kind == EntryKind::kLeave;
     return (changes_presence && entry.author.member == join.author.member) ||
-           (entry.kind == EntryKind::kJoin && !has_its_name && look_alike(entry.name, join.name));
+           (entry.kind == EntryKind::kJoin && !has_its_name && look_alike_(entry.name, join.name));
   };
   return replica_.any_uncommitted(bears_on_it) ||
          (!account && replica_.ledger().invite_code() == kDoorShut);
@@ -151,8 +150,8 @@ Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
 Verdict JoinPolicy::judge_name(const Entry& join) const {
   const Account* own = replica_.ledger().account(join.author.member);
   if (own && own->keeps_name() && own->member.name == join.name) return Verdict::kAccepted;
-  if (look_alike(join.name, "")) return Verdict::kBadName;
-  const auto is_alike = [&](std::string_view name) { return look_alike(name, join.name); };
+  if (look_alike_(join.name, "")) return Verdict::kBadName;
+  const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
   for (const Member& member : replica_.ledger().roster().members()) {
     if (member.id != join.author.member && is_alike(member.name)) return Verdict::kNameTaken;
   }
@@ -165,7 +164,7 @@ Verdict JoinPolicy::judge_name(const Entry& join) const {
 // Only the host can say whose name this was, since no verdict may rest on which names look alike.
 void JoinPolicy::note_last_holder(Entry& join) const {
   if (replica_.ledger().roster().find(join.author.member)) return;
-  const auto is_alike = [&](std::string_view name) { return look_alike(name, join.name); };
+  const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
   const auto [last, muted] = replica_.ledger().last_holder(is_alike);
   if (!last || last->presence == Presence::kKicked) return;
   // Or a guest could shed a mute by leaving, and coming back as itself with a new identity.

@@ -4,6 +4,7 @@
 
 #include "core/membership/admission/acting_moderator.h"
 #include "core/membership/admission/waiting_list.h"
+#include "core/membership/names.h"
 
 namespace lanternhall::control {
 
@@ -56,6 +57,7 @@ class JoinPolicy {
   Relieve relieve_;
   ActingModerator acting_moderator_;
   WaitingList waiting_list_{replica_, replication_};
+  Likenesses look_alike_;
   Time next_sweep_ = kLongAgo;
 };
 
