@@ -55,3 +55,14 @@ The reader now waits for them, and asks for as many as its downlink brings in 50
 
 On 200 calls of `host-loss-wired` without video and with 20 lines a minute, an acknowledgement's p99 fell from 541 to 492 ms. A waiting line now also goes to a new root, which takes chat before its first commit.
 Sending each vote and the first write twice moved the time without a host from 406 / 705 to 397 / 737 ms, whose p99 rests on two calls. These were not measured apart.
+
+The scenario as it is, with 400 calls at each of the seeds 8101 to 8103, before and after all of this file's changes:
+
+| ms | before | after | target |
+| --- | --- | --- | --- |
+| An acknowledgement's p99 | 598, 455, 614 | 442, 442, 496 | 524 |
+| The slowest | 770, 675, 1,452 | 1,226, 1,971, 1,042 | |
+| Without a host, p50 | 430, 434, 438 | **422, 418, 430** | 400 |
+| Its p99 | 803, 811, 778 | **754, 754, 786** | 700 |
+
+The slowest ones were not traced. What is left of the election is the tree's suspicion, the probe and two round trips to the second nearest server.
