@@ -133,7 +133,7 @@ std::optional<StoredSnapshot> Fetcher::on_part(MemberId from, const SnapshotPart
 void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   const Time now = replica_.now();
   // An answer that comes after its source was given up is still better than none.
-  const bool is_late = of_use && answer.question != question_ && (failures_ > 0 || from == source_);
+  const bool is_late = of_use && from != source_ && failures_ > 0 && replica_.store.last() == 0;
   if (is_late) source_ = from;
   if (of_use) {
     failures_ = 0;
