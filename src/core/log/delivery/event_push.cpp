@@ -269,7 +269,7 @@ void EventPush::serve(MemberId member, Listener& listener) {
   // Once the call is busy, the tree takes over, or one who is never up to date would be told for
   // ever.
   if (listener.everyone && !calm_ && listener.order == 0 && !listener.waiting &&
-      std::ranges::count(replica_.tree.children(), member) == 0) {
+      replica_.context.place.is_root && std::ranges::count(replica_.tree.children(), member) == 0) {
     return;
   }
   const Priority priority = listener.waiting               ? Priority::kControl
