@@ -216,7 +216,9 @@ bool hosts_after_a_restart_amid_chat(CouncilPolicy council, Duration down_for) {
   call.mark();
   const Ticket ticket = call.transfer_host("bo", "ada");
   EXPECT_TRUE(call.run_until([&] { return call.count("ada", TraceKind::kRootBegan) > 0; }));
-  call.lose(Channel::kLog).from("ada");
+  call.lose(Channel::kLog).from("ada").only_if([](Reader body) {
+    return body.fixed<control::MessageType>() != control::MessageType::kFetch;
+  });
   for (const std::string& name : others) {
     for (int line = 0; line < 350; ++line)
       call.chat(name, name + std::to_string(line) + std::string(880, 'x'));
