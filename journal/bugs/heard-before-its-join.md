@@ -40,6 +40,9 @@ So did one beside a member that returned with a folder from before its mute.
 Three rules close what undid the first try. A member that has slept since it last had a host is no witness. The run catches up from the witness, so an old folder hides nothing.
 And it reads any server that answers, though that is no quorum, and stays out if it finds a mute or kick there.
 
+Independent testing found three holes in that last rule. The run assumed that its election had asked the servers, which it had not while a member still named the dead host. A server's ban was believed only from a quorum.
+And mutes of the microphone were not looked for. `Reentry` now asks by itself, goes on checking, and only ever lowers what it has granted (`WhoIsHeardAfter`).
+
 Its generations begin at the log's position and the wall clock, which lies between those of its last join and its next. It cannot be the root, since an epoch needs a join of its own.
 
 **What is left.** If the witness was cut off when the order was given, and no server that holds it answers, nothing can tell that call from one without an order. The restarted member is then heard,

@@ -319,5 +319,25 @@ TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownBesideOneWhoSleptWithEverySer
   EXPECT_EQ(heard("bo", "di", 15s), 0U);
 }
 
+class WhoIsHeardAfter : public WhoIsHeard, public testing::WithParamInterface<RequestKind> {};
+
+// Bo still names the dead host as Di comes back.
+TEST_P(WhoIsHeardAfter, NotOneThatRestartsAtOnceThoughOnlyOneServerKnowsOfTheOrder) {
+  call.kill("di");
+  call.partition({"bo"});
+  call.run_for(2s);
+  const std::string target = GetParam() == RequestKind::kMuteAll ? "" : "di";
+  ASSERT_EQ(call.await(call.order("ada", GetParam(), target)), Answer::kAcked);
+  call.run_for(100ms);
+  lose_council(call, {"ada", "cy"});
+  call.heal();
+  call.restart("di");
+  EXPECT_EQ(heard("bo", "di", 10s), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WhoIsHeardAfter,
+                         testing::Values(RequestKind::kMute, RequestKind::kKick,
+                                         RequestKind::kMuteMicrophone, RequestKind::kMuteAll));
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -10,7 +10,7 @@ void ControlLog::write_view(CallView& view) const {
       view.incarnation != 0 ? Generation{view.incarnation} : reentry_.generation();
   // A root can check that a speaker knows of its last mute only if that run has joined.
   view.may_send =
-      caught_up_ || (reentry_.is_granted() &&
+      caught_up_ || (reentry_.may_speak() &&
                      replica_.ledger().last_mute(replica_.id()) <= held_at_start_.position);
   view.waits = guests_.waits() && !caught_up_;
   view.own_intent = replica_.attendance.own_intent();

@@ -53,12 +53,13 @@ struct Opening {
   std::vector<Entry> entries;
 };
 
-// What the servers last said. All but the first four fields need `standing` >= kForgotten.
+// What the servers last said. All but the first five fields need `standing` >= kForgotten.
 struct View {
   Standing standing = Standing::kUnknown;
   std::optional<PublicKey> keeper;
   size_t servers = 0;         // of that keeper: 1 or 3, or 0 until one answers
   bool other_keeper = false;  // a server answers with another key
+  bool any_ban = false;       // a server has banned this member, though it may be no quorum
   Reign newest;               // that any server has voted in. Stand for the term after it
   Reign certified;            // the newest that had a host
   Holder host;                // of that reign, if known

@@ -175,6 +175,8 @@ void Quorum::review(bool settles, Alarm& alarm) {
   }
   add_unlisted_servers(alarm);
   view_.standing = standing();
+  view_.any_ban = std::ranges::any_of(
+      members_, [](const Connection* member) { return standing_at(*member) == Standing::kBanned; });
   review_log();
 }
 

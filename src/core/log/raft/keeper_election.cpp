@@ -146,7 +146,7 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
   if (seats_members()) return wait_beside_members(alarm);
   if (replica_.store.is_kept() && replica_.leader.is_close()) {
     replica_.keeper.open().stay_connected(true);
-  } else if (now < turn && replica_.leader.is_heard()) {
+  } else if (now < turn && replica_.leader.is_heard() && replica_.attendance.has_joined()) {
     replica_.keeper.close();
   }
   if (const Time due = std::max(turn, next_try_); now < due) {

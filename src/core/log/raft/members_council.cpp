@@ -68,7 +68,7 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
   if (now < look_at && wanted_term_ == 0 && !was_reopened) {
     if (leader.is_close() && replica_.store.seating().counts_keeper()) {
       replica_.keeper.open().stay_connected(true);
-    } else if (leader.is_heard()) {
+    } else if (leader.is_heard() && has_joined) {
       replica_.keeper.close();
     }
     alarm.no_later_than(look_at);

@@ -5,7 +5,6 @@ namespace {
 
 // A host that can acknowledge tells every member so more often than this.
 constexpr Duration kStalledAfter = 3s;
-// A run that has no host asks the servers after 700 ms. Those that are up have answered by now.
 constexpr Duration kServersAnswerWithin = 1500ms;
 
 }  // namespace
@@ -25,48 +24,70 @@ bool Reentry::is_listed_in(const Ledger& ledger) const {
 }
 
 // This folder, or a server that is no quorum, may hold entries that were acknowledged after all.
-bool Reentry::is_clear_of_later_entries() {
+std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& client) {
   const LogStore& store = replica_.store;
   const KeeperLink::Reading& reading = replica_.keeper.reading();
-  keeper::Client* client = replica_.keeper.client();
-  const keeper::LogEnd end = client ? client->view().end : keeper::LogEnd{};
+  const keeper::LogEnd end = client.view().end;
   const bool keeper_has_more = LogEnd{end.term, end.position} > store.end();
   const Ledger& applied = replica_.ledger();
   if (keeper_has_more && (reading.after > applied.applied() ||
                           reading.after + reading.entries.size() < end.position)) {
-    if (!client->is_reading()) client->read(applied.applied());
-    return false;
-  }
-  Ledger later = keeper_has_more ? applied : replica_.whole_ledger();
-  while (keeper_has_more && later.applied() < end.position) {
-    const auto entry = decode(reading.entries[later.applied() - reading.after].body);
-    if (!entry) return false;
-    later.apply(*entry);
+    if (!client.is_reading()) client.read(applied.applied());
+    return std::nullopt;
   }
   const MemberId self = replica_.id();
-  if (!is_listed_in(later)) return false;
+  Ledger later = applied;
+  bool is_silenced = false;
+  while (later.applied() < (keeper_has_more ? end.position : store.last())) {
+    const std::optional<Entry> entry =
+        keeper_has_more ? decode(reading.entries[later.applied() - reading.after].body)
+                        : store.entry_at(later.applied() + 1);
+    if (!entry) return Grant::kNothing;
+    const Outcome outcome = later.apply(*entry);
+    const bool mutes = entry->kind == EntryKind::kMute || entry->kind == EntryKind::kMuteMicrophone;
+    is_silenced |=
+        outcome.verdict == Verdict::kAccepted &&
+        ((mutes && outcome.subject == self) ||
+         (entry->kind == EntryKind::kMuteAll && !applied.account(self)->member.appointed()));
+  }
+  if (!is_listed_in(later)) return Grant::kNothing;
   const Account& own = *later.account(self);
   // A leader that is heard would know if another run's join had been committed.
   const bool has_had_other_run = own.incarnation != applied.account(self)->incarnation &&
                                  own.boot != replica_.seat().boot && !replica_.leader.is_heard();
-  return !has_had_other_run && (!own.member.muted || applied.roster().silenced(self));
+  return has_had_other_run ? Grant::kNothing : is_silenced ? Grant::kListening : Grant::kSpeaking;
 }
 
 void Reentry::poll(Alarm& alarm) {
   const LogStore& store = replica_.store;
   const Ledger& ledger = replica_.ledger();
-  if (!witnessed_ || is_granted() || replica_.attendance.has_joined()) return;
-  if (const Time due = replica_.started + kServersAnswerWithin; replica_.now() < due)
+  if (!witnessed_ || store.last() == 0 || replica_.attendance.has_joined()) return;
+  if (asked_servers_at_ == kNever || !replica_.keeper.client()) asked_servers_at_ = replica_.now();
+  keeper::Client& client = replica_.keeper.open();
+  client.stay_connected(true);
+  if (const Time due = asked_servers_at_ + kServersAnswerWithin; replica_.now() < due)
     return alarm.no_later_than(due);
   if (ledger.applied() < std::max(witnessed_->position, replica_.settled()) ||
-      !store.holds(*witnessed_) || !is_listed_in(ledger) || !is_clear_of_later_entries()) {
+      !store.holds(*witnessed_)) {
     return;
   }
+  const bool is_led = replica_.leader.is_heard();
+  const std::tuple known(ledger.applied(), store.end(), client.view().end, is_led);
+  std::optional<Grant> grant;
+  if (client.view().any_ban || !is_listed_in(ledger)) {
+    grant = Grant::kNothing;
+  } else if (known != judged_ && !(is_led && may_speak())) {  // a leader's orders come by the tree
+    grant = judge_later_entries(client);
+  }
+  if (!grant) return;
+  // A server that falls silent takes back nothing that it has said.
+  if (std::exchange(judged_, known) != decltype(judged_){}) grant = std::min(*grant, grant_);
+  if (std::exchange(grant_, *grant) != *grant) replica_.revision.raise();
+  if (!is_granted() || generation_ != Generation{}) return;
   // Only the clock can order two runs that come back to the same log, whatever their folders.
   const Duration clock = replica_.context.config.wall_clock + (replica_.now() - replica_.started);
   generation_ = {std::max(store.join_offset(), store.history()) + ledger.applied(),
                  static_cast<uint64_t>(std::max<int64_t>(clock / 1ms, 0))};
-  replica_.revision.raise();
 }
 
 }  // namespace lanternhall::control

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <tuple>
+
 #include "core/log/raft/replica.h"
 
 namespace lanternhall::control {
@@ -18,17 +21,24 @@ class Reentry {
   // These are for a run that is yet to join.
   void on_witness(const Witness& witness) { witnessed_ = witness.commit; }
   void poll(Alarm& alarm);
-  bool is_granted() const { return generation_ != Generation{}; }
+  bool is_granted() const { return grant_ != Grant::kNothing; }
+  bool may_speak() const { return grant_ == Grant::kSpeaking; }
   // Above all that earlier runs have used, and below all that follow a join.
   Generation generation() const { return generation_; }
 
  private:
+  enum class Grant : uint8_t { kNothing, kListening, kSpeaking };
+
   bool is_listed_in(const Ledger& ledger) const;
-  bool is_clear_of_later_entries();
+  // Nothing while they are being read.
+  std::optional<Grant> judge_later_entries(keeper::Client& client);
 
   Replica& replica_;
   Time woken_at_ = kLongAgo;
   std::optional<LogEnd> witnessed_;
+  Time asked_servers_at_ = kNever;
+  std::tuple<Position, LogEnd, keeper::LogEnd, bool> judged_{};
+  Grant grant_ = Grant::kNothing;
   Generation generation_;
 };
 
