@@ -19,13 +19,6 @@ TEST(Finding, TheLargestFullMeshAllReachEachOtherThroughLoss) {
   mesh.loss = 0.2;
   fill(mesh, link::Directory::kLargestMesh);
   mesh.run_for(15s);
-  for (Node& n : mesh.nodes()) {
-    int l = 0;
-    for (auto& c : n.links().contacts()) l += c.path == Path::kNone;
-    if (mesh.nodes().size() == 128 && (l || n.links().contacts().size() != 127))
-      printf("N %zu lost %d nb %zu\n", n.links().contacts().size(), l,
-             n.links().neighbours().size());
-  }  // PROBE
   EXPECT_TRUE(mesh.all_in_touch());
 }
 
@@ -46,13 +39,6 @@ TEST(Finding, ACallOf128AllReachEachOtherThroughLossOverFewLinks) {
     follow_root();
     mesh.run_for(1s);
   }
-  for (Node& n : mesh.nodes()) {
-    int l = 0;
-    for (auto& c : n.links().contacts()) l += c.path == Path::kNone;
-    if (mesh.nodes().size() == 128 && (l || n.links().contacts().size() != 127))
-      printf("N %zu lost %d nb %zu\n", n.links().contacts().size(), l,
-             n.links().neighbours().size());
-  }  // PROBE
   EXPECT_TRUE(mesh.all_in_touch());
   for (size_t i = 0; i < 128; ++i) {
     follow_root();
@@ -148,13 +134,6 @@ TEST(Finding, ServersRefillByThemselvesAndTheCallNeverNoticesTheirAbsence) {
   for (int i = 0; i < 5; ++i) mesh.join(kCone);
   for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, false);
   mesh.run_for(2min);
-  for (Node& n : mesh.nodes()) {
-    int l = 0;
-    for (auto& c : n.links().contacts()) l += c.path == Path::kNone;
-    if (mesh.nodes().size() == 128 && (l || n.links().contacts().size() != 127))
-      printf("N %zu lost %d nb %zu\n", n.links().contacts().size(), l,
-             n.links().neighbours().size());
-  }  // PROBE
   EXPECT_TRUE(mesh.all_in_touch());
   for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, true);
   EXPECT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[0], 5s));
