@@ -32,7 +32,7 @@ bool shows_as_muted(const Story& call, const std::string& at, const std::string&
 TEST(ALargeCall, SeatsACrowdAtOnceAndLeavesItsEventsToTheTree) {
   const Names all = numbered(150);
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
-  EXPECT_LT(crowd_in(call, all, {.nat = NatKind::kCone}), 3s);
+  EXPECT_LT(crowd_in(call, all, {.nat = NatKind::kCone}), 2s);
   ASSERT_TRUE(call.settle());
 
   const Rule& news = call.watch(control::MessageType::kNews).from(call.host());
