@@ -31,7 +31,8 @@ void ChairRules::on_started(Seat seat) {
 
 bool ChairRules::is_outside(Seat seat) const {
   const SeatState& state = seats_[seat];
-  return !state.has_joined && (state.is_kept_out || (state.has_waited && has_had_lobby_));
+  return !state.has_joined && !state.is_admitted &&
+         (state.is_kept_out || (state.has_waited && has_had_lobby_));
 }
 
 void ChairRules::on_event(Seat seat, const Event& event) {

@@ -25,7 +25,7 @@ class ChairRules {
   void on_datagram(Seat seat, Seat from);
   void tick();
 
-  // It has never joined, and has met a door that is not open. So it is owed nothing.
+  // It has met a door that is not open, and was never let in. So it is owed nothing.
   bool is_outside(Seat seat) const;
 
  private:

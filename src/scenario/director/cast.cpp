@@ -298,7 +298,7 @@ void Cast::on_turned_away(Seat seat, Time now, std::string_view why) {
     return control::explain(verdict) == why;
   };
   actor.kept_out =
-      !actor.was_member &&
+      !actor.was_member && plan_.group().chairing_per_min > 0 &&
       std::ranges::any_of(std::array{kLocked, kLobbyFull, kTurnedAway, kMustWait}, is_cause);
   actor.turned_away = true;
   stop_later(seat, now);
