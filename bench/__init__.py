@@ -1,1 +1,1 @@
-"""Benchmarks. The Makefile's bench targets run these modules; docs/development.md has methods."""
+"""Benchmarks. The Makefile's bench targets run these modules; docs/performance.md has methods."""

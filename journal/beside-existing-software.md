@@ -1,6 +1,6 @@
 # Comparing with etcd, SRT and RIST
 
-Method and current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+Method and current figures are in [performance.md](../docs/performance.md).
 
 ## Failover beside etcd
 The aim was half the median of etcd's best setting, with a tenth of the needless elections of its

@@ -4,7 +4,7 @@
 
 The simulator's checker and the process tests were written by the code's authors, so they could
 share its blind spots. `tests/outside` was written from the documents alone. Over 400 calls went
-through it, of up to 36 episodes each. [promises.md](../docs/promises.md) says how each promise is checked.
+through it, of up to 36 episodes each. [testing.md](../docs/testing.md#from-outside) says how the promises are checked.
 
 ## Before 0.5.0
 

@@ -69,7 +69,7 @@ Precompiling `story.h` too took a story file from 5.1 to 3.3, which is about 300
 We suspected that the linker was giving the core the test bodies' unoptimised copies of inline functions. Linking the optimised libraries
 first made two sanitized stories no quicker (17.5 against 15.2). ccache's depend mode saved nothing that we could measure on a cold cache.
 
-## Halving the sanitized tests
+## Sanitizing with clang
 
 The flat profile hid one cause. We built the simulator seven ways, and ran the `bottleneck` scenario in each six times on a quiet machine.
 
@@ -87,6 +87,7 @@ Nearly half of the time went into poisoning and unpoisoning temporaries, such as
 before it inlines. clang marks only what is left after inlining, but UBSan's reports take the address of every object that they check, so all were left.
 That explains why clang alone, and trapping alone, had each gained nothing. Together they halve the time with no check dropped.
 Only the four checks of pointers trap in the build that we kept. Five planted mistakes, among them a use after scope, are all still caught.
+The whole suite gained less than that one scenario: 8,300 CPU-seconds against 10,500, though with more tests and on a busier machine.
 
 ## Where the time was before that
 

@@ -33,7 +33,7 @@ Where a peer used to guess, it now waits. These are the main cases, and each bug
 
 ## On real processes
 
-The methods are those of [benchmarks.md](../docs/benchmarks.md). The gaps are from `make bench ARGS="--against '' --trials 30 --parallel 30"`.
+The methods are those of [performance.md](../docs/performance.md). The gaps are from `make bench ARGS="--against '' --trials 30 --parallel 30"`.
 Cells give each run, old → new. **Bold** is where every new run is worse than every old one.
 A p99 of moves or relay kills is the worst of 41 to 89 samples.
 

@@ -1,7 +1,7 @@
 # Figures of earlier commits
 
 None of these is of 0.4.0, and all but the rendezvous's are from before 0.3.0. The methods are in
-[benchmarks.md](../docs/benchmarks.md), [meet.md](../docs/meet.md#in-the-browser) and [network.md](../docs/network.md#figures).
+[performance.md](../docs/performance.md), [bench/](../bench) and [tests/link](../tests/link).
 Unless a section says otherwise, the machine was an otherwise idle 32-core AMD EPYC virtual machine with Debian 12,
 and a range is the lowest and highest of three runs.
 

@@ -123,7 +123,7 @@ and 11.0 million acknowledged requests. [scenarios.md](../docs/scenarios.md) say
 So that command exits with 1. The orphans that were traced had said `disconnected`, and most had lost their host
 [in the middle of a change of seats](unsettled-council.md). Other known causes are 300 ms added to each
 trip, with a capped uplink or heavy loss, and a rendezvous that is down. About one call in a
-million also [stops](../docs/control-log.md), when a former sole voter comes back without its disk.
+million also stops, when a former sole voter comes back without its disk.
 
 | path | times reached |
 | --- | --- |

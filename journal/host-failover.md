@@ -52,7 +52,7 @@ But the old lease ends about when the votes arrive, so it would have to shrink a
 
 ## On real processes
 `make bench ARGS="--against '' --trials 30 --parallel 30"` on an otherwise idle 32-core EPYC virtual
-machine, by the method of [docs/benchmarks.md](../docs/benchmarks.md#media-gaps). Only `lanternhall` and
+machine, by the method of [performance.md](../docs/performance.md). Only `lanternhall` and
 `impair` were built, with the release flags. Each pair of commits took turns on one machine, each with
 its own harness. These are the gaps at a host kill in ms, run by run, with 60 kills in each. No run broke a promise.
 

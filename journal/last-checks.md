@@ -9,7 +9,7 @@ What was run on the release, and what it showed. Most ran side by side on one 32
 | 242 scripts of earlier bugs, and their controls | 600aac6 | 240 and 240 pass; see below |
 | `make planted-bugs` | 600aac6 | 17 of 18. The other's four calls only stalled; 40 calls catch it |
 | `make outside` | 600aac6 | **Exits with 1**; see below |
-| The search, the outage and the swarm | | [performance.md](../docs/performance.md) and [swarm.md](../docs/swarm.md) |
+| The search, the outage and the swarm | | [performance.md](../docs/performance.md) |
 
 **The 39 random calls.**
 - 20 had a leave of 3.1 to 4.7 s, where 0.3.0 promised 3. That is [a cost of a fix](bugs/leaves-on-long-paths-strand-the-rest.md).

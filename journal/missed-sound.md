@@ -21,7 +21,7 @@ We had meant to build the sliding code, since it costs no more bytes than the co
 two losses advances nothing, and that insistent resends do better. For video it gained 2 ms at the median. So neither was built.
 
 ## Audio
-Each packet gets the tries that its hop needs ([media.md](../docs/media.md#audio)). By itself, on 100 calls cut to 17 s (seed 8101), that took
+Each packet gets the tries that its hop needs ([media.md](../docs/media.md#repair)). By itself, on 100 calls cut to 17 s (seed 8101), that took
 missed sound from 10.0% to 0.5% when calm and from 22.6% to 5.5% at a death, and the wire ratio from 1.466 to 1.511.
 
 What was left at a death was mostly a new speaker's first packets, which a whole call missed together. The upload to the backup counted no

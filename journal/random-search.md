@@ -194,7 +194,7 @@ We first held the search to the letter of the promises. Two demands proved impos
 
 - **A lone voter's disk.** What one voter acknowledged alone is gone with its disk, and an old disk
   from such a time cannot know that the call has grown. The search spares that disk, and
-  docs/control-log.md states the limit.
+  the manual of the time stated the limit.
 - **Roaming with no rendezvous.** Two members with new addresses have a path and cannot learn it.
   `orphaned` in such a call is counted apart: 12 calls of the last 45,000. They must still converge.
 

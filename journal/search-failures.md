@@ -109,7 +109,7 @@ Every shipped scenario but `cellular`, as above, before and after these fixes, t
 
 ## The search of 0.3.0
 
-At fffa88c, for comparison with [the present one](../docs/performance.md#faulted-calls-at-random).
+This is at fffa88c.
 
 `lanternhall search --seed 270108 --calls 400000` **exits with 1**: 260 calls fail. [scenarios.md](../docs/scenarios.md)
 says what it draws. Add `--trace --call N` to replay one at that commit.

@@ -33,7 +33,7 @@ network's, and a peer sees the same arrivals wherever it is spent. It does make 
 of a real peer's kernel time. Between machines it is off, since that delay hides the real one.
 
 Together they took 379 peers from 0.91 to 0.51 there, but raised the limit of an older EPYC by only
-about a third: a thread at its limit already had long batches. [swarm.md](../docs/swarm.md) has the
+about a third: a thread at its limit already had long batches. [performance.md](../docs/performance.md) has the
 present figures. Frames on time in those runs, in turn with fd3f8eb, which differs only in the speed-ups:
 
 | peers | fd3f8eb | after |

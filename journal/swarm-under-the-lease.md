@@ -1,7 +1,7 @@
 # The swarm's figures under the host's lease
 
 These figures are of the commits named, in which media still waited for the host's election. [roots.md](roots.md) says what
-replaced that, and [swarm.md](../docs/swarm.md#measured) has the current figures.
+replaced that, and [performance.md](../docs/performance.md) has the current figures.
 
 All on virtual machines with AMD EPYC cores, whose speed varies by up to a factor of two. Between
 machines the MTU was 1,500, and traffic went through tunnels on the machines' own cores. Each is one

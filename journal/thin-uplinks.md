@@ -33,7 +33,7 @@ We took the last, with 330 ms, and with the smaller reserve only on relays' upli
 
 ## On fresh seeds
 
-Each cell is before and after, on the same calls, as means over three seeds. [gallery.md](../docs/gallery.md#figures) has the method.
+Each cell is before and after, on the same calls, as means over three seeds. [report.md](../docs/report.md#keys) defines the measures.
 
 | | 12 | 25 | 60 | target |
 | --- | --- | --- | --- | --- |

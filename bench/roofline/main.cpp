@@ -1,4 +1,4 @@
-// Prints the floors of each scenario. docs/benchmarks.md gives the method.
+// Prints the floors of each scenario. docs/performance.md gives the method.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

@@ -9,7 +9,7 @@ namespace lanternhall::roofline {
 // When each member has each packet or frame of a turn.
 using Delivery = std::function<std::vector<Times>(const Turn&)>;
 
-// What listeners get by one way of delivery, over many calls, as docs/scenarios.md measures it.
+// What listeners get by one way of delivery, over many calls, as docs/report.md measures it.
 class Measures {
  public:
   void add_call(const std::vector<Track>& tracks, int members, const Window& window,

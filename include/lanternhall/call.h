@@ -88,7 +88,7 @@ struct CallEvent {
 
     kRoot,     // name: where media comes from, or empty while none does; text: its epoch, as 3,17,4
     kHistory,  // text: an id, before the log's first event. Indexes hold across histories
-    kMembers,  // members() has changed
+    kMembers,  // members() has changed; since_switched_on, for a mute that is not yet saved
     kShowing,  // showing() has changed
     kSend,     // layers_kbps() has changed; text: "camera" or "screen"
     kScreen,   // as kVideo
@@ -212,7 +212,7 @@ struct CallMeeting {
 struct WatchOptions {
   uint32_t tiles = 9;             // cameras, up to 49. 0 is no video at all
   std::vector<std::string> pins;  // members' names
-  uint32_t max_kbps = 0;          // a cap on the video. 0 is none
+  uint32_t max_kbps = 0;          // a cap on all media, audio too. 0 is none
   // If any are named, only they and the pins are shown, as on one page of a gallery.
   std::vector<std::string> page;
 };
@@ -234,7 +234,8 @@ class Call {
   explicit Call(const CallOptions& options);
   // The same, with the council for a new call. A call that exists keeps its own.
   Call(const CallOptions& options, Council council);
-  // Leaves in good order, which takes as long as leave().
+  // Leaves in good order, which takes as long as leave(). If the disk has stalled, the state folder
+  // stays in use until it answers.
   ~Call();
 
   // As the others see it, which may come from the state folder or the login.
@@ -265,7 +266,7 @@ class Call {
   // else has taken the name since.
   uint64_t order(Action action, const CallMember& target);
 
-  // The others get these bytes, but for the exceptions in docs/cli.md, "Media ports".
+  // The others get these bytes, but for the exceptions in docs/real-media.md.
   // Throws std::length_error over 1,500 bytes.
   void send_rtp(Track track, std::span<const uint8_t> packet);
   // For a camera in two or three sizes, say so before sending it. Each listener then gets one size
@@ -284,9 +285,11 @@ class Call {
   // The only ones that packets are to arrive with. Without this, the audio level is 1 and the
   // rotation 3, and a sender that has declared none keeps its own.
   void accept_extensions(const HeaderExtensions& extensions);
+  // For a decoder that has lost its picture.
   void request_keyframe(std::string_view speaker);
   // For a decoder that lacks the picture of a screen in showing(). Once that stands still, its
-  // packets since the last keyframe come again as kScreen, stamped with the present.
+  // packets since the last keyframe come again as kScreen, stamped with the present. They also
+  // come unasked, after a loss in their midst is repaired or an overlapping encoder takes over.
   void replay_screen(std::string_view speaker);
 
   // Throws std::invalid_argument past 49 tiles or pins.

@@ -14,7 +14,7 @@ companion's watch) was one more guess about the absent, and each has an entry of
 **Fix.** A call goes on only by election. A candidate counts the council that its own log ends in, so a stale log leads, voter by
 voter, to whoever left last. With one or two seats, only the writer of the last entry may count disks; that is one bit in the header.
 It begins a history with the *same* council. A host writes before it sends where a log ahead of its disk could not stand. No log
-is set aside or skipped. The roll call is left with asking and telling. [control-log.md](../../docs/control-log.md#restarts) has the rules.
+is set aside or skipped. The roll call is left with asking and telling. [events.md](../../docs/events.md#electing-a-host-under-members) has the rules.
 
 Three things had to be worked out in the code:
 

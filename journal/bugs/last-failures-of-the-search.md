@@ -37,7 +37,7 @@ all earlier time whenever the majority was out of reach for one tick: 20 s of ho
 **Cause.** The host of two hands over. Its successor crashes as it is elected, and the old host then loses its folder, or goes back to an old one. The successor's disk has no entry of its own term, so for all that it knows the old host went
 on alone and acknowledged more. Both say `disconnected`, and name that folder. In the story, the pair does go on if the successor lives 250 ms longer.
 
-This is the [wait of a pair](../../docs/control-log.md) whose host has lost its folder. The search excuses it 2,019 times in the same calls, but asks only about whoever was elected last.
+This is the [wait of a pair](../../docs/limits.md#events-and-orders) whose host has lost its folder. The search excuses it 2,019 times in the same calls, but asks only about whoever was elected last.
 
 **Not changed.** Going on could use an index again that the lost folder had acknowledged.
 

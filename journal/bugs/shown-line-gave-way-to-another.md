@@ -8,7 +8,7 @@ It began a history from its own folder, and showed another event at the line's i
 **Cause.** It looked like the full disk: applying does not wait for one. But the line was committed, and two other disks had it. What lost
 it was that the call could go on from a folder that was not known to be the newest.
 
-**Fix.** None in the store. Now that a call goes on [only by election](../../docs/control-log.md), whoever leads next has every committed entry, so
+**Fix.** None in the store. Now that a call goes on [only by election](../../docs/events.md#electing-a-host-under-members), whoever leads next has every committed entry, so
 a member is sure to get again what it has applied. The one exception was a folder with no log at all, which
 [now applies nothing](full-disk-serves-uncommitted-entries.md).
 

@@ -16,7 +16,7 @@ of its own:
 as "over": no answer, a folder in use, a damaged folder.
 
 **Fix.** With a folder nothing is guessed and nothing moves: it keeps its call. Mending the move would have been wasted, since a call now
-[waits for its last leaver's folder](../../docs/control-log.md), and any wrong guess would take that away. Of copies that exist, the one with the longest log is opened, with
+[waits for its last leaver's folder](../../docs/state.md#folders-of-earlier-releases), and any wrong guess would take that away. Of copies that exist, the one with the longest log is opened, with
 the outer identity if it lacks its own, and a device is off if any of them says so.
 
 With no folder there must be a guess, or nobody could start a new call. It now takes proof: a rendezvous that has answered, and listed nobody, for

@@ -1,4 +1,4 @@
-// The shapes that the page's parts share. docs/meet.md describes the messages.
+// The shapes that the page's parts share. src/room/message.h describes the messages.
 
 /** @typedef {"microphone" | "camera" | "screen"} Device */
 

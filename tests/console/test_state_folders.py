@@ -83,7 +83,7 @@ def damage(folder: Path) -> None:
 
 
 def mend(folder: Path) -> None:
-    """As docs/cli.md says."""
+    """As docs/state.md says."""
     for file in folder.glob("state.db*"):
         file.unlink()
 

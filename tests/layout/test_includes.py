@@ -1,4 +1,4 @@
-"""Dependencies point one way: up the table in docs/development.md, and within each part too."""
+"""Dependencies point one way: up the list below, and within each part too."""
 
 import re
 from collections import defaultdict
@@ -7,8 +7,58 @@ from pathlib import Path
 
 from harness import ROOT
 
-PAGE = (ROOT / "docs" / "development.md").read_text()
-PARTS = [ROOT / part for part in re.findall(r"^\| `((?:src|include)/.*?)` \|", PAGE, re.MULTILINE)]
+ORDER = """
+    src/core/base
+    src/core/self
+    src/core/boundary
+    src/core/crypto
+    src/core/gateway
+    src/core/rendezvous
+    src/core/keeper
+    src/core/flow
+    src/core/link
+    src/core/link/udp
+    src/core/discovery
+    src/core/network
+    src/core/log/store
+    src/core/membership
+    src/core/log/raft
+    src/core/log/council
+    src/core/membership/admission
+    src/core/log/delivery
+    src/core/log
+    src/core/media/wire
+    src/core/media/store
+    src/core/media/uplink
+    src/core/media/hop
+    src/core/media
+    src/core/tree
+    src/core
+    src/rtp
+    include/lanternhall
+    src/session
+    src/json
+    src/room
+    src/endpoint
+    src/browser/carrier
+    src/browser
+    src/webrtc
+    src/runtime
+    src/api
+    src/web
+    src/console
+    src/demo
+    src/check/base
+    src/check/rules
+    src/check/meters
+    src/check/report
+    src/check
+    src/scenario
+    src/sim
+    src/swarm
+    src/cli
+"""
+PARTS = [ROOT / part for part in ORDER.split()]
 INCLUDES = [
     (file, ROOT / ("include" if header.startswith("lanternhall/") else "src") / header)
     for pattern in ("src/**/*.h", "src/**/*.cpp", "include/**/*.h")

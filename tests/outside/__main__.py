@@ -1,4 +1,4 @@
-"""Records and judges real calls under faults, and runs the trials. See docs/promises.md."""
+"""Records and judges real calls under faults, and runs the trials. See docs/testing.md."""
 
 import argparse
 import random

@@ -113,7 +113,7 @@ def full_plan(seed: int, size: int) -> Plan:
 
 
 def tiny_plan(seed: int, size: int) -> Plan:
-    """A call of two or three, through each loss that docs/control-log.md says it survives.
+    """A call of two or three, through each loss that docs/councils.md says it survives.
 
     So the host of two is never killed for good, one disk at most is bad at a time, and that disk
     holds nothing that its owner acknowledged alone. The host of two gets its own folder back after
