@@ -1,5 +1,7 @@
 #include "core/keeper/client/log_reader.h"
 
+#include <utility>
+
 #include "core/keeper/wire/sealing.h"
 
 namespace lanternhall::keeper {
