@@ -20,7 +20,8 @@ The root decides, and says so in each feed's header. Slowing the heartbeat was t
 - **Idle time does not make a feed steady**, since it shows nothing of a link's pauses.
 - **An event ends it**, so a busy chat has its usual failover.
 
-The price is that a death in an idle call is found 375 ms later. Someone who begins to speak just then is heard that much later, and may lose a syllable.
+The price is that a death in an idle call is found 375 ms later. Someone who begins to speak just then is heard that much later, and what is by then over 400 ms old is lost.
+At first all of it was: a child with no cursors passed for a newcomer, who is replayed nothing. Its parent now goes by whether it has ever had a root.
 Members whom the host keeps up to date as its successors still get ten heartbeats a second from the log.
 
 ## Fewer pulses

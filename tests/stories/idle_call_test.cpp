@@ -58,6 +58,18 @@ TEST_F(AnIdleCall, TakesNoLossForADeath) {
   EXPECT_EQ(call.count("", TraceKind::kSwapped), 0U);
 }
 
+TEST_F(AnIdleCall, ReplaysWhatIsSaidBeforeTheRootsDeathIsKnown) {
+  call.kill("m0");
+  call.run_for(200ms);
+  OpenRooms talker(call, 3, 4, kVoice);
+  talker.run_for(1s);
+  call.run_for(1s);
+
+  for (const char* name : {"m1", "m2", "leaf"}) {
+    EXPECT_EQ(std::ssize(call.diary(name).arrivals), 1s / check::kAudioInterval) << name;
+  }
+}
+
 TEST_F(AnIdleCall, IsAsQuickAsEverOnceSomebodySpeaks) {
   OpenRooms talker(call, 3, 4, kVoice);
   talker.run_for(1s);

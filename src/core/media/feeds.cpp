@@ -11,7 +11,7 @@ constexpr Duration kLongestReplay = 600ms;
 
 }  // namespace
 
-void Feeds::open(MemberId child, ByteView cursors) {
+void Feeds::open(MemberId child, ByteView cursors, bool was_fed) {
   Hop& hop = outlet_.open(child, Direction::kFeed);
   switchboard_.on_feed_opened(hop, cursors);
   for (Stream* stream : streams_.live()) {
@@ -19,17 +19,17 @@ void Feeds::open(MemberId child, ByteView cursors) {
     if (stream->is_video()) {
       replay_video(hop, *stream, cursors);
     } else {
-      replay_audio(hop, *stream, cursors);
+      replay_audio(hop, *stream, cursors, was_fed);
     }
   }
   outlet_.flush();
 }
 
-void Feeds::replay_audio(Hop& hop, Stream& stream, ByteView cursors) {
+void Feeds::replay_audio(Hop& hop, Stream& stream, ByteView cursors, bool was_fed) {
   const std::optional<Cursor> known = find_cursor(cursors, stream.name());
   const Cursor cursor = known.value_or(Cursor{});
   // Silence that the child has not been getting leaves no hole.
-  const bool missed = known || (!cursors.empty() && context_.now - stream.last_talked < kPlayable);
+  const bool missed = known || (was_fed && context_.now - stream.last_talked < kPlayable);
   const Duration oldest = missed ? kPlayable : kNewcomerAudio;
   std::optional<Time> freshest;
   for (Number number = stream.released_end(); number > stream.first(); --number) {

@@ -15,13 +15,13 @@ class Feeds {
         pictures_(pictures),
         switchboard_(switchboard) {}
 
-  void open(MemberId child, ByteView cursors);
+  void open(MemberId child, ByteView cursors, bool was_fed);
   void on_report(MemberId child, Reader& body);
   // Call a few times a second.
   void review();
 
  private:
-  void replay_audio(Hop& hop, Stream& stream, ByteView cursors);
+  void replay_audio(Hop& hop, Stream& stream, ByteView cursors, bool was_fed);
   bool can_replay(const Stream& stream, Number from) const;
   void start_stranger(Hop& hop, Stream& stream);
   void replay_video(Hop& hop, Stream& stream, ByteView cursors);

@@ -301,10 +301,10 @@ void Media::on_parent_changed() {
   switchboard_.on_parent_changed();
 }
 
-void Media::open_feed(MemberId child, ByteView cursors) {
+void Media::open_feed(MemberId child, ByteView cursors, bool was_fed) {
   relay_.originate_backlog_if_any();
   if (outlet_.audience().listeners == 0) intake_.hurry_feed_report();
-  feeds_.open(child, cursors);
+  feeds_.open(child, cursors, was_fed);
 }
 
 void Media::close_feed(MemberId child) { outlet_.close(child, Direction::kFeed); }

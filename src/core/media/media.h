@@ -47,7 +47,7 @@ class Media {
   // Where this peer is in each stream, for a candidate to replay from. There is at least one page.
   std::vector<Bytes> cursor_pages() const;
   // Sends a first datagram at once, then replays. Replaces any feed that the child had.
-  void open_feed(MemberId child, ByteView cursors);
+  void open_feed(MemberId child, ByteView cursors, bool was_fed);
   void close_feed(MemberId child);
   void beat_feeds() { outlet_.beat_feeds(); }
   // When the tree last carried a picture or an audible sound through this peer.

@@ -282,7 +282,7 @@ void Slots::open_committed() {
     // Never before the grant's lease ends, since the child may swap until then.
     renew_lease(slot, std::max(slot.expires - around_.now(), kEdgeLease));
     around_.context.place.children.push_back(slot.child);
-    around_.media.open_feed(slot.child, slot.cursors);
+    around_.media.open_feed(slot.child, slot.cursors, slot.position.label.epoch != Epoch{});
   }
 }
 
