@@ -72,3 +72,9 @@ burst of over 75 ms, which few had. But in half of the needless takeovers most h
 | 20 times, up to 560 ms (kept, with the first 3 ms free) | 0.44 | |
 
 Six changes an hour allow `bursts` 0.5 a call in all. What is left at the onset is mostly a root whose long burst comes before any short one, which nobody can tell from a death.
+
+## What got worse
+
+On the same calls of seed 90417, before and after these changes, the audio gap at a death in 48 calls of `all-phones` went from 229 / 455 ms to 246 / 1,180.
+A relay's death in `handoff` went from 147 to 170 at p99, and video at a death in `meetings` from 655 to 860. None is traced. The suspects are the longer
+wait under bursts and the sparser pulses.

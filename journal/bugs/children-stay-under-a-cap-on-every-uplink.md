@@ -18,3 +18,6 @@ a time, so no trial starts, or one starts late. In the others the trial has ende
 None is beyond chance, and none was kept.
 
 **Test.** `KnownIssue.ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce`, an expected failure.
+
+The shipped scenario's test played one such call, so any change of timing could fail it, and twice did. Of 200 calls, 17 fail in 0.4.0 and 12 in 0.5.0.
+`SuddenCaps` now plays 30 in its place, of which two fail. It allows five, and no other violation. That is a bound on the bug, and no fix.

@@ -67,7 +67,10 @@ class Meeting : public testing::Test {
 TEST_F(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
   Tabs tabs = gather(16);
   const auto has_many = [](const FakeTab* tab) { return tab->web_rtc.open_now() > 12; };
-  EXPECT_EQ(std::ranges::count_if(tabs, has_many), 3);
+  const auto are_three = [&] { return std::ranges::count_if(tabs, has_many) == 3; };
+  // A hub that was just replaced keeps its links for about 4 s.
+  EXPECT_TRUE(time.run_until(are_three, 5s));
+  EXPECT_FALSE(time.run_until([&] { return !are_three(); }, 10s));
   take_host(tabs)->crash();
   EXPECT_TRUE(all_chat(tabs, 5s));
 }
