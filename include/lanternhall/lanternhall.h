@@ -29,7 +29,6 @@ typedef struct {
   const char* region;
   uint32_t uplink_kbps;
   uint32_t max_children;
-  const char* token; /* for servers whose operator lets only those who have it start calls */
 } lh_options;
 
 typedef enum {
@@ -189,6 +188,8 @@ lh_options lh_default_options(void);
 lh_call* lh_open(const lh_options* options);
 /* The same, with the council for a new call. A call that exists keeps its own. */
 lh_call* lh_open_with_council(const lh_options* options, lh_council council);
+/* The same, at servers whose operator lets only those who have a token start calls. */
+lh_call* lh_open_with_token(const lh_options* options, lh_council council, const char* token);
 /* Leaves in good order and frees the call, which no other thread may be using. Takes NULL too. */
 void lh_close(lh_call* call);
 

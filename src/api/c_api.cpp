@@ -121,8 +121,7 @@ lanternhall::CallOptions translated(const lh_options& given) {
           .identity = text(given.identity),
           .region = text(given.region),
           .uplink_kbps = given.uplink_kbps,
-          .max_children = given.max_children,
-          .token = text(given.token)};
+          .max_children = given.max_children};
 }
 
 }  // namespace
@@ -140,11 +139,16 @@ lh_call* lh_open(const lh_options* options) {
 }
 
 lh_call* lh_open_with_council(const lh_options* options, lh_council council) {
+  return lh_open_with_token(options, council, nullptr);
+}
+
+lh_call* lh_open_with_token(const lh_options* options, lh_council council, const char* token) {
   lh_call* call = nullptr;
   guarded([&] {
+    lanternhall::CallOptions whole = translated(required(options));
+    whole.token = text(token);
     call = new lh_call{
-        lanternhall::Call(translated(required(options)),
-                          checked_enum<lanternhall::Council>(council, LH_COUNCIL_SERVERS))};
+        lanternhall::Call(whole, checked_enum<lanternhall::Council>(council, LH_COUNCIL_SERVERS))};
   });
   return call;
 }

@@ -103,13 +103,16 @@ bool caps_every_uplink(const scenario::Incident& incident) { return incident.lab
 
 TEST(SuddenCaps, OnEveryUplinkOverbookFewCallsAndBreakNothingElse) {
   scenario::Scenario scenario = scenario::load(SCENARIOS "/variants/sudden-caps.toml");
-  std::erase_if(scenario.incidents, std::not_fn(caps_every_uplink));
-  ASSERT_EQ(scenario.incidents.size(), 1U);
+  ASSERT_TRUE(caps_every_uplink(scenario.incidents.back()));
   scenario::scale(scenario, 1e-5);
-  scenario.groups[scenario.incidents[0].group.value()].count = 30;
+  scenario.groups[scenario.incidents.back().group.value()].count = 30;
   const Fleet fleet = scenario_fleet(scenario, 1, "");
+  const FleetOutcome outcome = run_fleet(fleet, kThreads, kPlaces);
 
-  EXPECT_THAT(run_fleet(fleet, kThreads, kPlaces).failures.describe(fleet.replay),
+  EXPECT_GE(outcome.run.results.events.at(scenario.incidents.size() - 1).victims, 200U);
+  EXPECT_GT(outcome.run.results.media_packets, 100'000U);
+  EXPECT_GT(outcome.run.results.events_acked, 0U);
+  EXPECT_THAT(outcome.failures.describe(fleet.replay),
               testing::MatchesRegex(
                   "(\nviolated: overbooked, with a link full .of [1-5] calls.\n(  [^\n]*\n)*)?"));
 }
