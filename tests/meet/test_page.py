@@ -296,8 +296,9 @@ def test_remove_falls_only_on_the_person_that_it_asked_about(call: Call, namesak
     user.click("[aria-label='More for sam']")
     user.wait_to_see("[aria-label='Remove sam']")
     ada.browser.command("Page.enable")
-    ada.browser.evaluate(
-        "setTimeout(() => document.querySelector(`[aria-label='Remove sam']`).click())")
+    # The button is found now, since sam may have left by the time that the timer runs.
+    ada.browser.evaluate("setTimeout((button) => button.click(), 0,"
+                         " document.querySelector(`[aria-label='Remove sam']`))")
     sam.stop()
     cy.wait_for("applied", kind="leave")
     if namesake:
@@ -305,7 +306,16 @@ def test_remove_falls_only_on_the_person_that_it_asked_about(call: Call, namesak
                             call.folder / "other", "--listen", f"{sam.machine.ip}:7100"])
         wait_until(lambda: [each["from"] for each in cy.events("applied", kind="join")].count(
             "sam") == 2, "another sam")
-    ada.browser.command("Page.handleJavaScriptDialog", accept=True)
+
+    def confirms() -> bool:
+        try:
+            ada.browser.command("Page.handleJavaScriptDialog", accept=True)
+        except AssertionError as error:
+            assert "No dialog is showing" in str(error)
+            return False
+        return True
+
+    wait_until(confirms, "the question", PATIENCE_S)
     if namesake:
         user.wait_to_see("#log .refused", "someone else has taken the name")
         assert not cy.events("applied", kind="kick")

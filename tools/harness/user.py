@@ -42,7 +42,7 @@ class User:
 
     def click(self, selector: str, count: int = 1) -> None:
         """A `count` of 2 is the second half of a double click."""
-        point = wait_until(lambda: self._middle(selector), f"{selector} on screen", PATIENCE_S)
+        point = wait_until(lambda: self._at_rest(selector), f"{selector} on screen", PATIENCE_S)
         assert point
         for kind in "mousePressed", "mouseReleased":
             self._browser.command(
@@ -81,6 +81,11 @@ class User:
     def _key(self, **key: object) -> None:
         for kind in "keyDown", "keyUp":
             self._browser.command("Input.dispatchKeyEvent", type=kind, **key)
+
+    def _at_rest(self, selector: str) -> dict[str, float] | None:
+        point = self._middle(selector)
+        self._browser.evaluate(_TWO_FRAMES)
+        return point if point == self._middle(selector) else None
 
     def _middle(self, selector: str) -> dict[str, float] | None:
         point: dict[str, float] | None = self._browser.evaluate(

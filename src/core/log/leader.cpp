@@ -139,12 +139,13 @@ size_t Leader::followers() const {
 }
 
 // The split dates from the last word of those who are silent. Until now they might have been dead.
+// With no such word, the ballot may only be a late one from the last election.
 void Leader::enter_minority() {
-  Time since = replica_.now() - kIdlePatience;
+  Time since = kLongAgo;
   for (const Progress& member : replication_.members()) {
-    if (!follows(member)) since = std::max(since, member.last_heard);
+    if (member.has_answered() && !follows(member)) since = std::max(since, member.last_heard);
   }
-  announce_minority(since);
+  announce_minority(since > replica_.now() - kHostIsGoneAfter ? since : replica_.now());
 }
 
 void Leader::review_minority() {

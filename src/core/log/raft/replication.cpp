@@ -383,7 +383,8 @@ Append Replication::heading_for(const Progress& member) const {
   if (member.silent_since <
       replica_.now() - (replica_.store.is_kept() ? kUnheardUnderKeeperAfter : kUnheardAfter))
     append.regard = Regard::kUnheard;
-  if (const Time since = replica_.host.minority_since(); since != kNever)
+  // One that hears this host but is not heard belongs to the other part.
+  if (const Time since = replica_.host.minority_since(); member.last_heard > since)
     append.minority_for = replica_.now() - since;
   if (member.notice < notice_) {
     append.notice = notice_;
