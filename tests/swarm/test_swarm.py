@@ -268,7 +268,9 @@ def test_all_calls_share_three_real_servers_and_an_outage_kills_one(fleet: Fleet
     disks: set[Path] = set()
     while process.poll() is None:
         with contextlib.suppress(OSError):
-            servers |= servers_of(process)
+            # LeakSanitizer has a child of its own as the program ends.
+            servers |= {child for child in servers_of(process)
+                        if b"\0rendezvous\0" in Path("/proc", child, "cmdline").read_bytes()}
             disks |= set(fleet.folder.glob("*/server-?/keeper.db"))
         time.sleep(0.1)
     assert (len(servers), len(disks)) == (4, 3)
