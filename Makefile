@@ -30,7 +30,7 @@ export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppres
 
 .PHONY: all meet dev everything sanitized fuzzers demo format dist deb clean
 .PHONY: test sanitize fuzz lint soak stages quick lint-format lint-python lint-cpp
-.PHONY: virtual-time-tests cpu-bound-tests real-time-tests process-tests fuzz-runs
+.PHONY: virtual-time-tests cpu-bound-tests real-time-tests lengthy-tests process-tests fuzz-runs
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf bench-wake-ups
 .PHONY: bench-gallery bench-roofline
 .PHONY: bench-swarm bench-swarm-scenarios bench-sweep
@@ -94,11 +94,18 @@ virtual-time-tests:
 cpu-bound-tests:
 	$(call pytest,$(BUILD)) -m cpu_bound --numprocesses $(JOBS) --timeout $(TIMEOUT_S)
 
+# These take a minute on one core, so they run beside the tests of real processes.
+LENGTHY_TESTS := Library.ABacklogThatEndedOneRun
+
 # Half the cores, since the other build's tests may have the rest. The builds' gigabytes go to disk
 # first, or a test's sync would wait behind them.
 real-time-tests:
 	@sync --file-system .
-	$(call ctest,$(BUILD)) --parallel $$(( ($(JOBS) + 1) / 2 )) --timeout 300 --label-regex real-time
+	$(call ctest,$(BUILD)) --parallel $$(( ($(JOBS) + 1) / 2 )) --timeout 300 --label-regex real-time \
+		--exclude-regex '$(LENGTHY_TESTS)'
+
+lengthy-tests:
+	$(call ctest,$(BUILD)) --timeout 300 --tests-regex '$(LENGTHY_TESTS)'
 
 process-tests:
 	$(call pytest,$(BUILD)) -m 'not cpu_bound' --numprocesses $(JOBS) --cores $(JOBS) $(ARGS)

@@ -89,6 +89,18 @@ That explains why clang alone, and trapping alone, had each gained nothing. Toge
 Only the four checks of pointers trap in the build that we kept. Five planted mistakes, among them a use after scope, are all still caught.
 The whole suite gained less than that one scenario: 8,300 CPU-seconds against 10,500, though with more tests and on a busier machine.
 
+## The last minute that was cheap
+
+A cold run at 9df6e960 took 1,134 s on CI's machine. One library test, which sends 101,000 lines, took 58 to 64 s while the next longest of its phase took 12,
+so 30 cores waited for it. It now runs beside the tests of real processes.
+
+We also tried shorter stacks for AddressSanitizer's record of each allocation, on four searched calls, four times each. The default took 2.5 to 3.2 s,
+five frames 2.6 to 3.0, and two frames 2.4 to 2.9. With none it was about a fifth quicker, but with fewer than two a planted leak is no longer reported.
+We kept the default. The simulator's own profile is flat, with no function over 3%.
+
+Fifteen minutes would need about 6,000 CPU-seconds less, or CPU-bound work beside the tests of real processes. The first drops checks, and the second
+takes away the quiet machine that those tests need.
+
 ## Where the time was before that
 
 The aim of 15 minutes is missed. A whole run at b1a08db9 took 1,134 s on 32 cores, in a fresh clone whose ccache held about half of the objects.

@@ -67,8 +67,8 @@ def phases(added: list[str]) -> list[list[Lane]]:
     ]
     # A fuzzer's budget is wall time, so a busy machine would cut its search short.
     fuzzing = [Lane([Stage("fuzz", "fuzz-runs", needs="fuzzers")])]
-    real_time = [[Lane([release(target)]), Lane([sanitized(target)])]
-                 for target in ("real-time-tests", "process-tests")]
+    real_time = [[Lane([build(target)]) for target in targets for build in (release, sanitized)]
+                 for targets in (["real-time-tests"], ["lengthy-tests", "process-tests"])]
     long_fuzzers = "fuzzers FUZZ_SECONDS=600"
     soak = [Lane([Stage("soak", "planted-bugs"), Stage("soak", "long-search"),
                   Stage("soak", "fresh-seeds"), Stage("soak", long_fuzzers),
