@@ -18,8 +18,9 @@ constexpr std::array<std::pair<std::string_view, Action>, 7> kOrders{
      {"admit", Action::kAdmit},
      {"turn_away", Action::kTurnAway}}};
 // Each with the field that holds its argument, if it takes one.
-constexpr std::array<std::tuple<std::string_view, Action, const char*>, 11> kByName{
+constexpr std::array<std::tuple<std::string_view, Action, const char*>, 12> kByName{
     {{"transfer_host", Action::kTransferHost, "target"},
+     {"move", Action::kMove, "target"},
      {"unban", Action::kUnban, "target"},
      {"lower_hand", Action::kLowerHand, "target"},
      {"door", Action::kDoor, "to"},
