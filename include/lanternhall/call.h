@@ -302,6 +302,10 @@ class Call {
   bool camera_on() const;
   // Switch it off when sharing ends, or newcomers are shown its last picture as a still one.
   void set_screen(bool on);
+  // The audio that you send holds the screen's sound, so it passes while the screen is on, even if
+  // the microphone is off. You then leave the microphone out of it yourself. It is off at first,
+  // and after kMicrophoneOff.
+  void set_screen_sound(bool on);
   // Nobody is at this member's window. It still relays, but sends nothing whatever its switches
   // say.
   void set_away(bool away);

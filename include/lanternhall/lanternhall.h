@@ -237,6 +237,7 @@ int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_
 int lh_set_microphone(lh_call* call, int on);
 int lh_set_camera(lh_call* call, int on);
 int lh_set_screen(lh_call* call, int on);
+int lh_set_screen_sound(lh_call* call, int on);
 int lh_microphone_on(const lh_call* call);
 int lh_camera_on(const lh_call* call);
 int lh_set_away(lh_call* call, int away);

@@ -39,7 +39,9 @@ export function drawRoster(view, togglePin) {
   const members = view.members.map((member) => ({ ...member, key: member.id }));
   reconcile(byId("roster"), "member", members, (row, member) => {
     const { id, name, muted } = member;
-    const state = JSON.stringify([member, view.may, view.pins.includes(name)]);
+    // A shared tab may bring sound, which the same order stops.
+    const audible = member.microphone || view.showing.some((shown) => shown.screen && shown.name === name);
+    const state = JSON.stringify([member, audible, view.may, view.pins.includes(name)]);
     if (drawn.get(row) === state) return;
     drawn.set(row, state);
     const own = name === view.name;
@@ -52,7 +54,7 @@ export function drawRoster(view, togglePin) {
       label: `Pin ${name}`, onPress: () => togglePin(name) });
     /** @type {(verb: string, question?: string) => () => unknown} */
     const order = (verb, question) => () => (!question || confirm(question)) && request({ do: verb, target: name, id });
-    setButton(row, ".quieten", { shown: moderates && member.microphone && !muted,
+    setButton(row, ".quieten", { shown: moderates && audible && !muted,
       label: `Switch off ${name}'s microphone`, onPress: order("mute_microphone") });
     setButton(row, ".manage", { shown: moderates, label: `More for ${name}`, onPress: () => toggleOrders(row) });
     const text = muted ? "Unmute" : "Mute";

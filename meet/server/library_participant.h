@@ -48,6 +48,7 @@ class LibraryParticipant final : public lanternhall::room::Participant {
     if (track == Track::kVideo) call_.set_camera(on);
     if (track == Track::kScreen) call_.set_screen(on);
   }
+  void set_screen_sound(bool on) override { call_.set_screen_sound(on); }
   void set_away(bool away) override { call_.set_away(away); }
   void send_rtp(Track track, uint8_t size, std::span<const uint8_t> packet) override {
     track == Track::kVideo ? call_.send_camera_rtp(size, packet) : call_.send_rtp(track, packet);

@@ -343,6 +343,10 @@ int lh_set_screen(lh_call* call, int on) {
   return guarded([&] { required(call).call.set_screen(on != 0); });
 }
 
+int lh_set_screen_sound(lh_call* call, int on) {
+  return guarded([&] { required(call).call.set_screen_sound(on != 0); });
+}
+
 int lh_microphone_on(const lh_call* call) {
   return guarded([&] { return required(call).call.microphone_on() ? 1 : 0; });
 }

@@ -360,6 +360,8 @@ void Call::set_camera(bool on) { engine_->switch_device(&Devices::camera, on); }
 
 void Call::set_screen(bool on) { engine_->switch_device(&Devices::screen, on); }
 
+void Call::set_screen_sound(bool on) { engine_->switch_device(&Devices::screen_sound, on); }
+
 bool Call::microphone_on() const {
   return engine_->ask([this] { return engine_->session().devices().microphone; });
 }

@@ -103,6 +103,12 @@ void PageMember::set_switch(Track track, bool on) {
   members_changed_ = true;
 }
 
+void PageMember::set_screen_sound(bool on) {
+  Devices devices = session_.devices();
+  devices.screen_sound = on;
+  session_.set_devices(now(), devices);
+}
+
 void PageMember::send_rtp(Track track, uint8_t size, ByteView packet) {
   const rtp::Input input{track == Track::kAudio ? MediaKind::kAudio : MediaKind::kVideo,
                          track == Track::kScreen ? VideoTrack::kScreen : VideoTrack::kCamera, size};

@@ -47,6 +47,7 @@ class PageMember final : private CallSession::Listener, private Participant {
   uint64_t order(Action action, const CallMember& target) override;
   std::string watch(const WatchOptions& options) override;
   void set_switch(Track track, bool on) override;
+  void set_screen_sound(bool on) override;
   void set_away(bool away) override;
   void send_rtp(Track track, uint8_t size, ByteView packet) override;
   void request_keyframe(std::string_view speaker) override {

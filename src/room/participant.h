@@ -26,6 +26,7 @@ class Participant {
   // Returns why that cannot be watched, or nothing.
   virtual std::string watch(const WatchOptions& options) = 0;
   virtual void set_switch(Track track, bool on) = 0;
+  virtual void set_screen_sound(bool on) = 0;
   virtual void set_away(bool away) = 0;
   // `size` is the camera's, and otherwise 0.
   virtual void send_rtp(Track track, uint8_t size, std::span<const uint8_t> packet) = 0;

@@ -108,7 +108,7 @@ void Room::on_event(const CallEvent& event) {
       follow_meeting();
       break;
     case Type::kMicrophoneOff:
-      shares_sound_ = false;
+      participant_.set_screen_sound(false);
       perform(Switch{Track::kAudio});
       ++quietings_;
       ++version_;
@@ -294,17 +294,12 @@ std::string Room::perform(const Switch& change) {
   const bool on = change.on && !muted_;
   if (change.track == Track::kAudio) show("microphone", on);
   if (change.track == Track::kVideo) show("camera", on);
-  const bool shared_sound = shares_sound_;
-  if (change.track == Track::kScreen) shares_sound_ = on && change.with_sound;
-  if (change.track != Track::kAudio) participant_.set_switch(change.track, on);
-  // A member has one stream of sound, in which the page mixes the microphone and a shared tab.
-  if (change.track == Track::kAudio || shares_sound_ != shared_sound)
-    participant_.set_switch(Track::kAudio, shares_sound_ || view_["microphone"] == true);
+  participant_.set_switch(change.track, on);
+  if (change.track == Track::kScreen) participant_.set_screen_sound(on && change.with_sound);
   return {};
 }
 
 std::string Room::perform(const Leave& /*leave*/) {
-  if (shares_sound_) perform(Switch{Track::kScreen});  // or the microphone would be stored as on
   participant_.leave();
   return {};
 }

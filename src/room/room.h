@@ -76,7 +76,6 @@ class Room {
   uint64_t mutes_ = 0;      // how often one has switched the devices off
   uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;
-  bool shares_sound_ = false;
   Time now_{};  // of the last tick
   Time look_at_ = kLongAgo;
   uint64_t version_sent_ = 0;

@@ -201,6 +201,7 @@ def test_a_shared_tab_is_seen_and_heard_until_the_browser_ends_it(call: Call) ->
     wait_for_labels(ada, "Mic off", "Camera off", "Stop sharing")
     wait_until(lambda: gets_screen(bo), "the screen", PATIENCE_S)
     wait_until(lambda: player.recv(1500)[LEVEL_AT] & 127 < 40, "the tab's sound", PATIENCE_S)
+    wait_for_entry(bo, "ada", away=False, microphone=False)
     ada.browser.command("Target.closeTarget", **slide)
     wait_for_labels(ada, "Mic off", "Camera off", "Share screen")
     wait_until(lambda: not gets_screen(bo), "the share to end", PATIENCE_S)

@@ -35,6 +35,7 @@ struct RecordingParticipant final : Participant {
     on.erase(track);
     if (to) on.insert(track);
   }
+  void set_screen_sound(bool to) override { screen_sound = to; }
   void set_away(bool to) override { away = to; }
   void send_rtp(Track track, uint8_t size, std::span<const uint8_t> /*packet*/) override {
     sent.emplace_back(track, size);
@@ -51,6 +52,7 @@ struct RecordingParticipant final : Participant {
   std::vector<std::pair<Track, int>> sent;
   std::set<Track> on{Track::kAudio, Track::kVideo};
   uint32_t tiles = 9;
+  bool screen_sound = false;
   bool away = false;
   bool left = false;
 };

@@ -206,15 +206,13 @@ TEST_F(RoomTest, ASharedTabIsHeardWithoutTheMicrophoneUntilItEndsOrIsMuted) {
            [&] {
              ask({{"do", "screen"}, {"on", false}});
            },
-           [&] { room.change_page(); }, [&] { room.on_event({Type::kMicrophoneOff}); },
-           [&] {
-             ask({{"do", "leave"}});
-           }}) {
+           [&] { room.change_page(); }, [&] { room.on_event({Type::kMicrophoneOff}); }}) {
     ask(share);
-    EXPECT_TRUE(ada.microphone_on());
+    EXPECT_TRUE(ada.screen_sound);
+    EXPECT_FALSE(ada.microphone_on());
     EXPECT_EQ(view()["microphone"], false);
     stop();
-    EXPECT_FALSE(ada.microphone_on());
+    EXPECT_FALSE(ada.screen_sound || ada.microphone_on());
   }
 }
 

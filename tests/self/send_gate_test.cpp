@@ -18,6 +18,15 @@ TEST(SendGate, EachSwitchClosesOnlyItsOwnSource) {
   EXPECT_EQ(gate.judge(kScreen, at(0)), kOpen);
 }
 
+TEST(SendGate, AScreensSoundPassesOnlyWithItsScreenAndIsNoMicrophone) {
+  SendGate gate;
+  gate.set_switches({.microphone = false, .screen_sound = true}, at(1));
+  EXPECT_EQ(gate.judge(kMicrophone, at(2)), kOpen);
+  EXPECT_FALSE(gate.live().microphone);
+  gate.set_screen_barred(true, at(3));
+  EXPECT_EQ(gate.judge(kMicrophone, at(4)), kOff);
+}
+
 TEST(SendGate, WhatWasTakenInBehindASwitchStaysThere) {
   SendGate gate;
   gate.set_switches({.microphone = false}, at(1));

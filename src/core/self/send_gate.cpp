@@ -6,7 +6,8 @@ namespace lanternhall {
 namespace {
 
 std::array<bool, 3> by_source(const Devices& devices) {
-  return {devices.microphone, devices.camera, devices.screen};
+  return {devices.microphone || (devices.screen && devices.screen_sound), devices.camera,
+          devices.screen};
 }
 
 }  // namespace
@@ -20,7 +21,8 @@ SendGate::Verdict SendGate::judge(Source source, Time taken) const {
 
 Devices SendGate::allowed() const {
   if (away_) return {false, false, false};
-  return {switches_.microphone, switches_.camera, switches_.screen && !screen_barred_};
+  return {switches_.microphone, switches_.camera, switches_.screen && !screen_barred_,
+          switches_.screen_sound};
 }
 
 Devices SendGate::live() const {

@@ -13,6 +13,8 @@ struct Devices {
   bool microphone = true;
   bool camera = true;
   bool screen = true;  // stopping it also withdraws a picture that stands still
+  // The screen brings sound, which shares the microphone's stream and passes while that is off.
+  bool screen_sound = false;
   friend bool operator==(const Devices&, const Devices&) = default;
 };
 
