@@ -110,7 +110,7 @@ lengthy-tests:
 process-tests:
 	$(call pytest,$(BUILD)) -m 'not cpu_bound' --numprocesses $(JOBS) --cores $(JOBS) $(ARGS)
 
-outside: everything
+outside: everything page
 	$(PYTHON) -m tests.outside --jobs $$(( $(JOBS) / 3 + 1 )) $(ARGS)
 
 planted-bugs:

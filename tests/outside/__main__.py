@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from tests.outside.history import History
 from tests.outside.judge import findings, judge
+from tests.outside.mixed.recorder import record_mixed_call
 from tests.outside.plan import (Plan, aftermath_plan, disk_plan, failing_disk_plan, full_plan,
                                 gallery_plan, majority_plan, one_way_plan, shaped_plan,
                                 thin_gallery_plan, thin_plan, tiny_plan)
@@ -21,7 +22,7 @@ from tests.outside.trials.run import run_trial
 
 
 class Kind(NamedTuple):
-    plan: Callable[[int, int], Plan]
+    plan: Callable[[int, int], Plan] | None  # A mixed call draws as it goes.
     size: int
     usual: int
 
@@ -41,7 +42,7 @@ KINDS = {"large": Kind(full_plan, 60, 2), "small": Kind(full_plan, 6, 6),
          "pair-failing-disks": Kind(failing_disk_plan, 2, 1),
          "shaped": Kind(shaped_plan, 6, 2), "large-shaped": Kind(shaped_plan, 20, 2),
          "gallery": Kind(gallery_plan, 6, 2), "large-gallery": Kind(gallery_plan, 20, 1),
-         "thin-gallery": Kind(thin_gallery_plan, 6, 2)}
+         "thin-gallery": Kind(thin_gallery_plan, 6, 2), "mixed": Kind(None, 5, 3)}
 
 
 def judge_file(path: Path) -> Summary:
@@ -52,9 +53,12 @@ def judge_file(path: Path) -> Summary:
     return Summary.of(history, tallies)
 
 
-def record_and_judge(program: Path, folder: Path, plan: Plan) -> Summary:
-    path = folder / f"seed-{plan.seed}-size-{plan.size}.jsonl"
-    record_call(program, plan, path)
+def record_and_judge(program: Path, folder: Path, kind: Kind, seed: int) -> Summary:
+    path = folder / f"seed-{seed}-size-{kind.size}.jsonl"
+    if kind.plan:
+        record_call(program, kind.plan(seed, kind.size), path)
+    else:
+        record_mixed_call(program, seed, path)
     return judge_file(path)
 
 
@@ -92,8 +96,7 @@ def main() -> int:
             if not calls and options.trials is None:
                 calls = [kind for kind in KINDS.values() for _ in range(kind.usual)]
                 options.trials = []
-            jobs = [pool.submit(record_and_judge, options.program, options.folder,
-                                kind.plan(seed, kind.size))
+            jobs = [pool.submit(record_and_judge, options.program, options.folder, kind, seed)
                     for seed, kind in enumerate(calls, options.seed)]
             if options.trials is not None:
                 jobs += [pool.submit(try_out, options.program, name)

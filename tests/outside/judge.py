@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from tests.outside.checks import (alone, events, gallery, histories, media, orders, plan, process,
-                                  roots, tree, truth)
+from tests.outside.checks import (alone, chair, events, gallery, histories, media, orders, plan,
+                                  process, roots, servers, tree, truth)
 from tests.outside.history import History
 from tests.outside.tally import Tally
 
@@ -30,12 +30,21 @@ CHECKS = (
     gallery.showing_is_true, process.no_crash, process.leaves_in_time, process.counters_rise,
     plan.plan_finished,
 )
+MIXED_CHECKS = (
+    events.acked_survives, events.one_order, events.no_gaps, events.at_most_once,
+    events.one_answer, events.senders_order, tree.one_host, tree.generations_rise,
+    roots.one_root_an_epoch, roots.epochs_rise, servers.any_survivor_hosts,
+    servers.no_ack_without_servers, servers.history_is_kept, chair.door_holds, chair.door_answers,
+    chair.members_pass_the_door, chair.one_queue_of_hands, chair.screen_shows_the_log,
+    chair.pages_play_everyone, plan.plan_finished,
+)
 EXAMPLES = 4
 
 
 def judge(history: History) -> dict[str, Tally]:
-    tallies = {check.__name__: Tally(history.stalls) for check in CHECKS}
-    for check in CHECKS:
+    checks = MIXED_CHECKS if history.call.get("mixed") else CHECKS
+    tallies = {check.__name__: Tally(history.stalls) for check in checks}
+    for check in checks:
         check(history, tallies[check.__name__])
     return tallies
 

@@ -1,6 +1,7 @@
 """The encoders, `media speak RECORD SEED CAMERAS`, and the players, `media listen RECORD SIZE`.
 
-Each is a process of its own, which runs until its stdin ends.
+`media speak_opus` sends only audio, which a page can decode. Each is a process of its own, which
+runs until its stdin ends.
 """
 
 import hashlib
@@ -28,6 +29,7 @@ READ_EVERY_S = 0.05
 SO_TIMESTAMPNS = 35
 SO_RXQ_OVFL = 40
 PLI, FIR = 1, 4
+OPUS_HEADER = b"\xf8"  # One CELT frame of 20 ms, as which any bytes decode.
 
 
 def port(seat: int, track: str, direction: str) -> int:
@@ -37,19 +39,20 @@ def port(seat: int, track: str, direction: str) -> int:
 class Encoder:
     """Opus-like audio at 32 kbit/s, or VP8-like video at 900 kbit/s with uneven frames."""
 
-    def __init__(self, seat: int, track: str, seed: int) -> None:
+    def __init__(self, seat: int, track: str, seed: int, header: bytes = b"") -> None:
         self.seat = seat
         self.track = track
         self.due = now()
         self._draw = random.Random(f"{seed}/{seat}/{track}")
         self._sequence = 65536 - self._draw.randrange(2000)  # Wraps within the run.
         self._frame = 0
+        self._header = header
 
     def next_frame(self) -> list[bytes]:
         self._frame += 1
         if self.track == "audio":
             self.due += 0.02
-            return [self._packet(111, 960, self._draw.randbytes(80))]
+            return [self._packet(111, 960, self._header + self._draw.randbytes(80))]
         self.due += 1 / 30
         key = self._frame % 60 == 1
         count = 12 if key else self._draw.randint(2, 5)
@@ -112,8 +115,8 @@ class Camera:
 
 
 class PlainSource(Encoder):
-    def __init__(self, seat: int, track: str, seed: int) -> None:
-        super().__init__(seat, track, seed)
+    def __init__(self, seat: int, track: str, seed: int, header: bytes = b"") -> None:
+        super().__init__(seat, track, seed, header)
         self._sender = socket.socket(type=socket.SOCK_DGRAM)
 
     def send(self, notes: PacketNotes) -> None:
@@ -134,10 +137,18 @@ def feedback(packet: bytes) -> set[int]:
 
 
 def speak(record: RecordWriter, seed: int, cameras: int) -> None:
-    notes = PacketNotes(record, "sent")
     encoders: list[PlainSource | Camera] = [
         PlainSource(seat, "audio", seed) for seat in range(SPEAKERS)]
     encoders += [Camera(seat, seed) for seat in range(cameras)] or [PlainSource(0, "video", seed)]
+    _send(record, encoders)
+
+
+def speak_opus(record: RecordWriter, seed: int) -> None:
+    _send(record, [PlainSource(seat, "audio", seed, OPUS_HEADER) for seat in range(SPEAKERS)])
+
+
+def _send(record: RecordWriter, encoders: list[PlainSource | Camera]) -> None:
+    notes = PacketNotes(record, "sent")
     while True:
         encoder = min(encoders, key=lambda each: each.due)
         if select.select([sys.stdin], [], [], max(encoder.due - now(), 0))[0]:
@@ -178,5 +189,6 @@ def listen(record: RecordWriter, size: int) -> None:
 
 
 if __name__ == "__main__":
-    jobs: dict[str, Callable[..., None]] = {"speak": speak, "listen": listen}
+    jobs: dict[str, Callable[..., None]] = {
+        "speak": speak, "speak_opus": speak_opus, "listen": listen}
     jobs[sys.argv[1]](RecordWriter(Path(sys.argv[2])), *map(int, sys.argv[3:]))

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -63,7 +64,8 @@ class Process:
         if self._child.returncode is None:
             if number in (SIGKILL, SIGTERM):
                 self._record.write("signal", run=self.run, signal=number.name[3:])
-            self._child.send_signal(number)
+            with suppress(ProcessLookupError):  # It has just ended.
+                os.killpg(self._child.pid, number)  # A browser is many processes.
 
     async def end(self, number: Signals) -> None:
         self.signal(number)

@@ -22,6 +22,13 @@ seat is an address and its media ports, which a newcomer takes over from a membe
     heard     seat, track, packets: [[t, digest], ...], and its Numbers for a `camera`
     stall     who, until         the recorder, the network or a run was waiting for a processor
     overflow  seat               the recorder's own socket dropped packets
+
+A `mixed` call has pages, whose `stats` are what their screens show. Its record also has these:
+
+    server    name, state        it was started on such a disk
+    outage    until, spared: the members that no fault struck, quorum: most servers were spared
+    visit     name, answer: admit, turn_away, or none at a locked door
+    playing   name, tracks: [[track, sender], ...], which that page has just played
 """
 
 import json

@@ -24,7 +24,7 @@ class Summary:
         for stall in history.entries["stall"]:
             who = "a peer" if isinstance(stall["who"], int) else f"the {stall['who']}"
             summary.samples[f"stall of {who}"].append(stall["until"] - stall["t"])
-        for episode in history.episodes[1:]:
+        for episode in () if history.call.get("mixed") else history.episodes[1:]:
             summary.samples["from healed to whole"].append(episode["until"] - episode["healed"])
             window = episode["t"], episode["until"]
             kind = episode["kind"]
