@@ -58,7 +58,7 @@ def lax_invite(caught_by: str, who: str) -> Fault:
     invites: list[str] = []
 
     def note(_: str, event: Json) -> list[Json]:
-        if event["event"] == "invite":
+        if event["event"] == "invite" and event["invite"] not in invites:  # A member may lag.
             invites.append(event["invite"])
         return [event]
 
