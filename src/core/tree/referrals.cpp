@@ -36,7 +36,9 @@ void Referrals::on(MemberId from, const SeatAsk& ask) {
   if (!upstream_.is_root() || !around_.transport.is_large_call()) return;
   const MemberId seat = seat_for(from, ask.failed);
   if (seat == kNobody) return;
+  // With each other's cards they can connect even if no member relays between them.
   around_.transport.introduce(seat, from);
+  around_.transport.introduce(from, seat);
   around_.send(from, Referral{seat});
 }
 
