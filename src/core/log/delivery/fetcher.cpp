@@ -17,6 +17,13 @@ constexpr Duration kKeepAskingFor = 500ms;
 constexpr Duration kAskingInterval = 100ms;
 constexpr Duration kHopelessAfter = 30s;
 constexpr Duration kBackfillPatience = 3s;
+constexpr Duration kSeatedWithin = 4s;
+constexpr size_t kTriesOfFirstParent = 8;
+
+// The host of a large call cannot send the log to a whole crowd, so each gets it from its parent.
+bool is_in_crowd(const Replica& replica) {
+  return replica.store.last() == 0 && replica.transport.is_large_call();
+}
 
 }  // namespace
 
@@ -217,6 +224,7 @@ std::optional<Fetch> Fetcher::next_question() const {
 // The parent comes first, since that spares the host. Then those two take turns with everyone else.
 MemberId Fetcher::choose_source() const {
   const MemberId parent = replica_.tree.parent();
+  if (parent != kNobody && failures_ < kTriesOfFirstParent && is_in_crowd(replica_)) return parent;
   if (failures_ == 0 && goal_ > replica_.commit()) {
     const bool spares_host = parent != kNobody && replica_.transport.is_large_call();
     return spares_host || event_push_.commit_of(parent) > replica_.commit() ? parent : ahead_;
@@ -258,6 +266,10 @@ void Fetcher::poll(Alarm& alarm) {
   }
   std::optional<Fetch> fetch = next_question();
   if (!fetch || fetch->wanted.empty()) return;
+  if (const Time seated_by = replica_.started + kSeatedWithin;
+      now < seated_by && replica_.tree.parent() == kNobody && is_in_crowd(replica_)) {
+    return alarm.no_later_than(seated_by);
+  }
   if (now >= due_) {
     const size_t tries = source_ == proven_ ? kTriesOfASource : 1;
     if (source_ == kNobody || failures_ >= tries) source_ = choose_source();
