@@ -43,6 +43,7 @@ MemberId TreeRoutes::next_hop(MemberId to, MemberId from) const {
   for (const MemberId above : {place.source, place.parent, place.standby}) {
     if (will_do(above)) return above;
   }
+  if (const MemberId next = learned(to); next != kNobody && place.epoch == Epoch{}) return next;
   // A newcomer's other neighbours may be newcomers too.
   const auto links = directory_.links();
   const auto link = std::ranges::find(links, to, [](const auto& each) { return each->id; });

@@ -21,6 +21,7 @@ void ControlLog::write_view(CallView& view) const {
 
   const control::KnownHost& host = replica_.host;
   view.host = host.id();
+  view.likely_host = view.incarnation == 0 ? joiner_.likely_leader() : view.host;
   view.term = host.term();
   view.hosting = host.is_self();
   view.host_is_changing = replica_.store.term() > host.term();

@@ -36,6 +36,7 @@ struct CallView {
 
   // ---- The newest host that this peer knows to have begun.
   MemberId host = kNobody;
+  MemberId likely_host = kNobody;  // where a newcomer has been told to knock
   Term term = 0;
   bool hosting = false;           // this peer leads, and has committed an entry of its term
   bool host_is_changing = false;  // a later term has begun, whose host has not

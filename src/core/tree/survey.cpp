@@ -221,7 +221,8 @@ void Survey::ask_for_first_map() {
   if (!around_.transport.is_large_call())
     return around_.send(contacts[around_.context.random.below(contacts.size())].id, Hail{});
   next_map_ask_ = std::min(next_map_ask_, around_.now() + kPublishInterval);
-  if (around_.call.host != kNobody) return around_.send(around_.call.host, Hail{});
+  if (const MemberId host = around_.call.likely_host; host != kNobody)
+    return around_.send(host, Hail{});
   // Those whom it met first were named by the rendezvous, and the root is among them.
   for (const Contact& first : contacts.first(std::min(contacts.size(), kFirstMet)))
     around_.send(first.id, Hail{});

@@ -27,6 +27,7 @@ class Joiner {
   // it has joined it asks for no other's place, so any later join by another run ends it for good.
   Position claim() const;
   Knock knock() const;
+  MemberId likely_leader() const;
   // Writes a knock, if one should go out with a greeting to this member.
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message);
   bool has_knocked_ahead() const { return has_knocked_ahead_; }
@@ -34,7 +35,6 @@ class Joiner {
  private:
   bool has_turned_back() const;
   Time lost_since() const;
-  MemberId likely_leader() const;
   void knock_around();
 
   Replica& replica_;
