@@ -11,6 +11,7 @@ constexpr Duration kIdleInterval = 2s;  // between messages to a member that doe
 constexpr Duration kIdleIntervalUnderKeeper = 1500ms;
 // A member whose word of the host grows old meanwhile asks its parent.
 constexpr Duration kIdleIntervalInALargeCall = 2400ms;
+constexpr Duration kAnnounceToEach = 250us;  // about 4 Mbit/s
 constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A voter that lacks more of what is committed fetches it, from whoever can spare it.
@@ -152,10 +153,17 @@ void Replication::announce(const MemberList& succession) {
   const auto heir = [](const MemberList& list) { return list.empty() ? kNobody : list[0]; };
   const bool first = ++notice_ == 1;
   if (first || heir(succession) != heir(replica_.host.succession())) {
-    newest_heir_notice_ = notice_;
+    // Most of a large call hear of a new host in turn and once, and of its heir with a heartbeat.
+    const bool is_large = replica_.transport.is_large_call();
+    if (first || !is_large) newest_heir_notice_ = notice_;
+    Time turn = replica_.now();
     for (Progress& member : members_) {
-      member.due = replica_.now();
-      member.urgent = true;
+      if (member.close || !is_large) {
+        prod(member);
+      } else if (first) {
+        member.due = turn += kAnnounceToEach;
+        member.urgent = false;
+      }
     }
   }
   replica_.host.on_succession(succession);
