@@ -509,6 +509,7 @@ bool Paths::is_heard_by_none() const {
 }
 
 void Paths::spread_details() {
+  const Place& place = context_.place;
   const auto awake = std::ssize(directory_.contacts()) -
                      std::ranges::count_if(directory_.links(), [](const auto& link) {
                        return link->stage == Stage::kCurrent && link->rests();
@@ -516,7 +517,12 @@ void Paths::spread_details() {
   const Duration over = kSpreadDetailsEach * static_cast<int>(awake);
   for (const auto& link : directory_.links()) {
     if (!directory_.in_touch(*link) || link->rests()) continue;
-    if (follows_tree(directory_, *link) && link->id != context_.place.root) continue;
+    if (follows_tree(directory_, *link) && link->id != place.root) continue;
+    // All have a link to the root of a large call, but the tree brings them its card.
+    if (place.is_root && directory_.is_large() && link->route.direct() &&
+        std::ranges::count(place.children, link->id) == 0) {
+      continue;
+    }
     const Duration within = in_use(*link) ? kSpreadDetailsEach : over;
     hasten(*link, context_.now + context_.random.between({}, within));
   }
