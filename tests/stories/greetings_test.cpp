@@ -44,6 +44,38 @@ TEST(KnownIssue, AThinHouseHearsALargeCallAsSoonAsASmallOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(in_a_large_call, 0.7), "");
 }
 
+// Forty tabs arrive within a second at a founder who talks. The share of the founder's audio that
+// comes to them in time, in their third and fourth seconds.
+double audio_in_a_crowd_of_tabs(double founders_up_kbps) {
+  const Names all = numbered(41);
+  const Names crowd(all.begin() + 1, all.end());
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .has_pages = true});
+  call.join("m0", {.link = {.name = "home",
+                            .up_kbps = founders_up_kbps,
+                            .down_kbps = 50'000,
+                            .queue_ms = 500,
+                            .delay_ms = 8},
+                   .nat = NatKind::kCone,
+                   .client = Client::kTab});
+  for (const std::string& name : crowd) {
+    call.arrive(name, {.nat = NatKind::kCone, .client = Client::kTab});
+    call.run_for(25ms);
+  }
+  call.run_for(2s);
+  const Time since = call.now();
+  call.run_for(2s);
+  double in_time = 0;
+  for (const std::string& name : crowd) in_time += voice_in_time(call, name, since);
+  return in_time / static_cast<double>(crowd.size());
+}
+
+// Making their connections fills that uplink. The test fails once that is mended.
+TEST(KnownIssue, ACrowdOfTabsHearsAFounderOnAThinUplinkAsSoonAsOneOnFibre) {
+  EXPECT_GT(audio_in_a_crowd_of_tabs(50'000), 0.7);
+  const double from_a_thin_uplink = audio_in_a_crowd_of_tabs(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(from_a_thin_uplink, 0.7), "");
+}
+
 // Its first datagram from anyone has already waited in the queue, so it never sees one grow.
 TEST(ANewcomerInAFloodedHouse, StatesALimitWithinSeconds) {
   const Names all = numbered(34);
