@@ -1,43 +1,42 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <utility>
 
-#include "runtime/net/inbox.h"
-#include "runtime/net/outbox.h"
 #include "runtime/server/turn_pacer.h"
+#include "trunk.h"
 
 namespace lanternhall {
 
-// One socket that gives each of up to half a million members a loopback address of its own. A
+// One socket that gives each of a quarter of a million members a loopback address of its own. A
 // server's rations and the kernel's trains of datagrams then treat them as they would a real fleet.
 class Homes {
  public:
   using Handler = std::function<void(uint32_t home, const Address& from, ByteView datagram)>;
-  static constexpr uint32_t kCount = 1 << 19;
+  static constexpr uint32_t kCount = kHomesInABlock;
 
-  // Processes take different blocks, from 1 to 31.
-  Homes(EventLoop& loop, uint32_t block, Duration round_trip, Handler handler)
-      : first_(0x7f000000 + block * kCount),
+  // Unless `front` is 0, each server is reached through the front that many ports above its own.
+  Homes(EventLoop& loop, uint32_t block, uint16_t front, Duration round_trip, Handler handler)
+      : loop_(loop),
+        first_(block * kCount),
+        front_(front),
         round_trip_(round_trip),
-        handler_(std::move(handler)),
-        timer_(loop, [this] { deliver(); }),
-        watch_(loop, socket_.get(), [this] { exchange(); }),
-        flusher_(loop, [this] {
-          exchange();
-          pacer_.nap();
-        }) {
-    set(SOL_SOCKET, SO_BINDTODEVICE, "lo");
-    set(SOL_SOCKET, SO_RCVBUF, 4 << 20);
-    set(IPPROTO_IP, IP_PKTINFO, 1);
-    set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
-  }
+        handler_(std::move(handler)) {}
 
-  Address address_of(uint32_t home) const { return Address::v4(first_ + home % kCount, 0); }
+  Address address_of(uint32_t home) const { return LoadSocket::address_of(first_ + home); }
   void send(uint32_t home, const Address& to, ByteView datagram) {
-    outbox_.add(socket_.get(), AF_INET, address_of(home), to, datagram, 0);
+    if (front_ == 0) {
+      socket_.send(first_ + home, to, datagram);
+    } else {
+      const Address front{to.ip, static_cast<uint16_t>(to.port + front_)};
+      trunks_.try_emplace(front, socket_, front).first->second.add(first_ + home, datagram);
+    }
     // Real members do not share a socket that could overflow.
     if (++sent_ % kSentAtOnce == 0) exchange();
   }
+  // The most by which this process has fallen behind since it was last asked.
+  Duration take_lag() { return std::exchange(lag_, {}); }
 
  private:
   static constexpr size_t kSentAtOnce = 128;
@@ -49,46 +48,57 @@ class Homes {
     Bytes datagram;
   };
 
-  void set(int level, int option, const auto& value) {
-    checked(setsockopt(socket_.get(), level, option, &value, sizeof value),
-            "cannot set a socket up");
-  }
-
   void exchange() {
-    outbox_.flush();
-    const Time due = boot_time() + round_trip_;
-    Address called;
-    const UdpSocket::Handler delay = [&](const Address& from, ByteView datagram) {
-      const uint32_t home = (called.ip[13] << 16U | called.ip[14] << 8U | called.ip[15]) % kCount;
-      delayed_.push_back({due, home, from, {datagram.begin(), datagram.end()}});
-    };
-    while (inbox_.receive(socket_.get(), called, delay)) timer_.set(delayed_.front().due);
+    socket_.flush();
+    const Time now = boot_time();
+    if (now >= flush_at_) {
+      for (auto& [to, trunk] : trunks_) trunk.flush();
+      flush_at_ = now + Trunk::kFlushEvery;
+    }
+    socket_.drain([&](uint32_t called, const Address& from, ByteView packet) {
+      const Address server{from.ip, static_cast<uint16_t>(from.port - front_)};
+      const auto delay = [&](uint32_t home, ByteView datagram) {
+        delayed_.push_back(
+            {now + round_trip_, home % kCount, server, {datagram.begin(), datagram.end()}});
+      };
+      front_ == 0 ? delay(called, packet) : Trunk::unpack(packet, delay);
+    });
+    if (!delayed_.empty()) timer_.set(delayed_.front().due);
   }
 
   // It takes its turn among the members' timers, so that even a late process repeats no request
   // whose answer came in time.
   void deliver() {
     if (delayed_.empty()) return;
-    for (const Time due = delayed_.front().due; !delayed_.empty() && delayed_.front().due == due;
-         delayed_.pop_front()) {
+    const Time due = delayed_.front().due;
+    lag_ = std::max(lag_, loop_.now() - due);
+    for (; !delayed_.empty() && delayed_.front().due == due; delayed_.pop_front())
       handler_(delayed_.front().home, delayed_.front().from, delayed_.front().datagram);
-    }
     timer_.set(delayed_.empty() ? kNever : delayed_.front().due);
   }
 
+  void end_turn() {
+    exchange();
+    flush_timer_.set(trunks_.empty() ? kNever : flush_at_);
+    pacer_.nap();
+  }
+
+  EventLoop& loop_;
   uint32_t first_;
+  uint16_t front_;
   Duration round_trip_;
   Handler handler_;
-  Descriptor socket_{
-      checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), "cannot open a socket")};
-  Inbox inbox_;
-  Outbox outbox_;
+  LoadSocket socket_{front_ == 0};
+  std::map<Address, Trunk> trunks_;
+  Time flush_at_ = kLongAgo;
   size_t sent_ = 0;
   std::deque<Delayed> delayed_;
+  Duration lag_{};
   TurnPacer pacer_;
-  Timer timer_;
-  Watch watch_;
-  BeforeWaiting flusher_;
+  Timer timer_{loop_, [this] { deliver(); }};
+  Timer flush_timer_{loop_, [this] { exchange(); }};
+  Watch watch_{loop_, socket_.get(), [this] { exchange(); }};
+  BeforeWaiting turn_{loop_, [this] { end_turn(); }};
 };
 
 }  // namespace lanternhall

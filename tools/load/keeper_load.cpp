@@ -4,10 +4,9 @@
 // Once every call is open, it prints a JSON line each half second with the waits of the entries
 // that were stored in it, and the boot clock's time at which the newest was written. When stdin
 // ends it stops writing, has another member elected in each call, and prints how many stored
-// entries those lack. The servers must be on loopback.
+// entries those lack. The servers must be on loopback, or each have a `load_front`.
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -43,6 +42,7 @@ struct Options {
   size_t page_calls = 0;
   std::vector<Address> http;
   uint32_t block = 1;
+  uint16_t front = 0;
 };
 
 class Load {
@@ -283,9 +283,11 @@ class Load {
     for (; options_.deaths > 0 && next_death_ <= now; next_death_ += gap_at(options_.deaths))
       kill_host(calls_[options_.stored + random_.below(options_.calls)]);
     if (next_report_ <= now) {
-      fmt::print("{{\"newest_s\":{},\"waits_ms\":[{:.1f}],\"takeovers_ms\":[{:.1f}]}}\n",
-                 to_seconds(newest_.time_since_epoch()), fmt::join(waits_, ","),
-                 fmt::join(takeovers_, ","));
+      fmt::print(
+          "{{\"newest_s\":{},\"waits_ms\":[{:.1f}],\"takeovers_ms\":[{:.1f}],\"lags_ms\":[{:.1f}]}}"
+          "\n",
+          to_seconds(newest_.time_since_epoch()), fmt::join(waits_, ","),
+          fmt::join(takeovers_, ","), to_ms(homes_.take_lag()));
       std::fflush(stdout);
       waits_.clear();
       takeovers_.clear();
@@ -339,7 +341,7 @@ class Load {
   Options options_;
   ThriftySuite suite_;
   EventLoop loop_;
-  Homes homes_{loop_, options_.block, options_.round_trip_ms * 1ms,
+  Homes homes_{loop_, options_.block, options_.front, options_.round_trip_ms * 1ms,
                std::bind_front(&Load::on_datagram, this)};
   std::vector<Member*> by_home_{Homes::kCount};
   std::deque<Call> calls_;  // the stored ones first
@@ -370,7 +372,7 @@ auto into(std::vector<Address>& addresses) {
 int run(int count, char** words) {
   using Texts = std::vector<std::string>;
   Options options;
-  CLI::App app("Plays many calls at a keeper on loopback");
+  CLI::App app("Plays many calls at a keeper");
   app.add_option("calls", options.calls, "Live ones")->required();
   app.add_option("writes", options.writes, "A second, in all")->required();
   app.add_option_function<Texts>("servers", into(options.servers))->required();
@@ -381,12 +383,12 @@ int run(int count, char** words) {
   app.add_option("--round-trip-ms", options.round_trip_ms, "That is added, but not for pages");
   app.add_option("--page-calls", options.page_calls, "Live calls whose members use WebSockets")
       ->needs(app.add_option_function<Texts>("--http", into(options.http), "Of each server"));
-  app.add_option("--block", options.block, "Of loopback addresses")->check(CLI::Range(1, 31));
+  app.add_option("--block", options.block, "Of loopback addresses")
+      ->check(CLI::Range(1U, kBlocks - 1));
+  app.add_option("--front", options.front, "Use the front this many ports above each server");
   CLI11_PARSE(app, count, words);
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  if ((options.calls + kAtOnce) * (options.deputies + 2) > Homes::kCount)
+    throw std::runtime_error("one process has too few addresses for so many calls");
   return Load(std::move(options)).run();
 }
 

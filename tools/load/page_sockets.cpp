@@ -12,6 +12,7 @@ namespace lanternhall {
 namespace {
 
 namespace asio = boost::asio;
+namespace websocket = boost::beast::websocket;
 using asio::ip::tcp;
 using boost::beast::error_code;
 
@@ -44,6 +45,10 @@ struct PageSockets::Stream : std::enable_shared_from_this<Stream> {
     error_code ignored;
     socket.next_layer().set_option(tcp::no_delay(true), ignored);
     socket.binary(true);
+    socket.set_option(websocket::stream_base::decorator(
+        [home = ip_to_string(page->home_)](websocket::request_type& request) {
+          request.set("X-Forwarded-For", home);
+        }));
     socket.async_handshake("load", "/ws", then(&Stream::on_open));
   }
   void on_open() {
@@ -69,7 +74,7 @@ struct PageSockets::Stream : std::enable_shared_from_this<Stream> {
 
   PageSockets* page;  // null once it has closed this
   size_t server;
-  boost::beast::websocket::stream<tcp::socket, false> socket{io()};
+  websocket::stream<tcp::socket, false> socket{io()};
   boost::beast::flat_buffer incoming;
   std::deque<Bytes> queue;
 };
@@ -114,7 +119,7 @@ void PageSockets::open(size_t server, std::string_view /*url*/) {
   Stream& stream = *(streams_[server] = std::make_shared<Stream>(*this, server));
   tcp::socket& socket = stream.socket.next_layer();
   socket.open(tcp::v4());
-  socket.bind(endpoint_of(home_));
+  if (is_loopback(servers_[server])) socket.bind(endpoint_of(home_));
   socket.async_connect(endpoint_of(servers_[server]), stream.then(&Stream::upgrade));
 }
 

@@ -1,8 +1,9 @@
 // Plays the anchors of many calls, and a stream of newcomers, against running rendezvous servers.
 // Each is the peers' own RendezvousClient. Prints four JSON lines a second until it is killed,
-// and ends with an error at the first wrong answer. BLOCK is one of loopback addresses.
+// and ends with an error at the first wrong answer. BLOCK is one of loopback addresses. FRONT
+// is 0, or how many ports above each server its `load_front` is.
 //
-//   rendezvous_load CALLS JOINS_A_SECOND BLOCK SERVER...
+//   rendezvous_load CALLS JOINS_A_SECOND BLOCK FRONT SERVER...
 
 #include <fmt/format.h>
 
@@ -47,12 +48,15 @@ class NoDriver final : public Driver {
 
 class Load {
  public:
-  Load(uint64_t calls, double joins_a_second, uint32_t block, std::vector<Address> servers)
+  Load(uint64_t calls, double joins_a_second, uint32_t block, uint16_t front,
+       std::vector<Address> servers)
       : calls_(calls),
         mean_join_gap_(1e6 / joins_a_second),
-        homes_(loop_, block, kRoundTrip, [this](uint32_t home, const Address&, ByteView datagram) {
-          receive(home, datagram);
-        }) {
+        homes_(
+            loop_, block, front, kRoundTrip,
+            [this](uint32_t home, const Address&, ByteView datagram) { receive(home, datagram); }) {
+    if (calls * (kAnchorsPerCall + 1) > Homes::kCount)
+      throw std::runtime_error("one process has too few addresses for so many calls");
     context_.config.rendezvous = std::move(servers);
     arrivals_.set(started_);
     report_.set(started_ + kWarmUp + 2s);
@@ -197,7 +201,8 @@ class Load {
       if (loop_.now() - oldest.arrived < kGiveUpAfter) break;
       finish(oldest);
     }
-    fmt::print("{{\"failed\":{},\"joins_ms\":[{:.2f}]}}\n", failed, fmt::join(joins_ms_, ","));
+    fmt::print("{{\"failed\":{},\"joins_ms\":[{:.2f}],\"lags_ms\":[{:.1f}]}}\n", failed,
+               fmt::join(joins_ms_, ","), to_ms(homes_.take_lag()));
     std::fflush(stdout);
     joins_ms_.clear();
     report_.set(loop_.now() + 250ms);
@@ -231,11 +236,13 @@ class Load {
 
 int main(int count, char** words) try {
   using namespace lanternhall;
-  if (count < 5) throw std::runtime_error("takes CALLS JOINS_A_SECOND BLOCK SERVER...");
+  if (count < 6) throw std::runtime_error("takes CALLS JOINS_A_SECOND BLOCK FRONT SERVER...");
   std::vector<Address> servers;
-  for (const char* server : std::span(words + 4, count - 4))
+  for (const char* server : std::span(words + 5, count - 5))
     servers.push_back(parse_address(server));
-  Load(std::stoul(words[1]), std::stod(words[2]), std::stoul(words[3]), std::move(servers)).run();
+  Load(std::stoul(words[1]), std::stod(words[2]), std::stoul(words[3]), std::stoul(words[4]),
+       std::move(servers))
+      .run();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "rendezvous_load: %s\n", error.what());
   return 1;
