@@ -25,7 +25,11 @@ class Witnessed : public testing::Test {
   static MemberId id(Seat seat) { return MemberId{100U + seat}; }
   void note(Duration at, Seat seat, const auto& fact) {
     if (seat == kHere) return witness.record(Time{at}, seat, fact);
-    witness.hear({Time{at}, seat, fact});
+    std::array<uint8_t, kMaxNoteBytes> buffer{};
+    Writer out(buffer);
+    encode({Time{at}, seat, fact}, out);
+    Reader in(out.written());
+    witness.hear(decode_note(in));
   }
   void attach(Duration at, Seat seat, Seat parent, uint64_t counter) {
     note(at, seat, Step{{TraceKind::kAttemptBegan, id(parent), {1, counter}}});
@@ -98,6 +102,41 @@ TEST_F(Witnessed, DoesNotCallALostPeerOrphanedForMediaThatOnlyItsMachineSaw) {
   witness.on_silence(std::array<Seat, 1>{1}, Time{20s}, kNever);
   witness.finish(Time{21s}, true);
   EXPECT_EQ(results.violation_count(), 0);
+}
+
+TEST_F(Witnessed, ComparesTheHandsThatAMemberShowsWithItsLog) {
+  note(1s, kHere, StateChanged{PeerState::kConnected});
+  note(1s, kHere, Applied{.index = 1, .kind = EventKind::kHandRaised, .from = "p0"});
+  note(1s, kHere, MeetingState{.hands = {"p0"}});
+  witness.record(Time{1s}, check::kNoSeat, Tick{});
+  note(2s, kHere, Applied{.index = 2, .kind = EventKind::kHandRaised, .from = "p1"});
+  witness.record(Time{2s}, check::kNoSeat, Tick{});
+  EXPECT_EQ(count(Violation::kHands), 1);
+}
+
+// The members have long known of the locked door when a stranger starts, and one of them then calls
+// it.
+class WitnessedAtALockedDoor : public Witnessed {
+ protected:
+  WitnessedAtALockedDoor() {
+    note(4ms, 0, Applied{.index = 1, .kind = EventKind::kJoin, .from = "p0"});
+    note(4ms, 0, Applied{.index = 2, .kind = EventKind::kDoor, .from = "p0", .text = "locked"});
+    for (Seat seat = 0; seat <= kHere; ++seat) note(5ms, seat, MeetingState{DoorState::kLocked});
+    witness.record(Time{2500ms}, kStranger, Seated{{"p3", {}, true}, id(kStranger)});
+    witness.record(Time{2500ms}, kStranger, Started{});
+    witness.record(Time{2900ms}, kStranger, GotControl{0});
+  }
+
+  static constexpr Seat kStranger = 3;
+};
+
+TEST_F(WitnessedAtALockedDoor, FindsAnAddressThatLeaksFromAnotherMachine) {
+  EXPECT_EQ(count(Violation::kOutsider), 1);
+}
+
+TEST_F(WitnessedAtALockedDoor, FindsNoLeakWhereALostMachineMayHaveAdmittedTheStranger) {
+  witness.on_silence(std::array<Seat, 1>{0}, Time{2600ms}, kNever);
+  EXPECT_EQ(count(Violation::kOutsider), 0);
 }
 
 TEST(Roles, KnowOfAPathBetweenHardNatsOnceBothEndsHaveToldOfIt) {

@@ -96,9 +96,12 @@ void ChairRules::follow(Seat witness, const Applied& event) {
   state.is_kept_out = false;
 }
 
-// Word of an admission may be on its way from another machine, or lie past a gap.
+// Word of an admission may have been lost with another machine, or lie past a gap.
 void ChairRules::report_leak(Seat seat, std::string_view what) {
-  if (early_.empty() && std::ranges::all_of(call_.members, &Member::local))
+  const auto is_unheard = [](const Member& one) {
+    return !one.local && (one.lost || one.access.offline);
+  };
+  if (early_.empty() && std::ranges::none_of(call_.members, is_unheard))
     call_.violated(Violation::kOutsider, seat, "was given {} while the door kept it out", what);
 }
 

@@ -41,6 +41,16 @@ void fields(T& value, auto& code) {
     code(value.request, value.index);
   } else if constexpr (std::is_same_v<Type, Refused>) {
     code(value.request);
+  } else if constexpr (std::is_same_v<Type, JoinRefused>) {
+    code(value.why);
+  } else if constexpr (std::is_same_v<Type, MeetingState>) {
+    code(value.door, value.hands);
+  } else if constexpr (std::is_same_v<Type, ModeratorsChanged>) {
+    code(value.names);
+  } else if constexpr (std::is_same_v<Type, Forgotten>) {
+    code(value.first, value.last);
+  } else if constexpr (std::is_same_v<Type, ChatDeleted>) {
+    code(value.through);
   } else if constexpr (std::is_same_v<Type, InviteReplaced>) {
     code(value.call_secret, value.code);
   } else if constexpr (std::is_same_v<Type, TookFloor>) {
@@ -56,7 +66,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, Unheard>) {
     code(value.unheard);
   } else {
-    static_assert(std::is_empty_v<Type> || std::is_same_v<Type, JoinRefused>);
+    static_assert(std::is_empty_v<Type> || std::is_same_v<Type, UnsavedLine>);
   }
 }
 
@@ -71,7 +81,7 @@ struct Encoder {
   template <class T>
   void put(const std::vector<T>& members) {
     out.varint(members.size());
-    for (const T member : members) put(member);
+    for (const T& member : members) put(member);
   }
   template <class T>
   void put(const std::optional<T>& value) {

@@ -63,10 +63,11 @@ struct Unheard {
 };
 struct Lost {};
 
-using Fact = std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request,
-                          Step, StateChanged, HostChanged, HistoryBegan, Applied, Acked, Refused,
-                          JoinRefused, InviteReplaced, TookFloor, RendezvousUp, Tick, Unheard, Lost,
-                          check::LinkEnd, Reached>;
+using Fact =
+    std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
+                 StateChanged, HostChanged, HistoryBegan, Applied, Acked, Refused, JoinRefused,
+                 InviteReplaced, TookFloor, RendezvousUp, Tick, Unheard, Lost, check::LinkEnd,
+                 Reached, MeetingState, ModeratorsChanged, Forgotten, ChatDeleted, UnsavedLine>;
 
 struct Note {
   Time time;
