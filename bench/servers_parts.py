@@ -63,6 +63,9 @@ class Plan:
             time.sleep(0.5)
             yield phase
 
+    def all_serve(self) -> bool:
+        return all(metrics_of(ip).get("keeper_serving") for ip in self.ips)
+
     def are_open(self) -> bool:
         calls = self.hosts * (self.calls_each + self.stored_each)
         return bool(metrics_of(self.ips[-1]).get("keeper_records", 0) >= calls)
@@ -147,6 +150,7 @@ def play_server(plan: Plan, place: int) -> list[Second]:
             note(phase)
             if place == 0 and len(plan.ips) > 1 and number == dies_at:
                 server.kill()
+                server.wait()
             if place == 0 and number == dies_at + plan.options.seconds:
                 server = start(plan.server_command(place))
         for phase in plan.until("reading", lambda: place == 2 or is_left_alone()):
@@ -176,6 +180,8 @@ def play_load(plan: Plan, place: int) -> list[Second]:
                             "samples": {name: list(each.items()) for name, each in counts.items()},
                             **machine_seconds(), **more})
 
+        for phase in plan.until("starting", plan.all_serve):
+            note(phase)
         hosts = [start(plan.host_command(n)) for n in range(place, plan.hosts, plan.load_machines)]
         for phase in plan.until("opening", plan.are_open):
             note(phase)

@@ -246,7 +246,8 @@ class Load {
   // A plain read asks one server, which may lag. A winner reads the newest log of a quorum.
   void stand(Call& call) {
     Member& candidate = call.members.empty() ? add_member(call) : *call.members.front();
-    candidate.client.stand({Purpose::kElect, {0, ++call.term}});
+    const Purpose purpose = call.stage == Stage::kOpening ? Purpose::kCreate : Purpose::kElect;
+    candidate.client.stand({purpose, {0, ++call.term}});
     candidate.timer.set(loop_.now());
   }
 
@@ -398,6 +399,6 @@ int run(int count, char** words) {
 int main(int count, char** words) try {
   return lanternhall::keeper::run(count, words);
 } catch (const std::exception& error) {
-  std::fputs(error.what(), stderr);
+  std::fprintf(stderr, "keeper_load: %s\n", error.what());
   return 2;
 }
