@@ -100,6 +100,16 @@ TEST(AReturningServer, IsCalledSeldomByAHostWithAQuorumAndAtOnceByOneWithout) {
   EXPECT_LT(bed.now - began, 2s);
 }
 
+TEST(AnIdleHost, RepeatsOnlyTheHeartbeatsThatWereLost) {
+  Bed bed(1);
+  ASSERT_TRUE(bed.add(1).create());
+  bed.loss = 0.05;
+  bed.jitter = 30ms;
+  const uint64_t before = bed.counters().datagrams;
+  bed.run_for(600s);
+  EXPECT_LT(bed.counters().datagrams - before, 1000);
+}
+
 TEST(AnIdleHost, StaysConfirmedWhicheverServerDies) {
   for (size_t dead = 0; dead < kMaxServers; ++dead) {
     Bed bed(3);

@@ -253,7 +253,11 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   following.sent = after;
   following.told_of = last_index();
   if (is_idle || is_fresh) following.retry = {};
-  server.back_off(following.retry, !following.state);
+  if (is_idle && !is_ahead) {
+    server.await_answer(following.retry);
+  } else {
+    server.back_off(following.retry, !following.state);
+  }
   alarm.no_later_than(following.retry.due);
 }
 

@@ -261,7 +261,11 @@ class Client::Parts {
           is_asking ? server.ping.due : server.last_sent() + (is_unknown ? kAskAgainAfter : rest);
       if (due <= context.now) {
         server.send(Ping{});
-        server.back_off(server.ping, false);
+        if (is_asking || is_unknown) {
+          server.back_off(server.ping, false);
+        } else {
+          server.await_answer(server.ping);
+        }
       }
       alarm.no_later_than(due <= context.now ? server.ping.due : due);
     }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kLeastWait = 15ms;
 constexpr Duration kLongestWait = 1s;
+constexpr Duration kHeartbeatMayLag = 150ms;
 constexpr Duration kLeisure = 4s;
 constexpr int kQuickTries = 3;
 constexpr int kTriesBeforeBackingOff = 6;
@@ -55,6 +56,10 @@ void Connection::back_off(Retry& retry, bool urgent) {
         context_.random.jittered(std::min(wait * (1 << doublings), std::max(wait, kLongestWait)));
   }
   retry.due = context_.now + wait;
+}
+
+void Connection::await_answer(Retry& retry) const {
+  retry = {context_.now + round_trip_ + kHeartbeatMayLag, 1};
 }
 
 void Connection::transmit(ByteView datagram) {

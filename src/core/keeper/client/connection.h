@@ -56,6 +56,9 @@ class Connection {
   // Sets when to try again. An urgent request is repeated before its answer is due, and so is any
   // on a path that has lost some lately.
   void back_off(Retry& retry, bool urgent);
+  // The same for a heartbeat's first try. They are most of a server's load, which would multiply
+  // just as it began to lose or delay some.
+  void await_answer(Retry& retry) const;
 
   Retry ping;
   Retry ballot;
