@@ -17,7 +17,7 @@ from urllib.request import ProxyHandler, build_opener
 
 from harness import BUILD, PROGRAM, ROOT, Loopback, now, sleep_until
 
-from .rtp_load import cpu_seconds, memory_mib
+from .rtp_load import memory_mib
 
 DEPUTIES = 2  # as in real calls
 WRITE_EVERY_S = 10
@@ -36,6 +36,11 @@ def metrics_of(ip: str) -> dict[str, float]:
     except OSError:
         return {}
     return {name.removeprefix("lanternhall_rendezvous_"): float(value) for name, value in lines}
+
+
+def cpu_seconds(pid: int) -> float:
+    """Of the threads that have ended, too."""
+    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15])) / 100
 
 
 def machine_seconds() -> dict[str, float]:

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <iterator>
 
 #include "console/metrics.h"
 #include "runtime/net/addresses.h"
@@ -43,15 +42,21 @@ size_t place_among(const std::vector<Address>& servers, const Address& bound) {
 
 std::vector<std::string> tokens_in(const std::string& file) {
   constexpr size_t kShortest = 12;
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  std::ifstream words(file);
-  std::vector<std::string> tokens{std::istream_iterator<std::string>(words), {}};
-  if (tokens.empty()) throw std::runtime_error("--token-file cannot be read, or holds no token");
-  if (tokens[0].starts_with(kByteOrderMark)) tokens[0].erase(0, kByteOrderMark.size());
-  if (std::ranges::min(tokens, {}, &std::string::size).size() < kShortest) {
-    throw std::runtime_error(fmt::format(
-        "each token in --token-file needs at least {} characters, and no space", kShortest));
+  std::ifstream lines(file);
+  std::vector<std::string> tokens;
+  size_t number = 1;
+  for (std::string line; std::getline(lines, line); ++number) {
+    const std::string_view token = trimmed(line);
+    if (token.empty()) continue;
+    if (!is_utf8(token) || token.find('\0') != std::string_view::npos)
+      throw std::runtime_error("--token-file must be saved as UTF-8");
+    if (token.size() < kShortest || token.find_first_of(" \t\r") != std::string_view::npos) {
+      throw std::runtime_error(fmt::format(
+          "line {} of --token-file needs at least {} characters, and no space", number, kShortest));
+    }
+    tokens.emplace_back(token);
   }
+  if (tokens.empty()) throw std::runtime_error("--token-file cannot be read, or holds no token");
   return tokens;
 }
 

@@ -198,6 +198,19 @@ def test_the_operator_decides_who_starts_a_call_and_when_it_goes(call: Call, cou
     assert refused.returncode == 1 and "removed this call" in refused.stdout
 
 
+@pytest.mark.parametrize("text, cause", [
+    (b"\xef\xbb\xbf\r\nthe-first-token\r\nshort\r\n", "line 3 of"),
+    (b"the-first-token administration\n", "no space"),  # or the label would be a token too
+    ("the-first-token".encode("utf-16"), "UTF-8"),
+])
+def test_a_faulty_token_file_is_refused(tmp_path: Path, text: bytes, cause: str) -> None:
+    (tmp_path / "tokens").write_bytes(text)
+    done = subprocess.run([PROGRAM, "rendezvous", "--listen", "127.0.0.1:0", "--state-dir",
+                           tmp_path / "state", "--token-file", tmp_path / "tokens"],
+                          capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and cause in done.stderr
+
+
 def change_database(folder: Path, statement: str) -> None:
     with closing(sqlite3.connect(folder / "keeper.db")) as database:
         database.executescript(statement)
