@@ -51,7 +51,7 @@ def machine_seconds() -> dict[str, float]:
 class Plan:
     def __init__(self, options: argparse.Namespace, ips: list[str], folder: str) -> None:
         self.options, self.ips, self.folder = options, ips, folder
-        self.fronts = options.fronts if options.machines else 0
+        self.fronts: int = options.fronts if options.machines else 0
         self.load_machines = len(options.machines) - len(ips) if options.machines else 1
         self.addresses = [f"{ip}:{PORT}" for ip in ips]
         self.hosts, self.seekers = options.processes
@@ -142,7 +142,7 @@ def play_server(plan: Plan, place: int) -> list[Second]:
         def is_left_alone() -> bool:
             votes = [second.get("metrics", {}).get("keeper_votes_total")
                      for second in seconds[-30:]]
-            return votes[0] == votes[-1] and seconds[-len(votes)]["phase"] == "reading"
+            return bool(votes[0] == votes[-1] and seconds[-len(votes)]["phase"] == "reading")
 
         fronts = [start(command) for command in plan.front_commands(place)]
         server = start(plan.server_command(place))
