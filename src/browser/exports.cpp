@@ -125,6 +125,7 @@ void LANTERNHALL_EXPORT(stored)() { worker.tab->on_stored(worker.now(), worker.t
 void LANTERNHALL_EXPORT(page_message)() {
   worker.tab->on_page_message(worker.now(), worker.text(0));
 }
+void LANTERNHALL_EXPORT(view_taken)() { worker.tab->on_view_taken(worker.now()); }
 void LANTERNHALL_EXPORT(media_message)() {
   worker.tab->on_media_message(worker.now(), worker.arguments[0]);
 }

@@ -189,7 +189,10 @@ void Tab::settle(Time now) {
   store_->run();
   session().flush(now);
   store_->run();
-  if (const std::optional<std::string> view = member_->next_view(now)) browser_.page.post(*view);
+  if (const std::optional<std::string> view = member_->next_view(now, page_is_ready_)) {
+    page_is_ready_ = false;
+    browser_.page.post(*view);
+  }
   if (const Bytes media = member_->next_media(now); !media.empty()) browser_.page.post_media(media);
 }
 
@@ -216,6 +219,11 @@ void Tab::on_page_message(Time now, std::string_view message) {
   if (stage_ != Stage::kRunning) return;
   browser_.page.post(member_->receive(now, message));
   settle(now);
+}
+
+void Tab::on_view_taken(Time now) {
+  page_is_ready_ = true;
+  if (stage_ == Stage::kRunning) settle(now);
 }
 
 void Tab::on_media_message(Time now, ByteView message) {

@@ -51,6 +51,8 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_loaded(Time now, Loading outcome, std::span<const Bytes> entries);
   void on_stored(Time now, const std::string& failure);
   void on_page_message(Time now, std::string_view message);
+  // The next view waits for this, so a slow page skips views and never falls behind.
+  void on_view_taken(Time now);
   void on_media_message(Time now, ByteView message);
   void on_device(Time now, bool is_phone, bool is_hidden);
   void on_network_changed(Time now);
@@ -105,6 +107,7 @@ class Tab final : private Platform, private PageStore::Listener {
   std::string token_;
   bool creates_call_ = false;
   Time last_resort_from_ = kNever;
+  bool page_is_ready_ = true;
   bool warned_of_audio_ = false;
   Invite invite_;
   std::optional<Secret> linked_identity_;  // of a moderator's link

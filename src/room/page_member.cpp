@@ -33,11 +33,11 @@ void PageMember::receive_media(Time now, ByteView message) {
   media_.receive(now, message);
 }
 
-std::optional<std::string> PageMember::next_view(Time now) {
+std::optional<std::string> PageMember::next_view(Time now, bool page_is_ready) {
   now_ = now;
   if (std::exchange(members_changed_, false)) room().on_event({Type::kMembers});
   room().tick(now);
-  return room().next_view();
+  return page_is_ready ? room().next_view() : std::nullopt;
 }
 
 void PageMember::on_event(const Event& event) {

@@ -19,8 +19,8 @@ class PageMember final : private CallSession::Listener, private Participant {
   const CallSession& session() const { return session_; }
   // Takes a message from the page, and returns the answer.
   std::string receive(Time now, std::string_view message);
-  // Call after each batch of input. The message for the page, if there is news.
-  std::optional<std::string> next_view(Time now);
+  // Call after each batch of input. The message for the page, if there is news and it is ready.
+  std::optional<std::string> next_view(Time now, bool page_is_ready = true);
   // The same two for sound and picture. The second may give nothing.
   void receive_media(Time now, ByteView message);
   Bytes next_media(Time now) { return media_.take_message(now); }

@@ -112,6 +112,8 @@ void FakeTab::post(std::string_view message) {
   const auto parsed = nlohmann::json::parse(message);
   if (!parsed.contains("view")) return;
   view = parsed["view"];
+  ++views;
+  later(draws_in, [](Tab& tab, Time now) { tab.on_view_taken(now); });
   for (const nlohmann::json& line : view["lines"]) {
     if (line["kind"] == "chat") chat_lines.push_back(line["text"]);
     if (line["kind"] == "warning") warnings.push_back(line["text"]);

@@ -39,6 +39,8 @@ class FakeTab final : private WebSocket, private Database, private Page {
 
   std::optional<std::string> start_failure;  // empty once it runs
   nlohmann::json view = nlohmann::json::object();
+  size_t views = 0;
+  Duration draws_in{};
   std::vector<std::string> chat_lines;
   std::vector<std::string> warnings;
   std::function<void(ByteView)> on_media = [](ByteView /*message*/) {};

@@ -75,6 +75,21 @@ TEST_F(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
   EXPECT_TRUE(all_chat(tabs, 5s));
 }
 
+TEST_F(Meeting, ASlowPageSkipsViewsButNoLine) {
+  FakeTab& ada = join("ada");
+  FakeTab& slow = join("slow");
+  slow.draws_in = 500ms;
+  slow.views = 0;
+  for (int line = 0; line < 40; ++line) {
+    ada.chat(std::to_string(line));
+    time.run_for(100ms);
+  }
+  time.run_for(2s);
+  EXPECT_LE(slow.views, 13);
+  EXPECT_EQ(slow.chat_lines.size(), 40);
+  EXPECT_EQ(slow.chat_lines, ada.chat_lines);
+}
+
 TEST_F(Meeting, LosesAHostThatStaysHiddenButNotOneThatLooksAway) {
   Tabs tabs = gather(3);
   FakeTab& host = *take_host(tabs);

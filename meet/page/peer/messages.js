@@ -22,6 +22,7 @@
  *   | {kind: "room", text: string}
  *   | {kind: "media", port: MessagePort}
  *   | {kind: "online"}
+ *   | {kind: "view taken"}
  *   | {kind: "device", phone: boolean, hidden: boolean}
  *   | {kind: "offer", id: number, sdp: string}
  *   | {kind: "connected" | "direct" | "failed", id: number}} ToWorker

@@ -96,6 +96,7 @@ export class Peer {
   #take(data) {
     if (data.kind === "room") {
       this.#onMessage(data.text);
+      if (data.text.startsWith('{"view"')) this.#tell({ kind: "view taken" });
     } else if (data.kind === "event") {
       // For whoever debugs or tests the page.
       dispatchEvent(new CustomEvent("lanternhall", { detail: data.text }));

@@ -90,6 +90,7 @@ async function start({ name, link, token }) {
 function obey({ data }) {
   if (data.kind === "start") start(data);
   if (data.kind === "room") input("page_message", data.text);
+  if (data.kind === "view taken") input("view_taken");
   if (data.kind === "media") (media = data.port).onmessage = (event) => input("media_message", new Uint8Array(event.data));
   if (data.kind === "device") input("device", Number(data.phone), Number(data.hidden));
   if (data.kind === "online") loading.then(() => input("network_changed"));
