@@ -50,6 +50,8 @@ std::optional<Packet> PacketQueue::take() {
   const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data());
   if (message->nlmsg_type == NLMSG_ERROR) {
     const int error = static_cast<const nlmsgerr*>(mnl_nlmsg_get_payload(message))->error;
+    // The kernel has dropped a held packet itself, as it does when an interface goes away.
+    if (error == -ENOENT) return std::nullopt;
     throw std::system_error(-error, std::generic_category(), "netfilter queue");
   }
 
