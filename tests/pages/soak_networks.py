@@ -2,71 +2,22 @@
 
 These take too long for CI. `make soak-pages` runs them."""
 
-import json
-import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import asdict
 from pathlib import Path
 
 import pytest
 
-from harness import ROOT, broken_promises, wait_until
-from harness.internet import PUBLIC_V4, Internet, Machine, Nat
-from harness.network import Rule
-from harness.programs import BUILD
-from harness.tabs import LOADS_WITHIN_S, Server, TabCall
+from harness import wait_until
+from harness.internet import PUBLIC_V4, Internet, Nat
+from harness.tabs import LOADS_WITHIN_S, Server
+from tests.pages.homes import BLOCK_UDP, delay, home, meeting, start_coturn
 from tests.pages.talk import everyone_chats
-
-SERVER = f"{PUBLIC_V4}.1"
-BLOCK_UDP = "nft add rule ip router through meta l4proto udp drop"
 
 
 @pytest.fixture
 def internet(tmp_path: Path) -> Iterator[Internet]:
     with Internet(tmp_path) as made:
         yield made
-
-
-@contextmanager
-def meeting(internet: Internet, folder: Path, *options: object) -> Iterator[TabCall]:
-    options = ("--urls", f"http://{SERVER}:8080", *options)
-    with TabCall(folder, internet, listen="0.0.0.0", host_name=SERVER, options=options) as call:
-        try:
-            yield call
-        finally:
-            print(call.transcript())
-        assert broken_promises(call) == []
-
-
-def home(internet: Internet, nat: Nat = Nat.CONE, firewall: bool = True) -> Machine:
-    return internet.machine_behind(internet.distance(internet.router(nat, firewall)))
-
-
-def delay(internet: Internet, ms: float, loss: float = 0) -> None:
-    """From each home to another, to the server, and back from the server."""
-    impair = internet.spawn([BUILD / "impair"], subprocess.PIPE, subprocess.PIPE)
-    rule = Rule(list(range(256)), list(range(256)), loss, ms)
-    assert impair.stdin and impair.stdout
-    impair.stdin.write(json.dumps({"do": "rules", "rules": [asdict(rule)]}).encode() + b"\n")
-    impair.stdin.flush()
-    assert impair.stdout.readline()
-    for chain in "INPUT", "FORWARD", "OUTPUT":
-        internet.run(f"iptables --append {chain} --jump NFQUEUE")
-
-
-def start_coturn(internet: Internet, folder: Path, *urls: str) -> list[object]:
-    """From the sample for operators. Gives the rendezvous's options, with {} for the host."""
-    machine = internet.public_machine()
-    secret, key, certificate = (folder / name for name in ("secret", "key.pem", "cert.pem"))
-    secret.write_text("sesame\n")
-    machine.run(f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=turn -keyout {key}"
-                f" -addext subjectAltName=IP:{PUBLIC_V4}.2 -out {certificate} 2>/dev/null")
-    machine.spawn(["turnserver", "-c", ROOT / "packaging" / "turnserver.conf",
-                   "--static-auth-secret=sesame", "--tls-listening-port=443", f"--pkey={key}",
-                   f"--cert={certificate}", f"--pidfile={folder}/pid", f"--db={folder}/db",
-                   f"--log-file={folder}/turn.log", "--simple-log", "--no-stdout-log", "-v"])
-    return ["--turn", ",".join(urls).replace("{}", f"{PUBLIC_V4}.2"), "--turn-secret-file", secret]
 
 
 @pytest.mark.parametrize("firewall", [True, False])

@@ -129,8 +129,10 @@ class Call:
         """Joins again under the same identity, with whatever is now in its state folder."""
         peer.launch([self.program, "join", self.invite, *self._options[peer]])
 
-    def speak(self, peer: Peer, profile: Profile = Profile()) -> Floor:
-        self.floors.append(Floor(self.network, self._pump, self._ledger, peer, profile))
+    def speak(
+        self, peer: Peer, profile: Profile = Profile(), network: Network | None = None
+    ) -> Floor:
+        self.floors.append(Floor(network or self.network, self._pump, self._ledger, peer, profile))
         return self.floors[-1]
 
     # The tree, as the peers describe it

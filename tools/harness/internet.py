@@ -5,6 +5,8 @@ import os
 import socket
 import subprocess
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from .network import Host, Network
@@ -27,6 +29,14 @@ table ip router {{
     chain through {{ type filter hook forward priority filter; iifname wan ct state new drop; }}
 }}
 """
+_SPLIT_RULES = """
+define side = { %s }
+table ip split {
+    chain cut { ip saddr $side ip daddr != $side drop; ip saddr != $side ip daddr $side drop; }
+    chain in { type filter hook prerouting priority filter; jump cut; }
+    chain out { type filter hook output priority filter; jump cut; }
+}
+"""
 
 
 class Nat(enum.Enum):
@@ -43,6 +53,7 @@ class Machine(Network):
     def __init__(self, entry: list[str], spaces: list[str], address: str = "") -> None:
         super().__init__("", "")
         self.address = address
+        self.port = ""  # of the switch that it is plugged into
         self._entry = entry
         command = ["unshare", *spaces, "sh", "-c", "echo && exec cat"]
         holder = self.spawn(command, subprocess.PIPE, subprocess.PIPE)
@@ -123,6 +134,15 @@ class Internet(Machine):
         router.run(f"ip route add {PUBLIC_V4}.0/25 via {PUBLIC_V4}.1")
         return router
 
+    @contextmanager
+    def split(self, side: list[Machine]) -> Iterator[None]:
+        """Meanwhile these routers and public machines, at a `distance`, reach only each other."""
+        ips = ", ".join(f"{PUBLIC_V4}.{each.port.removeprefix('port')}" for each in side)
+        self.run("nft --file -", _SPLIT_RULES % ips)
+        yield
+        # Removing a hook would drop the packets that tools/impair holds.
+        self.run("nft flush table ip split")
+
     def move_server(self) -> None:
         """Gives this machine another address, which SERVER_NAME follows."""
         self.run(f"ip address del {PUBLIC_V4}.1/24 dev switch")
@@ -154,7 +174,7 @@ class Internet(Machine):
 
     def _plug(self, machine: Machine, into: Machine) -> int:
         self._plugs += 1
-        port = f"port{self._plugs}"
+        port = machine.port = f"port{self._plugs}"
         into.run(
             f"ip link add name {port} type veth peer name wan netns {machine.pid}\n"
             f"ip link set {port} master switch up"

@@ -129,6 +129,7 @@ def _answers_are_true(peer: Peer, log: Log) -> Iterator[str]:
 def _no_silent_failure(call: Call, peer: Peer) -> Iterator[str]:
     """Promise 4: a peer that others' audio misses for 6 s has said that it is disconnected."""
     own = [at for at, _ in peer.heard[Kind.AUDIO].arrivals]
+    own += [event["at"] for event in peer.events("heard")]  # a tab has no port to record
     for run in peer.runs:
         for start, end in _claims_of_service(run):
             moments = [start, *(at for at in own if start < at < end), end]

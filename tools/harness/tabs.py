@@ -61,6 +61,16 @@ _COLLECT_EVENTS = """(() => {
     }, 20);
     window.takeEvents = () => JSON.stringify(events.splice(0));
 })()"""
+# For `in_preview`, if a floor speaks: `broken_promises` then judges what the page hears too.
+NOTE_HEARING = """(() => {
+    let before = 0;
+    setInterval(async () => {
+        const rows = (await lanternhallStatistics()).filter(({ track }) => track === "audio");
+        const packets = rows.reduce((sum, row) => sum + (row.packetsReceived ?? 0), 0);
+        if (before < (before = packets))
+            dispatchEvent(new CustomEvent("lanternhall", { detail: '{"event": "heard"}' }));
+    }, 200);
+})()"""
 _NO_DEVICES = {"media.navigator.streams.fake": False, "media.navigator.permission.disabled": False,
                "permissions.default.camera": 2, "permissions.default.microphone": 2}
 _POLL_S = 0.1
@@ -198,7 +208,7 @@ class Tab(Peer, Viewer):
         return str(self.evaluate("location.href"))
 
     def request(self, do: str, **fields: object) -> Request:
-        """A chat line, a transfer, or an order that the list of people has a button for."""
+        """A chat line, a handoff, or an order that the list of people has a button for."""
         self._requests_in_run += 1
         identifier = f"{len(self.runs)}-{self._requests_in_run}"
         request = Request({"do": do, "request": identifier, **fields}, now())
@@ -206,7 +216,7 @@ class Tab(Peer, Viewer):
         if do == "chat":
             self.press("#text", str(fields["text"]))
             return request
-        if do == "transfer_host":
+        if do in ("transfer_host", "move"):
             body = json.dumps({"do": do, "target": fields["to"]})
             self.evaluate(f'import("./requests.js").then(({{ act }}) => act({body}))')
             return request
