@@ -125,6 +125,8 @@ void add_rtp_options(CLI::App& command, RtpOptions& rtp) {
 
 void add_peer_options(CLI::App& command, PeerProgramOptions& options) {
   add_call_options(command, options.call);
+  command.add_option("--token", options.call.token, "For servers that start calls only with one")
+      ->envname("LANTERNHALL_TOKEN");  // other users can read a command line
   add_rtp_options(command, options.rtp);
   add_address(command, "--metrics", options.metrics, "Serve Prometheus metrics over HTTP here");
   command.add_flag("--json", options.json, "JSON lines on stdin and stdout, in place of the chat");
@@ -139,8 +141,6 @@ void add_start_command(CLI::App& app, int& exit_code) {
            "Where newcomers find the call")
       ->check(fault_in<parse_host_ports>)
       ->required();
-  command.add_option("--token", options->call.token, "For servers that start calls only with one")
-      ->envname("LANTERNHALL_TOKEN");  // other users can read a command line
   const auto council = std::make_shared<CouncilOption>();
   council->declare(command,
                    "Who stores a new call's events. With servers they outlive every member; with "
