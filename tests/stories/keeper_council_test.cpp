@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "stories/kept_calls.h"
+#include "support/seeds.h"
 
 // Calls whose council is the rendezvous servers: events outlive every member, and anyone may host.
 namespace lanternhall::story {
@@ -211,6 +212,24 @@ TEST(KeeperCouncil, ButNotIfTheSplitHealsBeforeTheHostIsReplaced) {
       ASSERT_NE(call.state(fellow), PeerState::kDisconnected) << seed;
     }
   }
+}
+
+// The host hears one of them again before it has been replaced.
+TEST(KeeperCouncil, NorIsTheLargerPartToldSoByADeafHost) {
+  for_each_seed(4, [](uint64_t seed) {
+    Story call(kept_by_servers(seed));
+    call.join_all(kSeven);
+    call.impair(kSeven, {.loss = {0.2}});
+    call.run_for(3s);
+    Names rest = kSeven;
+    std::erase(rest, call.host());
+    call.partition(rest, 5300ms, true, true);
+    call.run_for(10s);
+    for (const std::string& name : rest) {
+      for (const StateChanged& said : call.diary(name).all<StateChanged>())
+        EXPECT_THAT(said.why, testing::Not(HasSubstr("smaller part"))) << name;
+    }
+  });
 }
 
 TEST(KeeperCouncil, NorDoesItWaitUntilMembersWhoAreNoDeputiesHaveLostPatience) {

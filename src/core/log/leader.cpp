@@ -157,7 +157,8 @@ void Leader::review_minority() {
 void Leader::announce_minority(Time since) {
   replica_.host.set_minority_since(since);
   for (Progress& member : replication_.members()) {
-    if (follows(member)) replication_.prod(member);
+    member.shares_minority = follows(member);
+    if (member.shares_minority) replication_.prod(member);
   }
 }
 

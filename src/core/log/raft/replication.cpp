@@ -391,8 +391,9 @@ Append Replication::heading_for(const Progress& member) const {
   if (member.silent_since <
       replica_.now() - (replica_.store.is_kept() ? kUnheardUnderKeeperAfter : kUnheardAfter))
     append.regard = Regard::kUnheard;
-  // One that hears this host but is not heard belongs to the other part.
-  if (const Time since = replica_.host.minority_since(); member.last_heard > since)
+  // One that hears this host but was not heard belongs to the other part, even once it is heard.
+  if (const Time since = replica_.host.minority_since();
+      member.shares_minority && member.last_heard > since)
     append.minority_for = replica_.now() - since;
   if (member.notice < notice_) {
     append.notice = notice_;

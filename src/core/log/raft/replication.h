@@ -32,8 +32,9 @@ struct Progress {
   Time knocked_at = kLongAgo;        // perhaps through another member
   // While the log has yet to admit this run: since the one that it did admit has been missed.
   Time admitted_run_missed_since = kNever;
-  Duration missed_before{};  // by earlier hosts, until it answers this one
-  bool urgent = false;       // somebody waits on the next message
+  Duration missed_before{};      // by earlier hosts, until it answers this one
+  bool urgent = false;           // somebody waits on the next message
+  bool shares_minority = false;  // it followed this host when that was found to be outnumbered
 
   bool close = false;  // a voter, or about to be one: gets every heartbeat
   Time close_since = kLongAgo;
