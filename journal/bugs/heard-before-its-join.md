@@ -45,7 +45,21 @@ And mutes of the microphone were not looked for. `Reentry` now asks by itself, g
 
 Its generations begin at the log's position and the wall clock, which lies between those of its last join and its next. It cannot be the root, since an epoch needs a join of its own.
 
-**What is left.** If the witness was cut off when the order was given, and no server that holds it answers, nothing can tell that call from one without an order. The restarted member is then heard,
-as one who had only slept always was. If the clock is set back between two such restarts, the second may have to wait for a host.
+**One witness was too few.** If it was cut off when the order was given, and no server that holds the order answers, the restarted member cannot tell that call from one without an order.
+It was then heard, which 0.4.0 never allowed. So listening and sending now need different proof. One witness lets the run listen.
 
-**Tests.** `WhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`, which failed before, and the four after it. `WhoIsHeard.NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat` is unchanged.
+| it sends once these have vouched | verdict |
+| --- | --- |
+| Nobody but a host, as in 0.4.0 | Safe, but one restart in an outage of the servers silences a member until that ends |
+| A quorum of servers | Adds nothing, since there is then a host within seconds |
+| The moderators and the last host | They may be the ones who were cut off, while the rest had a stand-in |
+| Everyone on the roster, and every moderator, present or not | Kept. The author of any order is among them |
+
+The run asks those who are missing by name, since its ordinary knocks go to members at random. The price is that if anyone is dead, asleep, restarted too or out of its reach,
+or a moderator is away, it only listens until there is a host. In a call too large for a full mesh, expect that.
+
+**What is left.** A kicked member who restarts beside someone who missed the kick can listen, as it could without the restart. The rule misses only an author who joined after all the witnesses were cut off.
+If the clock is set back between two such restarts, the second may have to wait for a host.
+
+**Tests.** `WhoIsHeardAfter.NotOneThatRestartsWhereNobodyKnowsOfTheOrder` failed for all four kinds of order. `WhoIsHeard.OneThatRestartsAmongTwentyWhileNothingCanBeSaved` guards what is kept,
+and `.AMemberThatWasNeverMutedAndRestartsWithoutAHostOnlyListens` shows the price.

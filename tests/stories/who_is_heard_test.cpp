@@ -254,16 +254,34 @@ TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat) {
   EXPECT_EQ(heard("bo", "di", 8s), 0U);
 }
 
-TEST_F(WhoIsHeard, AMemberThatWasNeverMutedAndRestartsWithoutAHost) {
+// Those who are dead may have known of an order.
+TEST_F(WhoIsHeard, AMemberThatWasNeverMutedAndRestartsWithoutAHostOnlyListens) {
+  call.give_floor("bo");
   lose_the_host();
   for (int run = 0; run < 2; ++run) {
     const Generation before = call.generation("di");
     call.kill("di");
     call.restart("di");
     call.run_for(4s);
-    EXPECT_GT(heard("bo", "di", 1s), 40U);
+    const size_t arrivals = call.diary("di").arrivals.size();
+    EXPECT_EQ(heard("bo", "di", 1s), 0U);
+    EXPECT_GT(call.diary("di").arrivals.size(), arrivals + 40);
     EXPECT_GT(call.generation("di"), before);
   }
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.settle(20s));
+  EXPECT_GT(heard("bo", "di", 1s), 40U);
+}
+
+TEST_F(WhoIsHeard, OneThatRestartsAmongTwentyWhileNothingCanBeSaved) {
+  for (int guest = 0; guest < 16; ++guest) call.join("guest" + std::to_string(guest));
+  call.run_for(3s);
+  call.kill("di");
+  lose_council(call, {});
+  call.run_for(4s);
+  call.restart("di");
+  call.run_for(4s);
+  EXPECT_GT(heard("bo", "di", 1s), 40U);
 }
 
 TEST_F(WhoIsHeard, OneThatRestartsWhileNothingCanBeSavedHearsAndSpeaksAndLaterJoins) {
@@ -333,6 +351,19 @@ TEST_P(WhoIsHeardAfter, NotOneThatRestartsAtOnceThoughOnlyOneServerKnowsOfTheOrd
   call.heal();
   call.restart("di");
   EXPECT_EQ(heard("bo", "di", 10s), 0U);
+}
+
+TEST_P(WhoIsHeardAfter, NotOneThatRestartsWhereNobodyKnowsOfTheOrder) {
+  call.kill("di");
+  call.partition({"bo"});
+  call.run_for(2s);
+  const std::string target = GetParam() == RequestKind::kMuteAll ? "" : "di";
+  ASSERT_EQ(call.await(call.order("ada", GetParam(), target)), Answer::kAcked);
+  call.set_rendezvous_up(false);
+  for (const char* name : {"ada", "cy"}) call.kill(name);
+  call.heal();
+  call.restart("di");
+  EXPECT_EQ(heard("bo", "di", 15s), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(, WhoIsHeardAfter,

@@ -213,7 +213,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
   control::Joiner joiner_;
-  control::Reentry reentry_{replica_};
+  control::Reentry reentry_{replica_, joiner_};
   control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
   control::RequestQueue requests_;

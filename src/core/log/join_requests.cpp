@@ -19,7 +19,7 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
 }
 
 bool ControlLog::handle(const Contact& from, const Witness& witness) {
-  reentry_.on_witness(witness);
+  reentry_.on_witness(from.id, witness);
   if (replica_.commit() < witness.commit.position) compare_with(from.id);
   return true;
 }

@@ -6,6 +6,8 @@ namespace {
 // A host that can acknowledge tells every member so more often than this.
 constexpr Duration kStalledAfter = 3s;
 constexpr Duration kServersAnswerWithin = 1500ms;
+constexpr Duration kBetweenRounds = 400ms;
+constexpr size_t kAskedPerRound = 16;
 
 }  // namespace
 
@@ -16,6 +18,28 @@ void Reentry::on_knock(const Contact& from) {
     return;
   }
   replica_.post.send(from.id, Witness{replica_.news().commit});
+}
+
+void Reentry::on_witness(MemberId from, const Witness& witness) {
+  if (replica_.attendance.has_joined()) return;
+  witnessed_ = std::max(witnessed_.value_or(witness.commit), witness.commit);
+  witnesses_.insert(from);
+}
+
+// Any member may have hosted or stood in meanwhile, and a moderator may have come back.
+void Reentry::ask_missing_witnesses(Alarm& alarm) {
+  if (replica_.now() < next_round_) return alarm.no_later_than(next_round_);
+  const Ledger& ledger = replica_.ledger();
+  size_t missing = 0;
+  for (const auto& [id, account] : ledger.accounts()) {
+    const bool could_know = ledger.roster().find(id) ||
+                            (account.member.appointed() && account.presence != Presence::kKicked);
+    if (!could_know || id == replica_.id() || witnesses_.contains(id)) continue;
+    if (++missing <= kAskedPerRound) replica_.post.send(id, joiner_.knock());
+  }
+  if (missing > 0) return alarm.no_later_than(next_round_ = replica_.now() + kBetweenRounds);
+  has_every_witness_ = true;
+  replica_.revision.raise();
 }
 
 bool Reentry::is_listed_in(const Ledger& ledger) const {
@@ -73,6 +97,8 @@ void Reentry::poll(Alarm& alarm) {
   }
   const bool is_led = replica_.leader.is_heard();
   const std::tuple known(ledger.applied(), store.end(), client.view().end, is_led);
+  if (known == judged_ && grant_ == Grant::kSpeaking && !has_every_witness_)
+    ask_missing_witnesses(alarm);
   std::optional<Grant> grant;
   if (client.view().any_ban || !is_listed_in(ledger)) {
     grant = Grant::kNothing;
@@ -82,7 +108,10 @@ void Reentry::poll(Alarm& alarm) {
   if (!grant) return;
   // A server that falls silent takes back nothing that it has said.
   if (std::exchange(judged_, known) != decltype(judged_){}) grant = std::min(*grant, grant_);
-  if (std::exchange(grant_, *grant) != *grant) replica_.revision.raise();
+  if (std::exchange(grant_, *grant) != *grant) {
+    replica_.revision.raise();
+    alarm.no_later_than(replica_.now());
+  }
   if (!is_granted() || generation_ != Generation{}) return;
   // Only the clock can order two runs that come back to the same log, whatever their folders.
   const Duration clock = replica_.context.config.wall_clock + (replica_.now() - replica_.started);

@@ -1,17 +1,20 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <tuple>
 
 #include "core/log/raft/replica.h"
+#include "core/membership/admission/joiner.h"
 
 namespace lanternhall::control {
 
-// Gives a restarted member its media back while no host can admit its new run. Another member
-// bears witness that it is on the roster, and it goes on as if its last run had only slept.
+// Gives a restarted member its media back while no host can admit its new run. It listens once
+// another member bears witness that it is on the roster. It sends only once everyone who could know
+// of an order against it has done so, since any one witness may have been cut off from that order.
 class Reentry {
  public:
-  explicit Reentry(Replica& replica) : replica_(replica) {}
+  Reentry(Replica& replica, const Joiner& joiner) : replica_(replica), joiner_(joiner) {}
 
   // For a member that has caught up, and knows of no waiting order against the one who knocks.
   void on_knock(const Contact& from);
@@ -19,10 +22,10 @@ class Reentry {
   void on_woken() { woken_at_ = replica_.now(); }
 
   // These are for a run that is yet to join.
-  void on_witness(const Witness& witness) { witnessed_ = witness.commit; }
+  void on_witness(MemberId from, const Witness& witness);
   void poll(Alarm& alarm);
   bool is_granted() const { return grant_ != Grant::kNothing; }
-  bool may_speak() const { return grant_ == Grant::kSpeaking; }
+  bool may_speak() const { return grant_ == Grant::kSpeaking && has_every_witness_; }
   // Above all that earlier runs have used, and below all that follow a join.
   Generation generation() const { return generation_; }
 
@@ -32,10 +35,15 @@ class Reentry {
   bool is_listed_in(const Ledger& ledger) const;
   // Nothing while they are being read.
   std::optional<Grant> judge_later_entries(keeper::Client& client);
+  void ask_missing_witnesses(Alarm& alarm);
 
   Replica& replica_;
+  const Joiner& joiner_;
   Time woken_at_ = kLongAgo;
-  std::optional<LogEnd> witnessed_;
+  std::optional<LogEnd> witnessed_;  // the furthest that any witness has committed
+  std::set<MemberId> witnesses_;
+  bool has_every_witness_ = false;
+  Time next_round_ = kLongAgo;
   Time asked_servers_at_ = kNever;
   std::tuple<Position, LogEnd, keeper::LogEnd, bool> judged_{};
   Grant grant_ = Grant::kNothing;
