@@ -6,6 +6,32 @@ The simulator's checker and the process tests were written by the code's authors
 share its blind spots. `tests/outside` was written from the documents alone. Over 400 calls went
 through it, of up to 36 episodes each. [testing.md](../docs/testing.md#from-outside) says how the promises are checked.
 
+## With pages, servers' faults, the door and hands
+
+The recorder had no browser, never struck a server, and checked the door and hands only in short trials. `--mixed` now records two Chromium
+pages and three programs, which send 15 lines and hands a second. Each episode kills, pauses or cuts off any number of members and servers,
+restarts them on intact, old or empty disks, and brings a stranger to a closed door. The checks demand a host whenever most servers run.
+
+Everything below ran at about 9df6e960, on three shared cores.
+
+| run | result |
+| --- | --- |
+| `--mixed 2 --seed 2`: 19 episodes, about 4,100 requests | Nothing was lost or misordered, and the door and hands held. **Both calls stopped early**, because a page's screen fell up to 50 s behind |
+| Four calls of 20 from seed 500100: 102 episodes | Every check held |
+| `--thin-gallery 1 --seed 266541`, which had failed once | Every check held. The earlier record is gone, so that failure stays unexplained |
+| The record of `--pairs 1 --seed 266526` | The check is right. A dead companion keeps its seat while a newcomer seems to take the keeper's, so the host's restart waits for the dead one. It is a known issue |
+| A call of 60 and four small ones from seed 500200, and the trials, all at once | **No verdict.** That was far too much for three cores. Processes stalled for up to 570 s, and the calls and trials timed out |
+| The planted bugs | 15 of 17 were caught. One no longer compiled, and one had become harmless. Both were rewritten |
+| A chair's meeting in three pages | Hostile text in the minutes, three time zones, a recording through a killed host, the lobby, the keyboard and 360 px were right. The manual misplaced the moderator's link, and Admit loses the keyboard's focus |
+
+**The slow page.** Each event became a view, which the page drew in full, and each request waited behind those views. So a starved page said
+`connected` while its Admit took 68 s. Since b822bd82 a view is posted only once the last has been taken.
+
+**The harmless plant.** A lone restarted voter that elects itself can commit nothing. Two of three can, but they had every event in spite of an old
+folder until the servers, which keep a copy, were down for those events too. The rewritten plant then loses 830 events in 40 calls.
+
+A wrong guess was that pages would play the recorder's random audio. They need Opus's first byte.
+
 ## Before 0.5.0
 
 The servers had become the default council, and pages had sound and picture. A tester who wrote none of that recorded what real clients
