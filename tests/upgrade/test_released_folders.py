@@ -71,6 +71,21 @@ def test_a_call_goes_on_with_all_its_events_and_verdicts(
             assert after["moderator"] == before["moderator"] or story.endswith("a_moderator")
 
 
+def test_members_who_join_bring_their_call_to_a_server_that_asks_for_a_token(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = unpack("4cbda33", "pair", call)
+    (call.folder / "tokens").write_text("the-operators-token\n")
+    call.rendezvous.kill()
+    call.rendezvous.options = ("--token-file", call.folder / "tokens")
+    call.rendezvous.launch()
+    ada, bo = (call.add(name, token="the-operators-token") for name in ("ada", "bo"))
+    call.settle()
+    ada.wait_for("applied", index=bo.chat().acked()["index"])
+
+    assert applied(ada)[:len(notes["events"])] == notes["events"]
+
+
 def test_a_pair_goes_on_although_its_host_had_sent_more_than_it_wrote(
     call: Call, network: ImpairedNetwork
 ) -> None:
