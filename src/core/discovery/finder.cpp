@@ -45,11 +45,15 @@ bool knows_most(const link::Directory& directory) {
          3 * std::max(directory.members(), link::Directory::kLargestMesh);
 }
 
-// A page can hold only so many connections, and newcomers must leave some for the tree.
-bool is_busy_page(const Contact& self, const link::Directory& directory) {
+// A page can hold only so many connections, and newcomers must leave some for the tree. One
+// that is itself in a crowd is also sought by those who got its card from others.
+bool is_busy_page(const Contact& self, const Place& place, const link::Directory& directory) {
   constexpr int kMostConnections = 80;
+  constexpr int kMostOfANewcomer = 24;
+  const int most =
+      directory.is_large() && place.epoch == Epoch{} ? kMostOfANewcomer : kMostConnections;
   const auto is_open = [](const auto& link) { return link->demand.sought; };
-  return self.profile.page && std::ranges::count_if(directory.links(), is_open) >= kMostConnections;
+  return self.profile.page && std::ranges::count_if(directory.links(), is_open) >= most;
 }
 
 }  // namespace
@@ -334,7 +338,7 @@ void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting
     if (!it_is_looking) return;
   }
   // It goes on asking, and is introduced again.
-  if (it_is_looking && is_busy_page(self, directory_)) return;
+  if (it_is_looking && is_busy_page(self, context_.place, directory_)) return;
   link::Link* link = directory_.enter(card);
   if (link == nullptr) return;
   if (link->stage == link::Stage::kBanned) {
