@@ -43,8 +43,6 @@ std::string_view name_of(TraceKind kind) {
                       "stands by for",
                       "stops standing by for",
                       "pulses",
-                      "BEGINS A HISTORY",
-                      "is in history",
                       "uploads to"});
 }
 
