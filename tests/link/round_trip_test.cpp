@@ -50,6 +50,23 @@ TEST_F(RoundTrip, FollowsAPathThatGrewWhileTheLinkWasQuiet) {
   EXPECT_GT(ada.contact(bo)->round_trip, 600ms);
 }
 
+// A receipt rides on the first datagram of a frame, which jitter may let the others overtake.
+TEST_F(RoundTrip, IsReadFromReceiptsThatOtherDatagramsOvertake) {
+  Duration extra = 100ms;
+  hold_packets([&] { return extra; });
+  for (int frame = 0; frame < 30; ++frame) {
+    chatter();
+    ada.say(bo, "hello");
+    extra += 1ms;
+    bo.say(ada, "first");
+    extra -= 1ms;
+    bo.say(ada, "second");
+    mesh.run_for(30ms);
+  }
+
+  EXPECT_GT(ada.contact(bo)->round_trip, 200ms);
+}
+
 TEST_F(RoundTrip, FollowsItBackToo) {
   hold_packets([] { return 300ms; });
   converse(3s);
