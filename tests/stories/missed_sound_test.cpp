@@ -17,6 +17,26 @@ size_t too_late_to_play(const Story& call, const std::string& listener, Time sin
   return delays.end() - std::ranges::upper_bound(delays, delays.at(delays.size() / 2) + 200ms);
 }
 
+TEST(MissedSound, ANewRootRepeatsThePulseThatEndsAGapOnALossyPath) {
+  const Names everyone{"ada", "bo", "cy", "di"};
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 60});
+  call.join_all(everyone);
+  call.give_floor("di");
+  call.impair(everyone, {.loss = {.share = 0.1}});
+  call.run_for(6s);
+  call.lose(tree::Rescue{});
+  std::map<Time, int> sent;
+  call.watch(tree::Pulse{}).to(call.stats("bo").standby ? "bo" : "cy").only_if([&](Reader body) {
+    if (body.remaining() > 80) ++sent[call.now()];  // it has audio
+    return true;
+  });
+
+  call.kill(call.host());
+  call.run_for(1s);
+
+  EXPECT_THAT(sent, testing::Contains(testing::Pair(testing::_, 2)));
+}
+
 TEST(MissedSound, NoneIsLateOnHopsTooLongForAResend) {
   const Names everyone{"ada", "bo", "cy", "di"};
   Story call({.video_kbps = 0, .rtt_same_region_ms = 100});
