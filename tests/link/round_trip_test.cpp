@@ -51,20 +51,21 @@ TEST_F(RoundTrip, FollowsAPathThatGrewWhileTheLinkWasQuiet) {
 }
 
 // A receipt rides on the first datagram of a frame, which jitter may let the others overtake.
-TEST_F(RoundTrip, IsReadFromReceiptsThatOtherDatagramsOvertake) {
-  Duration extra = 100ms;
+TEST_F(RoundTrip, VideoGoesOnThoughEveryReceiptIsOvertaken) {
+  Duration extra{};
   hold_packets([&] { return extra; });
-  for (int frame = 0; frame < 30; ++frame) {
+  Message video(Channel::kMedia, Priority::kVideo);
+  video.raw(Bytes(100));
+  for (int frame = 0; frame < 100; ++frame) {
+    ASSERT_LE(ada.links().clear_at(bo.id(), Priority::kVideo), mesh.now()) << "frame " << frame;
+    ada.links().send(bo.id(), video);
     chatter();
-    ada.say(bo, "hello");
-    extra += 1ms;
+    extra = 1ms;
     bo.say(ada, "first");
-    extra -= 1ms;
+    extra = 0ms;
     bo.say(ada, "second");
     mesh.run_for(30ms);
   }
-
-  EXPECT_GT(ada.contact(bo)->round_trip, 200ms);
 }
 
 TEST_F(RoundTrip, FollowsItBackToo) {
