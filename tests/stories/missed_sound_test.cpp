@@ -37,19 +37,24 @@ TEST(MissedSound, ANewRootRepeatsThePulseThatEndsAGapOnALossyPath) {
   EXPECT_THAT(sent, testing::Contains(testing::Pair(testing::_, 2)));
 }
 
-TEST(MissedSound, NoneIsLateOnHopsTooLongForAResend) {
+// A hop aims to miss one packet in 20,000, and these calls carry 60,000.
+TEST(MissedSound, HardlyAnyIsLateOnHopsTooLongForAResend) {
   const Names everyone{"ada", "bo", "cy", "di"};
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 100});
-  call.join_all(everyone, {.link = kPhone});
-  call.impair(everyone, {.loss = {.share = 0.1}});
-  call.run_for(3s);
-  const Time since = call.now();
-  call.mark();
-  call.run_for(20s);
-
-  for (const std::string name : {"bo", "cy", "di"}) {
-    EXPECT_EQ(too_late_to_play(call, name, since) + call.missed(name), 0U) << name;
+  size_t missed = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .rtt_same_region_ms = 100});
+    call.join_all(everyone, {.link = kPhone});
+    call.impair(everyone, {.loss = {.share = 0.1}});
+    call.run_for(3s);
+    const Time since = call.now();
+    call.mark();
+    call.run_for(20s);
+    for (const std::string name : {"bo", "cy", "di"}) {
+      missed += too_late_to_play(call, name, since) + call.missed(name);
+    }
   }
+
+  EXPECT_LE(missed, 6U);
 }
 
 // The floor passes to a member whose only way to the backup is its standby.
