@@ -48,8 +48,11 @@ These are 340 of the two smallest kinds of call in `meetings`, with the death at
 
 Letting small keyframes come 200 ms apart, in place of 500, took the tail from 557 to 518. We left it out, since it has not been tried on thin uplinks.
 
-In 52 classes and hearings the gap went from 331 / 598 / 947 to 291 / 517 / 1,811. That p99 is three calls whose talker has an uplink of 420 kbit/s,
+In 52 classes and hearings the gap went from 331 / 598 / 947 to 291 / 517 / 1,811. That p99 is mostly three calls whose talker has an uplink of 420 kbit/s,
 with gaps that began 0.5 to 4 s after the death. We have not shown whether that is chance.
+
+In two runs of 13 calls of `all-phones`, the kept changes took audio's p99 at a death from 532 to 1,130 and from 549 to 786. We suspected the
+backlogs of sixty thumbnails, so the first change now leaves out a camera that sends only its smallest size. The figures above are from before that.
 
 ## Where audio's gap goes
 On wired links the backup takes over 65 ms after the death at the median, and 143 at p99. It has by then waited 45 to 50 ms since the root's last

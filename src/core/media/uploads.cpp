@@ -200,7 +200,9 @@ void Uploads::offer_unechoed(Hop& hop, MediaKind kind) {
 // leave some holes out. Its last word says which they are, as no echo does for layered video.
 void Uploads::offer_layers_in_doubt(Hop& backup) {
   const Contact* root = transport_.find(targets_[0]);
-  if (root == nullptr) return;
+  const Lanes lanes = outlet_.upload_gate().flowing({transport_.self().id, VideoTrack::kCamera});
+  // The thumbnails of all cameras would reach the backup together.
+  if (root == nullptr || (lanes & ~lanes_of_size(0)) == 0) return;
   const Time since =
       std::max(root->last_heard - root->round_trip - kTimeInQueues, context_.now - kPlayable);
   for (Stream* stream : streams_.live()) {
