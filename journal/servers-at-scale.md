@@ -37,8 +37,8 @@ With 20 ms, a mere burst of 128 new calls was shed about once for each handshake
 
 **A thread naps between turns.** We had guessed that ciphers would be the cost. In the first profile, 42% of a server and 39% of the load went to waking threads. Turns are now 1 ms apart.
 
-**Members ask less.** Two of a call's four deputies stay connected, and ping three servers every 12 s. A host's heartbeat goes to two servers, and to the third every 5 s or when an answer is late. By arithmetic,
-that takes 1.8 requests a second to 0.9, and five connections to three.
+**Members ask less.** Two of a call's four deputies stay connected, and ping three servers every 12 s. By arithmetic,
+that takes 1.8 requests a second to 1.2, and five connections to three.
 
 **A Hello says whether it can wait.** A member with a quorum calls a silent server every 2 to 6 s, and the server welcomes 4,000 of those a second for each thread.
 
@@ -58,7 +58,7 @@ Times are medians and p99s in ms. The first two rows have no added round trip, a
 | as it returns | | | 58; 611 | 104; 1,538 | 0.6% | 4.2; 12.3 | |
 
 In the third and fourth rows the machine had no idle core, so they show its limit and not the servers'. The longest write there waited 18 s, and the fourth run was stopped before it had read anything back.
-**Three servers have not been run with 400,000 calls.** That needs a machine for each. The returning server answered after 5 s, and had 99% of its members after 29.
+**Three servers have not been run with 400,000 calls.** [Later runs](servers-across-machines.md) gave each a machine. The returning server answered after 5 s, and had 99% of its members after 29.
 
 The last run counted 29 of 642,081 entries as lost. The load could take a ballot that was refused late for a finished read, and 29 is about the log of one of the busiest calls. On overloaded servers
 that fault gave false counts in three runs of five, each from a refused reader, and six runs after it was mended lost nothing. The load now describes each call that lacks entries.
