@@ -16,6 +16,7 @@ Real pages had met each fault only in calls of a few, and their figures came fro
 | 60, first | They had not gathered after 295 s, while the machine's own host took a quarter of the CPU. It left no record. Pages now join four at a time, with small windows, and two are Firefox where four were. |
 | 60, second | They gathered in 72 s. The test then failed, since Firefox's driver cannot ask for a move. |
 | 60, third | No promise broke in the contention, the kills, the pauses or the partition. The whole network died as a member roamed. |
+| 60, fourth | With `impair` mended, it passed whole in 214 s. |
 
 Both deaths looked like the product's, since every member said that nobody answered. But the kernel drops the packets that `impair` holds when a hook or an interface goes away, and `impair` took its refused verdict for a fatal error.
 
