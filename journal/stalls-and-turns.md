@@ -77,4 +77,4 @@ Six changes an hour allow `bursts` 0.5 a call in all. What is left at the onset 
 
 On the same calls of seed 90417, before and after these changes, the audio gap at a death in 48 calls of `all-phones` went from 229 / 455 ms to 246 / 1,180.
 A relay's death in `handoff` went from 147 to 170 at p99, and video at a death in `meetings` from 655 to 860. None is traced. The suspects are the longer
-wait under bursts and the sparser pulses.
+wait under bursts and the sparser pulses. The phones have [since been traced](talker-first.md).

@@ -15,7 +15,7 @@ a time, so no trial starts, or one starts late. In the others the trial has ende
 | a trial of loss judges by what was sent over the last half second; every trial does | 30; 33 |
 | the room is what got through, during a trial with loss; during every trial | 34; 37 |
 
-None is beyond chance, and none was kept.
+None is beyond chance, and none was kept. [Remembering an overflow](../talker-first.md) mended four fifths, but cost video under bursts.
 
 **Test.** `KnownIssue.ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce`, an expected failure.
 
