@@ -269,6 +269,9 @@ TEST_F(WhoIsHeard, AMemberThatWasNeverMutedAndRestartsWithoutAHostOnlyListens) {
     EXPECT_GT(call.generation("di"), before);
   }
   call.set_rendezvous_up(true);
+  if (call.stats("bo").council == CouncilPolicy::kMembers) {
+    for (const char* voter : {"ada", "cy"}) call.restart(voter);
+  }
   ASSERT_TRUE(call.settle(20s));
   EXPECT_GT(heard("bo", "di", 1s), 40U);
 }
