@@ -50,24 +50,6 @@ TEST_F(RoundTrip, FollowsAPathThatGrewWhileTheLinkWasQuiet) {
   EXPECT_GT(ada.contact(bo)->round_trip, 600ms);
 }
 
-// A receipt rides on the first datagram of a frame, which jitter may let the others overtake.
-TEST_F(RoundTrip, VideoGoesOnThoughEveryReceiptIsOvertaken) {
-  Duration extra{};
-  hold_packets([&] { return extra; });
-  Message video(Channel::kMedia, Priority::kVideo);
-  video.raw(Bytes(100));
-  for (int frame = 0; frame < 100; ++frame) {
-    ASSERT_LE(ada.links().clear_at(bo.id(), Priority::kVideo), mesh.now()) << "frame " << frame;
-    ada.links().send(bo.id(), video);
-    chatter();
-    extra = 1ms;
-    bo.say(ada, "first");
-    extra = 0ms;
-    bo.say(ada, "second");
-    mesh.run_for(30ms);
-  }
-}
-
 TEST_F(RoundTrip, FollowsItBackToo) {
   hold_packets([] { return 300ms; });
   converse(3s);

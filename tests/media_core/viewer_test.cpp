@@ -29,25 +29,5 @@ TEST(Viewer, AsksForAKeyframeThatItDroppedAsOutlived) {
   EXPECT_EQ(peer.context.counters.keyframe_requests_sent, 1U);
 }
 
-TEST(FrameLine, AKeyframeWaitsOnlyForAHoleThatCouldStillBeShownInTime) {
-  for (const Duration later : {100ms, 400ms}) {
-    Streams streams;
-    Stream& stream = *streams.open({kAda, 1, MediaKind::kVideo});
-    FrameLine line;
-    line.note(stream);
-    const auto plays_keyframe = [&](Time now, Number number) {
-      Mark mark(0, true, true, true);
-      mark.weave(0, false);
-      put(stream, now, number, mark);
-      stream.picture.keyframe = number;
-      stream.picture.keyframe_captured = now;
-      return line.advance(now, kLowest, [](Stream&, const Stream::Slot&) {});
-    };
-    ASSERT_TRUE(plays_keyframe(kStart, 0));
-
-    EXPECT_EQ(plays_keyframe(kStart + later, 3), later == 400ms);
-  }
-}
-
 }  // namespace
 }  // namespace lanternhall::media

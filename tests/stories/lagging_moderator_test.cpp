@@ -19,7 +19,6 @@ TEST(LaggingModerator, LeavesTheChairToAStandInUntilItHasCaughtUp) {
   call.restart("ada");
   call.run_for(170ms);
   call.set_server_up(0, false);
-  call.run_for(3s);  // the host may change at the return, and the next one counts afresh
   call.run_for(13s);
   ASSERT_THAT(call.stats("bo").members, testing::SizeIs(4));
 

@@ -85,25 +85,6 @@ TEST(PictureGap, AThinSpeakerSendsANewRootAKeyframeInPlaceOfALongReplay) {
   for (const char* name : {"bo", "cy"}) EXPECT_LT(picture_gap(call, name, since), 450ms) << name;
 }
 
-TEST(PictureGap, ATalkerWithSeveralSizesIsSeenAboutAsSoonAsHeard) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    Story call({.seed = seed, .layers_kbps = {130, 1300}, .rtt_same_region_ms = 80});
-    call.join_all({"ada", "bo", "cy"}, {.link = kFibre});
-    call.join("di", {.link = kFibre, .max_children = 0});
-    call.give_floor("di");
-    call.run_for(5s);
-    call.mark();
-    const Time since = call.now();
-
-    call.kill("ada");
-    call.run_for(1s);
-
-    for (const char* name : {"bo", "cy"}) {
-      EXPECT_LT(picture_gap(call, name, since), call.gap(name) + 40ms) << name << ", seed " << seed;
-    }
-  }
-}
-
 class AThinSpeaker : public testing::Test {
  protected:
   void SetUp() override {

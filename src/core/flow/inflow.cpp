@@ -14,10 +14,6 @@ constexpr Duration kOutage = 500ms;
 constexpr float kGapWeight = 1.F / 8;
 
 constexpr Duration kReceiptSpacing = 90ms;
-// A sender holds its video back once receipts are overdue, which a few lost in a row must not
-// cause.
-constexpr Duration kLossyReceiptSpacing = 40ms;
-constexpr float kLossy = 0.03F;
 constexpr Duration kLongestWithoutReceipt = 260ms;
 constexpr uint32_t kBytesWorthAReceipt = 1200;
 constexpr Duration kOldestEcho = 2s;
@@ -83,8 +79,7 @@ std::optional<Duration> Inflow::queue(Time now) const {
 
 bool Inflow::has_news(Time now, const Downlink& downlink) const {
   const bool restated = told_edition_ != downlink.gauge.edition();
-  const Duration spacing = loss_.share(0) >= kLossy ? kLossyReceiptSpacing : kReceiptSpacing;
-  return (restated || now - last_receipt_ >= spacing) && bytes_ != bytes_at_receipt_ &&
+  return (restated || now - last_receipt_ >= kReceiptSpacing) && bytes_ != bytes_at_receipt_ &&
          now - last_arrival_ < kOldestEcho;
 }
 

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kParentSuspect = 200ms;
 constexpr Duration kParentOutlived = 3 * kHeartbeatInterval;
-constexpr Duration kTimeInQueues = 50ms;  // of a frame, at its sender and at the root
 constexpr float kLossWorthAHedge = 0.05F;
 constexpr uint32_t kThinUplinkKbps = 400;
 constexpr uint32_t kThumbnailsInAnUplink = 8;
@@ -111,7 +110,6 @@ void Uploads::doubt_root(bool in_doubt) {
     } else if (!had_video) {
       outlet_.expect_the_usual(*backup);
       offer_unechoed(*backup, MediaKind::kVideo);
-      offer_layers_in_doubt(*backup);
     }
   }
   outlet_.flush();
@@ -192,25 +190,6 @@ void Uploads::offer_unechoed(Hop& hop, MediaKind kind) {
       const Stream::Slot* slot = stream->find(number, Stage::kHeld);
       if (slot != nullptr && context_.now - slot->born < kPlayable)
         outlet_.offer(hop, *stream, *slot);
-    }
-  }
-}
-
-// No newer frame decodes without those that the silent root may not have passed on, and cursors
-// leave some holes out. Its last word says which they are, as no echo does for layered video.
-void Uploads::offer_layers_in_doubt(Hop& backup) {
-  const Contact* root = transport_.find(targets_[0]);
-  const Lanes lanes = outlet_.upload_gate().flowing({transport_.self().id, VideoTrack::kCamera});
-  // The thumbnails of all cameras would reach the backup together.
-  if (root == nullptr || (lanes & ~lanes_of_size(0)) == 0) return;
-  const Time since =
-      std::max(root->last_heard - root->round_trip - kTimeInQueues, context_.now - kPlayable);
-  for (Stream* stream : streams_.live()) {
-    if (!stream->passed_up || !stream->is_layered()) continue;
-    for (Number number = std::max(stream->first(), stream->released_end()); number < stream->end();
-         ++number) {
-      const Stream::Slot* slot = stream->find(number, Stage::kHeld);
-      if (slot != nullptr && slot->born > since) outlet_.offer(backup, *stream, *slot);
     }
   }
 }

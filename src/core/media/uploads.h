@@ -38,7 +38,6 @@ class Uploads {
   bool root_shares_video() const;
   bool hedges(MemberId root) const;
   void offer_unechoed(Hop& hop, MediaKind kind);
-  void offer_layers_in_doubt(Hop& backup);
   void weigh_backlog(Hop& hop);
   void replay(Hop& hop, Stream& stream, ByteView cursors, Time until);
 

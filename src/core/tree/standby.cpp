@@ -11,15 +11,6 @@ constexpr float kLossThatDelaysClaims = 0.03F;
 // Maps, events and probes, which wait for no downlink either.
 constexpr uint32_t kControlKbps = 200;
 
-// Replays fill every thin uplink then, so audio takes far longer than the map says. Only a depth
-// that the tree has already needs no margin for that.
-int longest_trip_after_takeover(const TreeMap& map) {
-  constexpr int kReplayMargin = 6 * kMapNoise;
-  const int present = map.root() != TreeMap::kNone ? map[map.root()].reach : 0;
-  return std::clamp(present, map.longest_playable_trip() - kReplayMargin,
-                    map.longest_playable_trip() - 3 * kMapNoise / 2);
-}
-
 }  // namespace
 
 Time Standby::heard_alone_at() const {
@@ -115,7 +106,8 @@ MemberId Standby::choose() {
     if (parent == upstream_.root()) {
       if (candidate.id == root) return candidate.has_room || slots_.active_count() == 0 ? 4 : 2;
       const int farthest = *candidate.trip + map[map.index_of(around_.self())].reach;
-      const bool in_time = !map.layered() || farthest <= longest_trip_after_takeover(map);
+      const bool in_time =
+          !map.layered() || farthest + 3 * kMapNoise / 2 <= map.longest_playable_trip();
       return candidate.has_room && in_time ? 3 : 1;
     }
     return candidate.has_room && !map.within(map.index_of(candidate.id), map.index_of(parent)) ? 2

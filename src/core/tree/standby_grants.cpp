@@ -124,11 +124,6 @@ void StandbyGrants::pulse() {
       bytes -= std::min(bytes, audio.size());
     }
     send_pulse(grant, audio.written());
-    // This one ends an orphan's gap, and the next is a whole beacon later.
-    if (orphaned && grant.lossy && audio.size() > 0 && bytes > 0) {
-      bytes -= std::min(bytes, audio.size() + media::kLinkOverheadBytes);
-      send_pulse(grant, audio.written());
-    }
   }
 }
 

@@ -69,11 +69,16 @@ bool FrameLine::advance(Time now, Level wanted, const Play& play) {
   const bool resizes =
       jump && jump->size != size_ && (whole || now - next->picture.keyframe_came < kKeyframeWait);
   while (play_next(now, wanted, resizes ? jump->keyframe->born : kNever, play)) played = true;
-  if (played) last_played_ = now;
+  if (played) {
+    last_played_ = now;
+    first_way_out_ = kNever;
+  }
   if (!whole || jump->keyframe->number < next->played_end) return played;
   // A hole before a keyframe of the same size may still be repaired in time.
-  if (jump->size == size_ && now - last_captured_ < kOldestToWait) return played;
+  first_way_out_ = std::min(first_way_out_, jump->keyframe->born);
+  if (jump->size == size_ && now - first_way_out_ < kOldestToWait) return played;
 
+  first_way_out_ = kNever;
   size_ = jump->size;
   next->played_end = jump->keyframe->number;
   next_droppable_ = jump->keyframe->mark.woven();

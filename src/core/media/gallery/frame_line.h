@@ -43,6 +43,7 @@ class FrameLine {
   Time last_played_ = kLongAgo;
   Time unsynced_since_ = kNever;
   Time waiting_since_ = kNever;  // for a droppable frame
+  Time first_way_out_ = kNever;  // when the first keyframe after a hole was born
 };
 
 }  // namespace lanternhall::media
