@@ -190,7 +190,8 @@ def test_the_operator_decides_who_starts_a_call_and_when_it_goes(call: Call, cou
     server.kill()
     server.start()
     remove = ["records", "--state-dir", server.folder, "--idle-days", 0, "--remove"]
-    while "only just started" in (removal := run(*remove)).stderr:
+    while not (removal := run(*remove)).stdout:
+        assert "only just started" in removal.stderr or "yet to catch up" in removal.stderr
         time.sleep(1)
     assert json.loads(removal.stdout)["removed"]
     assert records() == []

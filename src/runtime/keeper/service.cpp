@@ -147,13 +147,13 @@ void Service::list(Duration idle, bool removes, const std::function<bool(const L
   while (std::ranges::any_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) {
     std::array<std::vector<Listing>, kShards> found;
     std::array<uint64_t, kShards> batches{};
+    std::atomic<bool> is_unsure = false;
     threads_.for_each_shard([&](size_t index) {
       Shard& shard = *shards_[index];
       std::optional<RecordId>& cursor = cursors[index];
       if (removes && !shard.server().knows_what_is_idle(shard.now())) {
-        throw std::runtime_error(
-            "the server has only just started, or is out of touch with another, so it cannot tell "
-            "which calls are idle");
+        is_unsure = true;
+        return;
       }
       for (size_t n = 0; n < kAtOnce && cursor; ++n) {
         const std::optional<Listing> next = shard.server().listing_after(shard.now(), *cursor);
@@ -167,6 +167,12 @@ void Service::list(Duration idle, bool removes, const std::function<bool(const L
     await_sync(batches);
     for (const std::vector<Listing>& some : found) {
       if (!std::ranges::all_of(some, tell)) return;
+    }
+    // Only now, since what the other shards have removed must be told.
+    if (is_unsure) {
+      throw std::runtime_error(
+          "the server has only just started, or is out of touch with another, so it cannot tell "
+          "which calls are idle");
     }
   }
 }
