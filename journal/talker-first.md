@@ -1,5 +1,7 @@
 # The talker first, and the tail among phones
 
+**None of these changes is in the product.** Those marked as kept were [taken back](changes-taken-back.md) once they met the other tests. Only the standby's margin is in the history, as 80b1171c.
+
 ## The problem
 
 In `all-phones`, calls of 60 saw their talker in 85% of seconds, and the audio gap at the host's death had a p99 of 600 to 2,000 ms.

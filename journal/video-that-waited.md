@@ -1,5 +1,7 @@
 # Video that waited for nothing
 
+**None of these changes is in the product.** Those marked as kept were [taken back](changes-taken-back.md) once they met the other tests.
+
 ## The problem
 In `meetings`, video's p99 at a death had risen from 655 to 860 ms, and calm wired calls had freezes of 400 ms on one short hop.
 A temporary probe printed when each listener's longest gap began, and the age and speaker of the frame that ended it. We then traced
