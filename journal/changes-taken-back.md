@@ -24,3 +24,18 @@ All eight are out (2b98bd35). The rescue was not traced, so it may be the luck o
 
 What is left as the rescue's cause is the counting of overtaken receipts (857f0901) or the keyframe that does not wait (e87f1b00). Taking out the backlog for the backup mended neither story, and it had
 taken 50 ms off the median gap of layered video. It is the one to bring back first, by itself.
+
+## What that gave up
+A larger comparison of 9df6e960 with all eight changes finished afterwards, on the fresh seed 55103. Times are p99s in ms.
+
+| | without | with all eight |
+| --- | --- | --- |
+| `all-phones`, 47 calls: audio at a death; at a transfer | 1,982; 500 | 418; 231 |
+| The same, talker seen in calls of 60 | 81% | 91% |
+| `meetings`, 200 calls: video; audio at a death | 811; 238 | 524; 252 |
+| `host-loss`, 1,000 calls: audio; video | 582; 778 | 573; 778 |
+| `host-loss-wired`, 700 calls: audio; calm video | 184; 324 | 182; 324 |
+| `bursts`, 80 calls: changes of root a call-hour | 6.9 | 9.9 |
+
+So phones do gain, and probably from the two changes that went first. Putting the talker first failed only its own new test, perhaps by a fault of the fixture, and deserves another try.
+The shorter wait for bursts seems to cost changes of root, as its failing story said.

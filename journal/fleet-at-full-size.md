@@ -9,3 +9,19 @@
 3. Are the gaps at that size within a fifth of the simulator's, on the same calls?
 
 About 247,000 peers send 280 Gbit/s. A two-core machine carried 248 of them and did not carry 388, so the smallest fleet that runs them all is close to 1,000 machines.
+
+## What has been run
+**The full run has not been made**, so all three questions are open.
+
+The simulator played all 40,000 calls and 247,001 peers with no violation, in 29,500 CPU-seconds. When 2,208 hosts and a server died, the audio gap was 104 / 541 ms. That build had the eight changes that were
+[taken back](changes-taken-back.md). At 9df6e960, which lacks them, six sixteenths of the calls had no violation either.
+
+One cell of 400 calls was rehearsed twice more on 13 machines.
+
+| build | machines behind, and the most that their hosts took | violations | gap when hosts died |
+| --- | --- | --- | --- |
+| With all eight changes | 3: 17%, 39%, 2% | 263 `orphaned`, 14 `two_hosts`, 5 `silent_failure` | 109 / 2,294 |
+| e170a116, with six | 2: 30%, 6% | none | 97 / 188 |
+
+In the first, eight machines went unheard by another for a second or more, and one had its cores full. That may explain its violations, but both the build and the machines changed, so it is not shown.
+Five of twenty machines of peers fell behind, so 1,000 of this kind will not all keep up at 248 peers each.
