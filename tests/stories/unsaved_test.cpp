@@ -204,6 +204,44 @@ TEST_F(Unsaved, MutesAndUnmutesActHoweverManyOrdersWaitAhead) {
   }
 }
 
+// Lines begin to spread a second before orders do so at once.
+TEST(UnsavedOrders, ALineNeverOutrunsTheKickBeforeItAsAnOutageBegins) {
+  for (Duration into_outage = 2s; into_outage <= 5s; into_outage += 500ms) {
+    Story call(kept_by_servers());
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(6s);
+    call.set_rendezvous_up(false);
+    call.run_for(into_outage);
+    call.order("ada", RequestKind::kKick, "cy");
+    call.chat("ada", "not for cy");
+    call.run_for(4s);
+    EXPECT_THAT(call.diary("bo").all<UnsavedLine>(), testing::SizeIs(1));
+    EXPECT_THAT(call.diary("cy").all<UnsavedLine>(), IsEmpty()) << into_outage / 1ms;
+  }
+}
+
+TEST_F(Unsaved, ALineWaitsForAKickOfSomeoneWhomItsAuthorHasNotSeen) {
+  call.partition({"bo"});
+  call.join("flo");
+  call.run_for(1s);
+  call.set_rendezvous_up(false);
+  call.order("bo", RequestKind::kKick, "flo");
+  call.chat("bo", "not for flo");
+  call.run_for(7s);
+  call.heal();
+  call.run_for(8s);
+  EXPECT_THAT(lines("cy", kWaiting), ElementsAre("not for flo"));
+  EXPECT_THAT(lines("flo", kWaiting), IsEmpty());
+}
+
+TEST_F(Unsaved, AKickOfAMistypedNameHoldsNoLineBack) {
+  lose_servers_and_host();
+  call.order("bo", RequestKind::kKick, "a slip of the finger");
+  call.chat("bo", "sorry");
+  call.run_for(3s);
+  EXPECT_THAT(lines("cy", kWaiting), ElementsAre("sorry"));
+}
+
 TEST_F(Unsaved, AHostThatWasKickedIsSoonReplacedWhenTheServersReturn) {
   call.set_rendezvous_up(false);
   call.run_for(7s);

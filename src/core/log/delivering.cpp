@@ -53,6 +53,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
                             news.commit.position);
     }
   }
+  if (replica_.ledger().applied() >= news.commit.position) requests_.on_level_with_neighbour();
   if (!news.wants_reply || replica_.commit() < news.commit.position) return true;
   apply_committed();
   if (!stopped()) event_push_.tell(from.id);

@@ -135,6 +135,7 @@ void RequestQueue::submit(const Request& request) {
   } else if (!chat && has_target(*kind) && has_caught_up()) {
     targets = targets_of(request, replica_.ledger());
   }
+  kicks_someone_unseen_ |= kind == EntryKind::kKick && targets.empty();
   queue.push_back({request, targets});
   number_more();
 }
@@ -147,7 +148,7 @@ bool RequestQueue::has_caught_up() const {
 
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
-  if (&queue == &chats_ && chat_is_held_) return false;
+  if (&queue == &chats_ && (chat_is_held_ || by_name_ || !orders_.empty())) return false;
   size_t bytes = 0;
   for (const Waiting& request : waiting_) {
     if (request.order || &queue == &chats_) bytes += request.body.size() + kLengthBytes;
@@ -175,6 +176,7 @@ void RequestQueue::number_more() {
   for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
     for (; may_number(*queue); queue->pop_front()) number(queue->front());
   }
+  if (orders_.empty() && !by_name_) kicks_someone_unseen_ = false;
   if (orders_.empty() && chats_.empty() && !by_name_ && std::exchange(leave_waits_, false)) {
     enqueue(std::nullopt, {.kind = EntryKind::kLeave});
   }
@@ -203,7 +205,8 @@ void RequestQueue::number(const Unnumbered& next) {
 }
 
 // False if the order is refused. An unknown or former name may be a newcomer's. A first entry
-// then goes ahead, whose verdict brings the ledger up to date. Later orders wait for that.
+// then goes ahead, which falls on nobody, and whose verdict brings the ledger up to date. Later
+// requests wait for that. No order goes by name alone, since the keeper needs a signed identity.
 bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
   const Ledger& ledger = replica_.ledger();
   const Request& request = given.request;
@@ -229,8 +232,6 @@ bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
     order.targets = enquiry_about(targets[0]);
   } else if (given.is_informed || request.target.size() > kMaxNameBytes) {
     return give_up(nobody);
-  } else if (request.kind != RequestKind::kUnmute) {  // which must list those who share the mute
-    order.name = request.target;
   }
   await_verdict_on(request);
   return true;
@@ -352,7 +353,12 @@ std::vector<Unsaved::Order> RequestQueue::waiting_orders() const {
     const Entry order = decode_trusted(request.body);
     add(order.kind, order.targets, order.number);
   }
-  for (const Unnumbered& order : orders_) add(entry_kind(order.request), order.targets, 0);
+  const auto add_unnumbered = [&](const Request& order, const Targets& seen) {
+    const bool looks_again = seen.empty() && has_caught_up();
+    add(entry_kind(order), looks_again ? targets_of(order, replica_.ledger()) : seen, 0);
+  };
+  if (by_name_) add_unnumbered(*by_name_, {});
+  for (const Unnumbered& order : orders_) add_unnumbered(order.request, order.targets);
   return orders;
 }
 
@@ -376,6 +382,7 @@ std::optional<std::string_view> RequestQueue::waiting_line(size_t ahead) const {
     const Entry entry = decode_trusted(request.body);
     if (entry.kind == EntryKind::kChat && ahead-- == 0) return entry.text;
   }
+  if (kicks_someone_unseen_) return std::nullopt;
   for (const Unnumbered& line : chats_) {
     if (line.request.kind == RequestKind::kChat && ahead-- == 0) return line.request.text;
   }

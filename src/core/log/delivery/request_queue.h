@@ -9,8 +9,8 @@ namespace lanternhall::control {
 inline constexpr size_t kMostWaitingRequests = 2048;
 
 // This peer's requests. Each is numbered, and offered to whoever leads until it is seen applied.
-// Only a few datagrams of chat are numbered at a time, so that an order passes the rest.
-// Whatever else needs no moderator, such as a post or a hand, waits in line with the chat.
+// Only a few datagrams of chat are numbered at a time, so that an order passes the rest. Nothing
+// passes an order. Whatever needs no moderator, such as a post or a hand, waits with the chat.
 class RequestQueue {
  public:
   explicit RequestQueue(Replica& replica) : replica_(replica) {}
@@ -40,7 +40,9 @@ class RequestQueue {
   std::vector<Unsaved::Order> waiting_orders() const;
   // Only those that have a number, by which their targets know them again in the log.
   Unsaved::MicrophoneMutes waiting_microphone_mutes() const;
-  // The text of the unanswered line that has so many others ahead of it.
+  // This peer has applied all that a neighbour has, and so knows whom its lines could reach.
+  void on_level_with_neighbour() { kicks_someone_unseen_ = false; }
+  // The text of the unanswered line that has so many others ahead of it, if it may be shown.
   std::optional<std::string_view> waiting_line(size_t ahead) const;
   bool order_would_pass_chat() const { return !chats_.empty(); }
   // While it is held, no further line is offered to a host.
@@ -93,6 +95,7 @@ class RequestQueue {
   std::optional<Request> by_name_;  // a numbered order whose target this peer has not seen
   bool leave_waits_ = false;
   bool chat_is_held_ = false;
+  bool kicks_someone_unseen_ = false;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
   uint64_t offered_through_ = 0;  // by the present offer

@@ -119,7 +119,12 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   if (replica_.now() < due) return alarm.no_later_than(due);
 
   SignedLine line{.author = replica_.seat(), .after = ledger.applied()};
-  for (const MemberId member : orders_.kicked()) {
+  std::vector<MemberId> kicked = orders_.kicked();
+  for (const Unsaved::Order& order : own.waiting_orders()) {
+    if (order.kicks && order.target != kNobody) kicked.push_back(order.target);
+  }
+  for (const MemberId member : kicked) {
+    if (line.kicked.contains(member)) continue;
     if (line.kicked.full()) return;
     line.kicked.push_back(member);
   }
