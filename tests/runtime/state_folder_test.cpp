@@ -214,8 +214,8 @@ TEST_F(State, AfterACrashTheLossOfEitherFileIsFound) {
 
 TEST_F(State, ANewerFormatIsRefusedByNumber) {
   write_sample();
-  Database(file).execute("PRAGMA user_version = 6");
-  EXPECT_THAT([&] { load(); }, fails_with("version 6, and this program reads version 5"));
+  Database(file).execute("PRAGMA user_version = 7");
+  EXPECT_THAT([&] { load(); }, fails_with("version 7, and this program reads version 6"));
 }
 
 // As at a restart after a crash.

@@ -9,6 +9,7 @@ constexpr size_t kMostAccounts = 1024;
 constexpr size_t kMostFormerNames = 1024;
 constexpr size_t kMostReplacedRuns = 256;
 constexpr size_t kMostRefusedRuns = 256;
+constexpr uint8_t kRulesFollow = 128;  // in a snapshot's byte for the door
 
 }  // namespace
 
@@ -266,6 +267,7 @@ void Ledger::apply_council(const Entry& entry) {
   summary_.council_position = applied_;
   summary_.seating = entry.seating;
   summary_.seating.policy = in_force;
+  rules_ = std::max(rules_, entry.rules);
   if (!entry.begins_meeting) return;
   if (!entry.servers_are_fresh || roster_.members().empty()) end_meeting();
   meeting_began_ = applied_;
@@ -597,7 +599,9 @@ void Ledger::write_additions(Writer& out) const {
   write(outdated_mutes_);
   proceedings_.write(out);
   lobby_.write(out);
-  out.fixed(ordered_door_);
+  if (rules_ == Rules::kFirst) return out.fixed(ordered_door_);
+  out.fixed(static_cast<uint8_t>(static_cast<uint8_t>(ordered_door_) | kRulesFollow));
+  out.fixed(rules_);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -643,8 +647,12 @@ void Ledger::read_additions(Reader& in) {
   read(outdated_mutes_);
   proceedings_.read(in);
   lobby_.read(in);
-  ordered_door_ = in.fixed<DoorState>();
+  const auto door = in.fixed<uint8_t>();
+  ordered_door_ = static_cast<DoorState>(door & ~kRulesFollow);
   if (ordered_door_ > DoorState::kLocked) in.fail();
+  if ((door & kRulesFollow) == 0) return;
+  rules_ = in.fixed<Rules>();
+  if (rules_ == Rules::kFirst || rules_ > Rules::kLatest) in.fail();
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

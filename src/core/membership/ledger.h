@@ -123,6 +123,7 @@ class Ledger {
   bool restore(const StoredSnapshot& snapshot);
 
   Position applied() const { return applied_; }
+  Rules rules() const { return rules_; }
   uint64_t last_index() const { return last_index_; }
   // Where an event or the fate of a request was last applied. Not in snapshots.
   Position last_answer() const { return last_answer_; }
@@ -263,6 +264,7 @@ class Ledger {
   std::optional<Secret> secret_;
   std::vector<Secret> retired_secrets_;
   std::optional<Secret> invite_code_;
+  Rules rules_ = Rules::kFirst;
   Position applied_ = 0;
   uint64_t last_index_ = 0;
   Position last_answer_ = 0;

@@ -177,7 +177,11 @@ void Replication::order_take_over(MemberId member) {
 
 void Replication::append(Entry entry) {
   LogStore& store = replica_.store;
-  if (entry.kind != EntryKind::kCouncil) entry.time_ms = replica_.wall_clock() / 1ms;
+  if (entry.kind == EntryKind::kCouncil) {
+    entry.rules = Rules::kLatest;
+  } else {
+    entry.time_ms = replica_.wall_clock() / 1ms;
+  }
   store.append(term_, encode(entry));
   store.hurry();
   awaiting_commit_since_ = std::min(awaiting_commit_since_, replica_.now());

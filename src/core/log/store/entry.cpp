@@ -73,7 +73,8 @@ std::optional<Entry> decode(ByteView bytes) {
   const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kStoppedWaiting &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.seating.council.empty()) &&
-                     entry.seating.policy <= CouncilPolicy::kServers;
+                     entry.seating.policy <= CouncilPolicy::kServers &&
+                     entry.rules <= Rules::kLatest;
   // Padded numbers could make an entry too long to be sent on.
   if (!valid || encode(entry).size() != bytes.size()) return std::nullopt;
   return entry;

@@ -105,6 +105,14 @@ constexpr size_t settings_of(EntryKind kind) {
   return kind == kRecording || kind == kHand || kind == kWhoMayChat || kind == kWhoMayShare ? 2 : 0;
 }
 
+// By which the ledger judges. A stored entry keeps the verdict that its own release gave it, or
+// later events would change their indexes.
+enum class Rules : uint8_t {
+  kFirst,  // up to release 0.5.0
+  kSecond,
+  kLatest = kSecond,
+};
+
 inline constexpr Secret kDoorShut{};
 
 using Targets = ShortList<MemberId, 8>;
@@ -133,6 +141,7 @@ struct Entry {
   bool begins_meeting = false;
   // They have only just started, so that may have been a short power cut, which ends no mute.
   bool servers_are_fresh = false;
+  Rules rules = Rules::kFirst;  // in a council entry: those that hold from here on
   uint8_t setting = 0;
   uint64_t time_ms = 0;  // Unix time at the host that took it in. No signature covers it
 
@@ -172,7 +181,10 @@ struct Entry {
     head(self, codec);
     if (self.kind == EntryKind::kCouncil) {
       codec(self.seating);
-      if (!self.seating.is_imported()) codec.flags(self.begins_meeting, self.servers_are_fresh);
+      if (self.seating.is_imported()) return;
+      bool names_rules = self.rules != Rules::kFirst;
+      codec.flags(self.begins_meeting, self.servers_are_fresh, names_rules);
+      if (names_rules) codec(self.rules);
       return;
     }
     if (self.kind == EntryKind::kVouch) return codec(self.key, self.signature);

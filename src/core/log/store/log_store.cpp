@@ -6,7 +6,7 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr uint64_t kFormatVersion = 3;
+constexpr uint64_t kFormatVersion = 4;
 constexpr Duration kGatherFor = 2s;
 constexpr Duration kWorthWaitingFor = 100ms;
 constexpr Duration kRetryAfter = 500ms;
