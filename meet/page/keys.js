@@ -1,4 +1,4 @@
-// Keeps typing and hasty clicks from pressing anything, least of all a device's switch.
+// Keeps typing and hasty clicks from pressing anything, least of all a device's switch, and keeps real clicks whole.
 
 import { byId } from "./elements.js";
 
@@ -47,6 +47,21 @@ function onMouseDown(event) {
   if (focused instanceof HTMLElement && focused !== byId("text")) focused.blur();
 }
 
+/**
+ * A click is for what it began on, though a new line or notice moves that away. Only the hand's own move takes it back.
+ * @param {PointerEvent} event
+ */
+function onPointerDown({ target, pointerId }) {
+  const control = target instanceof Element && target.closest("button, summary, a");
+  if (!(control instanceof HTMLElement)) return;
+  const { left, right, top, bottom } = control.getBoundingClientRect();
+  control.setPointerCapture(pointerId);
+  control.onpointermove = ({ x, y }) => {
+    if ((x < left || x > right || y < top || y > bottom) && control.hasPointerCapture(pointerId)) control.releasePointerCapture(pointerId);
+  };
+}
+
+addEventListener("pointerdown", onPointerDown);
 addEventListener("keydown", onKey);
 addEventListener("click", onClick, { capture: true });
 addEventListener("mousedown", onMouseDown);
