@@ -98,7 +98,7 @@ PageServer::PageServer(PagePort& port, const lanternhall::web::Site& site, Share
   server_.set_payload_max_length(kMaxBodyBytes);
   server_.set_default_headers(
       {{"Content-Security-Policy",
-        "default-src 'self' 'wasm-unsafe-eval'; img-src data:; frame-ancestors 'none'"},
+        "default-src 'self' blob: 'wasm-unsafe-eval'; img-src data:; frame-ancestors 'none'"},
        {"X-Content-Type-Options", "nosniff"},
        {"Referrer-Policy", "same-origin"},
        {"Cache-Control", "no-store"}});

@@ -9,9 +9,10 @@ namespace {
 using http::field;
 using http::status;
 
-// A link's secret is in reach of any script in the page, so none may come from elsewhere.
+// A link's secret is in reach of any script in the page, so none may come from elsewhere. Only the
+// page's own scripts can make a blob, and it keeps its AudioWorklet in one.
 constexpr std::string_view kPolicy =
-    "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; "
+    "default-src 'none'; script-src 'self' blob: 'wasm-unsafe-eval'; worker-src 'self'; "
     "connect-src 'self'; style-src 'self'; img-src 'self' data: blob:; media-src 'self' blob:; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 

@@ -2,6 +2,7 @@
 
 import { mustBeAudible, stayAwake } from "./awake.js";
 import { Grabber } from "./grabber.js";
+import { loadWorker } from "./loading.js";
 import { TRACKS } from "./messages.js";
 import { draw } from "./pictures.js";
 import { Sound } from "./sound.js";
@@ -11,12 +12,13 @@ import { Sound } from "./sound.js";
 /** @typedef {new (options: { track: MediaStreamTrack }) => { readable: ReadableStream<VideoFrame> }} Processor */
 
 const FAILED = "Sound and picture have stopped in this page, so reload it.";
+const UNLOADED = "Sound and picture could not be loaded yet, and this page keeps trying.";
 
 const { MediaStreamTrackProcessor } = /** @type {{ MediaStreamTrackProcessor?: Processor }} */ (globalThis);
 // It loads while the user looks at the preview.
-const worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
-/** @type {(message: ToWorker, transfer?: Transferable[]) => void} */
-const tell = (message, transfer = []) => worker.postMessage(message, transfer);
+const loading = loadWorker(() => setFailure(UNLOADED));
+/** @type {(message: ToWorker, transfer?: Transferable[]) => Promise<void>} */
+const tell = (message, transfer = []) => loading.then(({ worker }) => worker.postMessage(message, transfer));
 
 /** @type {Record<Device, MediaStreamTrack | null>} */
 const tracks = { microphone: null, camera: null, screen: null };
@@ -27,19 +29,20 @@ const awaitingRows = [];
 /** @type {MediaStreamTrack | null} */
 let sharedSound = null;
 let down = false;
-let failed = false;
+let failure = "";
 /** @type {{ onChange(): void, onTrouble(text: string): void }} */
 let listener = { onChange() {}, onTrouble() {} };
 
-const sound = new Sound({
+const sound = new Sound(loading.then(({ soundCard }) => soundCard), {
   onCard: (port, hz) => tell({ kind: "sound card", port, hz }, [port]),
   onLook: () => tell({ kind: "output", latencyMs: sound.latencyMs, keepAudible: mustBeAudible() }),
   onChange: () => listener.onChange(),
-  onFailure: fail,
+  onFailure: () => setFailure(FAILED),
 });
 
-function fail() {
-  failed = true;
+/** @param {string} notice */
+function setFailure(notice) {
+  failure = notice;
   listener.onChange();
 }
 
@@ -47,8 +50,8 @@ function fail() {
 const inability = (name, device) =>
   name ? `This browser cannot show ${name}'s ${device}.` : `This browser cannot send your ${device}, so nobody sees it.`;
 
-worker.onerror = fail;
-worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) => {
+/** @param {MessageEvent<FromWorker>} event */
+function onMessage({ data }) {
   if (data.kind === "decoded") {
     tell({ kind: "drawn" });
     data.pictures.forEach(draw);
@@ -56,9 +59,15 @@ worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) => {
   if (data.kind === "grab") grabbers.get(data.track)?.grab();
   if (data.kind === "unable") listener.onTrouble(inability(data.name, TRACKS[data.track]));
   if (data.kind === "down" && down !== (down = data.down)) listener.onChange();
-  if (data.kind === "failed") fail();
+  if (data.kind === "failed") setFailure(FAILED);
   if (data.kind === "statistics") awaitingRows.shift()?.(data.rows);
-};
+}
+
+loading.then(({ worker }) => {
+  worker.onerror = () => setFailure(FAILED);
+  worker.onmessage = onMessage;
+  setFailure("");
+});
 
 /**
  * @param {number} number
@@ -73,7 +82,7 @@ function framesOf(number, track) {
 function sendSound() {
   const inputs = [tracks.microphone, sharedSound].flatMap((track) => (track?.readyState === "live" ? [track] : []));
   sound.setInputs(inputs);
-  tell({ kind: "sending", track: TRACKS.indexOf("microphone"), on: inputs.length > 0 });
+  return tell({ kind: "sending", track: TRACKS.indexOf("microphone"), on: inputs.length > 0 });
 }
 
 export const media = {
@@ -95,7 +104,7 @@ export const media = {
   },
 
   /**
-   * With null the device is released, so that its light goes out.
+   * With null the device is released, so that its light goes out. Resolves once the Worker has been told.
    * @param {Device} device
    * @param {MediaStreamTrack | null} track
    * @param {MediaStreamTrack | null} itsSound a screen's, which goes out mixed with the microphone's
@@ -109,7 +118,7 @@ export const media = {
     if (device === "microphone") return sendSound();
     if (device === "screen" && sharedSound !== (sharedSound = itsSound)) sendSound();
     const frames = track ? framesOf(number, track) : undefined;
-    tell({ kind: "sending", track: number, on: Boolean(track), frames }, frames ? [frames] : []);
+    return tell({ kind: "sending", track: number, on: Boolean(track), frames }, frames ? [frames] : []);
   },
 
   /** @param {Device} device */
@@ -121,11 +130,11 @@ export const media = {
   isHeld: () => sound.isHeld,
   /** Whether the way to the member is lost. */
   isDown: () => down,
-  /** What to tell the user, if nothing will play until a reload. */
-  failure: () => (failed ? FAILED : ""),
+  /** What to tell the user, while nothing can play. */
+  failure: () => failure,
 
   close() {
-    worker.terminate();
+    loading.then(({ worker }) => worker.terminate());
     sound.close();
     for (const grabber of grabbers.values()) grabber.close();
     stayAwake(false);

@@ -26,6 +26,7 @@ export const TRACKS = /** @type {const} */ (["microphone", "camera", "screen"]);
  *   | {kind: "grab", track: number}
  *   | {kind: "unable", name: string, track: number}
  *   | {kind: "down", down: boolean}
+ *   | {kind: "loaded", soundCard: Blob}
  *   | {kind: "failed"}
  *   | {kind: "statistics", rows: Row[]}} FromWorker
  */

@@ -20,10 +20,15 @@ export class Sound {
   #timer = 0;
   #lastTime = 0;
   #stillLooks = 0;
+  #script;
   #listener;
 
-  /** @param {{ onCard(port: MessagePort, hz: number): void, onLook(): void, onChange(): void, onFailure(): void }} listener */
-  constructor(listener) {
+  /**
+   * @param {Promise<string>} script the address of the AudioWorklet's
+   * @param {{ onCard(port: MessagePort, hz: number): void, onLook(): void, onChange(): void, onFailure(): void }} listener
+   */
+  constructor(script, listener) {
+    this.#script = script;
     this.#listener = listener;
   }
 
@@ -78,7 +83,7 @@ export class Sound {
     const context = new AudioContext();
     context.onstatechange = () => this.#listener.onChange();
     const isCurrent = () => context === this.#context && context.state !== "closed";
-    context.audioWorklet.addModule(new URL("worker/sound_card.js", import.meta.url)).then(() => {
+    this.#script.then((script) => context.audioWorklet.addModule(script)).then(() => {
       if (!isCurrent()) return;
       this.#card = new AudioWorkletNode(context, "sound-card",
         { channelCount: 1, channelCountMode: "explicit", outputChannelCount: [1] });

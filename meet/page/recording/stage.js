@@ -8,11 +8,12 @@ const WIDTH = 1280;
 const HEIGHT = 720;
 const STILL_EVERY_MS = 1000;
 
+// A hidden page's own timers run once a second. It loads now, since the server may be away when a recording begins.
+const clock = new Worker(new URL("worker/clock.js", import.meta.url), { type: "module" });
+
 export class Stage {
   #canvas = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
   #pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d", { alpha: false }));
-  // A hidden page's own timers run once a second.
-  #clock = new Worker(new URL("worker/clock.js", import.meta.url), { type: "module" });
   #own = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
   #tiles;
   #drawnAt = -Infinity;
@@ -21,15 +22,15 @@ export class Stage {
   /** @param {() => Tile[]} tiles */
   constructor(tiles) {
     this.#tiles = tiles;
-    this.#clock.onmessage = () => {
-      this.#clock.postMessage(null);
+    clock.onmessage = () => {
+      clock.postMessage(null);
       this.#draw();
     };
-    this.#clock.postMessage(null);
+    clock.postMessage(null);
   }
 
   close() {
-    this.#clock.terminate();
+    clock.onmessage = null;
     this.track.stop();
     this.#own.srcObject = null;
   }

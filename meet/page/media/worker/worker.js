@@ -75,11 +75,15 @@ function obey(message) {
   }
 }
 
-/** @type {ToWorker[]} */
-const early = [];
-onmessage = ({ data }) => early.push(data);
-module.load(new URL("../media.wasm", import.meta.url), imports).then(() => {
+// The AudioWorklet's script comes now too, since the server may be away whenever the page opens an AudioContext.
+async function load() {
+  const [script] = await Promise.all([
+    fetch(new URL("sound_card.js", import.meta.url)), module.load(new URL("../media.wasm", import.meta.url), imports)]);
+  if (!script.ok) throw new Error(script.statusText);
+  const soundCard = await script.blob();
   input("start", crypto.getRandomValues(new Uint32Array(1))[0]);
   onmessage = ({ data }) => obey(data);
-  early.splice(0).forEach(obey);
-}, () => tell({ kind: "failed" }));
+  tell({ kind: "loaded", soundCard });
+}
+
+load().catch(() => tell({ kind: "failed" }));
