@@ -1,10 +1,24 @@
-// Opens and closes the menus and panels.
+// Opens and closes the menus and panels, and asks questions.
 
-import { all, find } from "./elements.js";
+import { all, byId, find } from "./elements.js";
 
 const dialogs = [...document.querySelectorAll("dialog")];
 
 export const closeDialogs = () => dialogs.forEach((dialog) => dialog.close());
+
+/**
+ * Does that only if the user agrees.
+ * @param {string} question
+ * @param {() => unknown} action
+ */
+export function askFirst(question, action) {
+  // A browser's own question stops the page. Only Chromium, which hands devices straight to a Worker, sends on.
+  if ("MediaStreamTrackProcessor" in window) return void (confirm(question) && action());
+  closeDialogs();
+  byId("question-text").textContent = question;
+  byId("agree").onclick = () => void action();
+  find(document, "#question", HTMLDialogElement).showModal();
+}
 
 for (const button of all("[data-opens]")) {
   button.ariaHasPopup = "dialog";

@@ -1,6 +1,7 @@
 // What a moderator can do to the meeting as a whole.
 import { backend } from "./backend.js";
 import { addLine, request } from "./chat.js";
+import { askFirst } from "./dialogs.js";
 import { byId, find } from "./elements.js";
 
 const KEEP_IT = "Keep it to yourself: whoever opens it joins as you, with your rights.";
@@ -47,7 +48,7 @@ byId("copy-moderator-link").onclick = async () => {
 };
 
 byId("delete-chat").onclick = () =>
-  confirm("Delete all chat so far, for everyone? This cannot be undone.") && request({ do: "delete_chat" });
+  askFirst("Delete all chat so far, for everyone? This cannot be undone.", () => request({ do: "delete_chat" }));
 byId("end").onclick = () =>
-  confirm(`End the meeting for everyone? The ${backend.invitation} will work again next time.`) && request({ do: "end" });
+  askFirst(`End the meeting for everyone? The ${backend.invitation} will work again next time.`, () => request({ do: "end" }));
 byId("reopen").onclick = () => request({ do: "reopen" });

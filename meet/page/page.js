@@ -139,7 +139,7 @@ function end(error) {
   backend.close();
   closeDialogs();
   for (const id of ["gallery", "roster"]) byId(id).replaceChildren();
-  for (const button of document.querySelectorAll("button")) button.disabled = !button.closest("#ending, #kept");
+  for (const button of document.querySelectorAll("button")) button.disabled = !button.closest("#ending, #kept, #question");
   document.body.classList.toggle("never-joined", !view);
   showScreen("meeting");
   if (error) drawEnding(endingFor(error), messageOf(error));

@@ -1,6 +1,7 @@
 // Who is in the call, and a moderator's orders. Names are only ever set as text.
 
 import { request } from "./chat.js";
+import { askFirst } from "./dialogs.js";
 import { all, byId, find, reconcile, setButton, setInitial, setText } from "./elements.js";
 import { absenceOf } from "./members.js";
 
@@ -53,7 +54,7 @@ export function drawRoster(view, togglePin) {
     setButton(row, ".pin", { shown: !own, pressed: view.pins.includes(name),
       label: `Pin ${name}`, onPress: () => togglePin(name) });
     /** @type {(verb: string, question?: string) => () => unknown} */
-    const order = (verb, question) => () => (!question || confirm(question)) && request({ do: verb, target: name, id });
+    const order = (verb, question) => () => (question ? askFirst(question, order(verb)) : request({ do: verb, target: name, id }));
     setButton(row, ".quieten", { shown: moderates && audible && !muted,
       label: `Switch off ${name}'s microphone`, onPress: order("mute_microphone") });
     setButton(row, ".manage", { shown: moderates, label: `More for ${name}`, onPress: () => toggleOrders(row) });

@@ -65,9 +65,9 @@ def test_a_moderator_runs_a_meeting_from_the_keyboard(call: Call) -> None:
     guest.wait_for("#microphone", "Mic off")
     guest.browser.press("#microphone")
     ada.wait_to_get(guest.name, "audio")
-    ada.browser.evaluate("window.confirm = () => true")
     ada.browser.press("[aria-label='Remove <b>bo']")
     guest.wait_for("#state", "A moderator removed you")
+    assert [each.split("?")[0] for each in ada.browser.questions] == ["Remove <b>bo"]
     assert guest.process.wait(PATIENCE_S) == 1
 
 

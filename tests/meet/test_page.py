@@ -173,7 +173,6 @@ def test_orders_are_plain_to_those_whom_they_concern(call: Call) -> None:
 
     user.click("#copy")
     user.wait_to_see("#log .invite", call.invite)
-    ada.browser.evaluate("window.confirm = () => true")
     user.click("[aria-label='Remove cy']")
     user.wait_to_see("#log .invite_changed", "The invite has changed")
     assert call.invite not in ada.browser.texts("body")[0]
@@ -367,7 +366,6 @@ def test_pins_never_hide_the_talker_and_outlast_an_absence(call: Call) -> None:
 def test_a_moderator_allows_back_someone_who_was_removed(call: Call) -> None:
     ada, user = sit_down(call)
     bo = guest(call, "bo")
-    ada.browser.evaluate("window.confirm = () => true")
     user.click("[aria-label='More for bo']")
     user.click("[aria-label='Remove bo']")
     bo.run.process.wait(PATIENCE_S)

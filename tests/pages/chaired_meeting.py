@@ -41,10 +41,10 @@ def all_list(tabs: Sequence[Tab], selector: str, texts: list[str]) -> None:
 
 
 def click(tab: Tab, *selectors: str) -> None:
-    tab.evaluate("void (window.confirm = () => true)")
     for selector in selectors:
         all_see([tab], selector)
         tab.evaluate(f"document.querySelector({json.dumps(selector)}).click()")
+        tab.agree()
 
 
 def say(tab: Tab, text: str) -> None:

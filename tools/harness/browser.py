@@ -31,18 +31,18 @@ class Browser:
         command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", shutil.which("chromium")]
         self.process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)
         self.pid = self.process.pid
+        self.questions: list[str] = []  # that the browser asked for a page. Each got an OK
         self._ids = itertools.count(1)
         self._unread = b""
         self._session: dict[str, str] = {}
         target = self.command("Target.createTarget", url="about:blank")
         self._session = self.command("Target.attachToTarget", flatten=True, **target)
+        self.command("Page.enable")
         self.resize(1280, 760)
 
     def command(self, method: str, **parameters: object) -> Any:
-        assert self.process.stdin and self.process.stdout
-        number = next(self._ids)
-        request = {"id": number, "method": method, "params": parameters, **self._session}
-        self.process.stdin.write(json.dumps(request).encode() + b"\0")
+        assert self.process.stdout
+        number = self._send(method, **parameters)
         while True:
             while b"\0" not in self._unread:
                 more = self.process.stdout.read(1 << 20)
@@ -52,6 +52,23 @@ class Browser:
             if (answer := json.loads(text)).get("id") == number:
                 assert "error" not in answer, answer
                 return answer["result"]
+            if answer.get("method") == "Page.javascriptDialogOpening":
+                self.questions.append(answer["params"]["message"])
+                self._send("Page.handleJavaScriptDialog", accept=True)
+
+    def _send(self, method: str, **parameters: object) -> int:
+        assert self.process.stdin
+        number = next(self._ids)
+        request = {"id": number, "method": method, "params": parameters, **self._session}
+        self.process.stdin.write(json.dumps(request).encode() + b"\0")
+        return number
+
+    def mouse(self, down: bool, x: float, y: float) -> None:
+        """Presses or releases the button there."""
+        self.command("Input.dispatchMouseEvent", type="mouseMoved", x=x, y=y,
+                     button="none" if down else "left")
+        self.command("Input.dispatchMouseEvent", type="mousePressed" if down else "mouseReleased",
+                     x=x, y=y, button="left", clickCount=1)
 
     def press_key_in_popup(self) -> None:
         """A real key press in the window that the page has opened."""

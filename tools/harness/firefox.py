@@ -55,6 +55,13 @@ class Firefox:
         (element,) = self._command("FindElement", using="css selector", value=selector).values()
         self._command("ElementSendKeys", id=element, text=typing + _ENTER)
 
+    def mouse(self, down: bool, x: float, y: float) -> None:
+        steps = [{"type": "pointerMove", "x": round(x), "y": round(y)},
+                 {"type": "pointerDown" if down else "pointerUp", "button": 0}]
+        self._command("PerformActions", actions=[{"type": "pointer", "id": "m", "actions": steps}])
+        if not down:
+            self._command("ReleaseActions")  # or the next click would count as a double one
+
     def _command(self, name: str, **parameters: object) -> Any:
         body = json.dumps([0, next(self._ids), f"WebDriver:{name}", parameters]).encode()
         self._stream.write(b"%d:%s" % (len(body), body))

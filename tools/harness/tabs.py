@@ -92,6 +92,7 @@ class Server(Rendezvous):
 
     listen: str = "127.0.0.1"
     host_name: str = "127.0.0.1"
+    page: Path = PAGE
     page_name: str = ""  # if it shares one with other servers
 
     @property
@@ -101,7 +102,7 @@ class Server(Rendezvous):
     def launch(self) -> None:
         assert PAGE.exists(), "`make page` builds the page"
         command = [self.program, "rendezvous", "--listen", f"{self.listen}:7100", "--json",
-                   "--http", f"{self.listen}:8080", "--page-dir", PAGE,
+                   "--http", f"{self.listen}:8080", "--page-dir", self.page,
                    "--state-dir", self.log.with_suffix(".state"), *self.options]
         ready = self.log.with_suffix(".out")
         with self.log.open("ab") as log, ready.open("wb") as output:
@@ -156,6 +157,15 @@ class Tab(Peer, Viewer):
     def press(self, selector: str, typing: str = "") -> None:
         with self._turn:
             self.browser.press(selector, typing)
+
+    def mouse(self, down: bool, x: float, y: float) -> None:
+        with self._turn:
+            self.browser.mouse(down, x, y)
+
+    def agree(self) -> None:
+        """If the page asks in a dialog of its own."""
+        if self.texts("#question[open]"):
+            self.press("#agree")
 
     def press_key_in_popup(self) -> None:
         assert isinstance(self.browser, Browser)
@@ -224,9 +234,9 @@ class Tab(Peer, Viewer):
         button = f"""[...document.querySelectorAll("#roster li")]
             .find((row) => row.querySelector(".name").textContent === {name})
             ?.querySelector("{".kick" if do == "kick" else ".mute"}")"""
-        self.evaluate("void (window.confirm = () => true)")
         wait_until(lambda: bool(self.evaluate(f"{button}?.hidden === false")), f"a {do} button")
         self.evaluate(f"{button}.click()")
+        self.agree()
         return request
 
     def stop(self, how: signal.Signals = signal.SIGKILL) -> float:

@@ -9,7 +9,7 @@ from .programs import ROOT
 
 _ALT = 1
 # The middle of the last such element, if that is what a click there would hit.
-_MIDDLE = """((selector) => {
+MIDDLE = """((selector) => {
   const element = [...document.querySelectorAll(selector)].at(-1);
   const box = element?.getBoundingClientRect();
   if (!box?.width || element.disabled) return null;
@@ -89,5 +89,5 @@ class User:
 
     def _middle(self, selector: str) -> dict[str, float] | None:
         point: dict[str, float] | None = self._browser.evaluate(
-            f"{_MIDDLE}({json.dumps(selector)})")
+            f"{MIDDLE}({json.dumps(selector)})")
         return point

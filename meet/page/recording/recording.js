@@ -1,6 +1,7 @@
 // The Record button, the notice that everyone gets, and the recordings that this browser keeps.
 
 import { addLine, complain, request } from "../chat.js";
+import { askFirst } from "../dialogs.js";
 import { byId, reconcile, say, setButton, setText } from "../elements.js";
 import { act } from "../requests.js";
 import { download } from "../saving.js";
@@ -34,7 +35,7 @@ async function drawKept() {
     setButton(row, ".save", { label: `Save the ${which}`, onPress: () => save(began) });
     setButton(row, ".later", { label: "Hide this until the next visit", onPress: () => (row.hidden = true) });
     setButton(row, ".discard", { label: `Delete the ${which}`,
-      onPress: () => confirm("Delete this browser's copy? A file that you have saved stays.") && shelf.discard(began).then(drawKept) });
+      onPress: () => askFirst("Delete this browser's copy? A file that you have saved stays.", () => shelf.discard(began).then(drawKept)) });
   });
 }
 
