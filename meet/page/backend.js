@@ -5,6 +5,7 @@ import { Gone } from "./errors.js";
 import { media } from "./media/media.js";
 import { Peer, whyUnsupported } from "./peer/peer.js";
 import { keep, recall } from "./storage.js";
+import { loadSwitchNotes, switchNotes } from "./switch_notes.js";
 
 /** @import { Answer, Backend, View } from "./types.js" */
 
@@ -69,11 +70,13 @@ export const backend = {
     refused: { again: true },
     stopped: { title: "The meeting has stopped in this tab", again: true },
   },
+  switchNotes,
 
   async preview() {
     const why = whyUnsupported();
     if (why) throw new Error(why);
     prepared ??= new Peer(onMessage);
+    await loadSwitchNotes();
     return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0, quietings: 0 };
   },
 

@@ -1,13 +1,13 @@
 // The user's own switches, and why a device is off against their will. Off takes effect here and now, whatever the
 // room is doing. A track goes no further than the preview until join().
 
+import { backend } from "./backend.js";
 import { canShare, capture, followChoices, listDevices } from "./capture.js";
 import { addLine, complain } from "./chat.js";
-import { buttonById, byId, reconcile, setButton, setText } from "./elements.js";
+import { buttonById, byId, reconcile, say, setButton, setText } from "./elements.js";
 import { isLoss, messageOf } from "./errors.js";
 import { media } from "./media/media.js";
 import { act } from "./requests.js";
-import { isNoted, noteSwitch } from "./switch_notes.js";
 
 /** @import { Device, Preview, View } from "./types.js" */
 
@@ -40,6 +40,8 @@ const SILENCED = {
 const QUIETED = "A moderator has switched your microphone off, and you can switch it on again to speak.";
 const NO_SHARING = "Only moderators may share a screen in this meeting.";
 
+const notes = backend.switchNotes;
+
 /** @param {Press} press */
 const stop = ({ track, sound }) => [track, sound].forEach((each) => each?.stop());
 
@@ -53,6 +55,8 @@ export class Devices {
   #onChange;
   /** @type {Record<Device, Press>} */
   #latest = { microphone: {}, camera: {}, screen: {} };
+  /** @type {Set<Device>} by this user, and not just left so by the one whose name the preview offered */
+  #chosen = new Set();
   #joined = false;
   #name = "";
   #muted = false;
@@ -76,11 +80,14 @@ export class Devices {
     this.#mutes = preview.mutes;
     this.#quietings = preview.quietings;
     for (const device of DEVICES) {
-      byId(device).onclick = () => this.#muted || this.#set(device, !this.#latest[device].on);
+      byId(device).onclick = () => {
+        this.#chosen.add(device);
+        if (!this.#muted) this.#set(device, !this.#latest[device].on);
+      };
     }
     for (const device of /** @type {const} */ (["microphone", "camera"])) {
-      const wanted = preview[device] || isNoted(this.#name, device, "wanted");
-      if (wanted && !this.#muted && !isNoted(this.#name, device, "off")) this.#set(device, true);
+      const wanted = preview[device] || notes.has(this.#name, device, "wanted");
+      if (wanted && !this.#muted && !notes.has(this.#name, device, "off")) this.#set(device, true);
       buttonById(device).disabled = false;
     }
     byId("screen").hidden = !canShare();
@@ -99,12 +106,16 @@ export class Devices {
   join(name) {
     if (this.#released) return;
     this.#joined = true;
-    const renamed = this.#name !== (this.#name = name);
+    this.#name = name;
     buttonById("screen").disabled = false;
     for (const device of REMEMBERED) {
       const press = this.#latest[device];
+      if (press.on && !this.#chosen.has(device) && notes.has(name, device, "off")) {
+        this.#set(device, false);
+        continue;
+      }
       press.live = false;
-      if (renamed) noteSwitch(name, device, press.on || press.trouble ? "wanted" : "off");
+      notes.set(name, device, press.on || press.trouble ? "wanted" : "off");
       // The others would see a blank tile for as long as the browser is asking.
       if (press.on && !press.track) act({ do: device, on: false }).catch(complain);
       else this.#publish(device, press);
@@ -145,7 +156,9 @@ export class Devices {
     stop(this.#latest[device]);
     /** @type {Press} */
     const press = (this.#latest[device] = { on, trouble });
-    if (REMEMBERED.includes(device)) noteSwitch(this.#name, device, on || (trouble && trouble !== QUIETED) ? "wanted" : "off");
+    const wanted = on || (trouble && trouble !== QUIETED);
+    // In the preview, the user may yet turn out to be someone else.
+    if (REMEMBERED.includes(device) && (this.#joined || !wanted)) notes.set(this.#name, device, wanted ? "wanted" : "off");
     this.#onChange();
     if (on) {
       try {
@@ -184,8 +197,8 @@ export class Devices {
     const told = act({ do: device, on, sound: Boolean(press.sound) }).then(() => (press.told = true), fail);
     if (on) await told; // or the call would drop the opening keyframe
     if (this.#latest[device] !== press || (on && !press.told)) return;
-    if (on && REMEMBERED.includes(device)) noteSwitch(this.#name, device, "");
-    media.send(device, press.track ?? null, press.sound).catch(fail);
+    if (on && REMEMBERED.includes(device)) notes.set(this.#name, device, "");
+    await media.send(device, press.track ?? null, press.sound).catch(fail);
     press.live = on;
     this.#onChange();
   }
@@ -206,7 +219,7 @@ export class Devices {
     for (const device of REMEMBERED) {
       const { on, told, trouble } = this.#latest[device];
       if (on !== false || told || trouble) continue;
-      const who = isNoted(this.#name, device, "off") ? "Only this browser remembers" : "Nothing remembers";
+      const who = notes.has(this.#name, device, "off") ? "Only this browser remembers" : "Nothing remembers";
       addLine({ kind: "notice", text: `${who} that you switched the ${device} off.` });
     }
   }
@@ -217,7 +230,7 @@ export class Devices {
       const button = byId(device);
       button.ariaPressed = String(Boolean(press.on));
       button.ariaBusy = String(Boolean(press.on && !press.live));
-      button.textContent = labelOf(device, press, this.#muted);
+      say(button, labelOf(device, press, this.#muted));
       button.classList.toggle("blocked", this.#muted);
     }
     this.#drawTroubles();

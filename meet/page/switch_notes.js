@@ -1,18 +1,31 @@
-// What the user chose for a device, where the room may think otherwise. One that hangs never learns of an "off", and
-// a device that is "wanted" but has not started is off to the room. These are cookies, because no other storage is
-// shared with the port of lanternhall-meet's next run.
+// The notes of a page that is a member by itself. Of a browser's storage, only IndexedDB is written at once.
 
-/** @typedef {"off" | "wanted" | ""} Note */
+import { Database } from "./database.js";
 
-const A_YEAR_S = 365 * 24 * 3600;
+const database = new Database("switches", "notes", "strict");
+/** @type {Map<string, string>} */
+const notes = new Map();
 
 /** @type {(name: string, device: string) => string} */
-const keyOf = (name, device) => `lanternhall-${device}-${encodeURIComponent(name)}=`;
+const keyOf = (name, device) => `${device}-${encodeURIComponent(name)}`;
 
-/** @type {(name: string, device: string, note: Note) => void} */
-export const noteSwitch = (name, device, note) => {
-  document.cookie = `${keyOf(name, device)}${note}; Path=/; SameSite=Strict; Max-Age=${note ? A_YEAR_S : 0}`;
+/** @type {(key: string, note: string) => Promise<unknown>} */
+const write = (key, note) => {
+  notes.set(key, note);
+  return database.write((all) => all.put([key, note], key)).catch(() => notes.delete(key));
 };
 
-/** @type {(name: string, device: string, note: Note) => boolean} */
-export const isNoted = (name, device, note) => document.cookie.split("; ").includes(keyOf(name, device) + note);
+export async function loadSwitchNotes() {
+  for (const [key, note] of await database.read((all) => all.getAll()).catch(() => [])) notes.set(key, note);
+  // Release 0.5.0 kept them in cookies, which tell the server every name.
+  for (const [, key, note] of document.cookie.matchAll(/\blanternhall-((?:microphone|camera)-[^=;]*)=(\w*)/g)) {
+    await write(key, note);
+    document.cookie = `lanternhall-${key}=; Path=/; Max-Age=0`;
+  }
+}
+
+/** @type {import("./types.js").SwitchNotes} */
+export const switchNotes = {
+  has: (name, device, note) => notes.get(keyOf(name, device)) === note,
+  set: (name, device, note) => write(keyOf(name, device), note),
+};

@@ -88,6 +88,14 @@
  */
 
 /**
+ * What the user of each name chose for a device, where the room may think otherwise. One that hangs never learns of
+ * an "off", and a device that is "wanted" but has not started is off to the room.
+ * @typedef {object} SwitchNotes
+ * @property {(name: string, device: Device, note: "off" | "wanted") => boolean} has
+ * @property {(name: string, device: Device, note: "off" | "wanted" | "") => void} set
+ */
+
+/**
  * Where the room runs: in the page's own Worker, or in lanternhall-meet.
  * @typedef {object} Backend
  * @property {boolean} startsMeeting whether joining makes a new one
@@ -95,6 +103,7 @@
  * @property {"link" | "invite"} invitation what others come in with
  * @property {(view: View) => string} invitationIn
  * @property {Record<string, import("./status.js").Ending>} endings
+ * @property {SwitchNotes} switchNotes
  * @property {() => Promise<Preview>} preview tells the call nothing
  * @property {(name: string, token: string) => Promise<void>} join must be called inside the user's click
  * @property {(onOverdue: (notice: string) => void) => Promise<View>} nextView

@@ -2,6 +2,7 @@
 
 import { media } from "../media/media.js";
 import { ask, page, takeOver } from "./http.js";
+import { switchNotes } from "./switch_notes.js";
 
 /** @import { Backend, View } from "../types.js" */
 
@@ -37,6 +38,7 @@ export const backend = {
     replaced: { again: true },
     stopped: { title: "lanternhall-meet has stopped", advice: AGAIN },
   },
+  switchNotes,
 
   preview: async () => JSON.parse(await ask("preview")).view,
 

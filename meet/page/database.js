@@ -1,0 +1,62 @@
+// A database of the browser's IndexedDB, with one store in it.
+
+export class Database {
+  /** @type {Promise<IDBDatabase> | undefined} */
+  #opened;
+  #name;
+  #store;
+  #durability;
+
+  /**
+   * @param {string} name
+   * @param {string} store
+   * @param {IDBTransactionDurability} durability
+   */
+  constructor(name, store, durability = "default") {
+    this.#name = name;
+    this.#store = store;
+    this.#durability = durability;
+  }
+
+  /**
+   * Reading makes no database, so a mere visit leaves nothing in the browser.
+   * @template T
+   * @param {(store: IDBObjectStore) => IDBRequest<T[]>} ask
+   * @returns {Promise<T[]>}
+   */
+  async read(ask) {
+    const known = this.#opened ? undefined : await indexedDB.databases?.();
+    return known?.every(({ name }) => name !== this.#name) ? [] : this.#transact("readonly", ask);
+  }
+
+  /** @param {(store: IDBObjectStore) => IDBRequest} change */
+  write(change) {
+    return this.#transact("readwrite", change);
+  }
+
+  /** @returns {Promise<IDBDatabase>} */
+  #open() {
+    return new Promise((resolve, reject) => {
+      const opening = indexedDB.open(this.#name, 1);
+      opening.onupgradeneeded = () => opening.result.createObjectStore(this.#store);
+      opening.onsuccess = () => resolve(opening.result);
+      opening.onerror = () => reject(opening.error);
+    });
+  }
+
+  /**
+   * @template T
+   * @param {IDBTransactionMode} mode
+   * @param {(store: IDBObjectStore) => IDBRequest<T>} use
+   * @returns {Promise<T>}
+   */
+  async #transact(mode, use) {
+    const transaction = (await (this.#opened ??= this.#open())).transaction(this.#store, mode, { durability: this.#durability });
+    const asked = use(transaction.objectStore(this.#store));
+    transaction.commit(); // or a page that closes just now would abort it
+    return new Promise((resolve, reject) => {
+      transaction.oncomplete = () => resolve(asked.result);
+      transaction.onabort = () => reject(transaction.error);
+    });
+  }
+}
