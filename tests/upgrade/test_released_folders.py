@@ -4,18 +4,16 @@ Each archive has a folder for each story of record_calls.py. Their invites name 
 so these tests need a network of their own.
 """
 
-import json
 import sqlite3
-import tarfile
 import time
 import zlib
 from contextlib import closing
 from pathlib import Path
-from typing import Any
 
 import pytest
 
-from harness import Call, Event, ImpairedNetwork, Peer, wait_until
+from harness import Call, ImpairedNetwork, Peer, wait_until
+from tests.upgrade.archives import applied, resume, unpack
 
 RELEASES = {
     "724afe6": ["three_without_a_moderator"],
@@ -30,26 +28,6 @@ CUT_OFF_CALLS = [
     for story in ("alone", "pair", "three_with_a_long_chat", "five_with_orders", *own)
 ]
 each_release = pytest.mark.parametrize("release", RELEASES)
-
-
-def unpack(release: str, story: str, call: Call) -> dict[str, Any]:
-    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
-        archive.extractall(call.folder / "released")
-    for path in (call.folder / "released" / story).iterdir():
-        path.rename(call.folder / path.name)
-    notes: dict[str, Any] = json.loads((call.folder / "call.json").read_text())
-    call.invite = notes["first_invite"]
-    return notes
-
-
-def resume(call: Call, notes: dict[str, Any]) -> list[Peer]:
-    peers = [call.add(name) for name, end in notes["ends"].items() if end == "connected"]
-    call.settle()
-    return peers
-
-
-def applied(peer: Peer) -> list[Event]:
-    return [{key: event[key] for key in event if key != "at"} for event in peer.events("applied")]
 
 
 @pytest.mark.parametrize(("release", "story"), CUT_OFF_CALLS)

@@ -1,0 +1,28 @@
+"""Opens what a release has recorded."""
+
+import json
+import tarfile
+from pathlib import Path
+from typing import Any
+
+from harness import Call, Event, Peer
+
+
+def unpack(release: str, story: str, call: Call) -> dict[str, Any]:
+    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
+        archive.extractall(call.folder / "released")
+    for path in (call.folder / "released" / story).iterdir():
+        path.rename(call.folder / path.name)
+    notes: dict[str, Any] = json.loads((call.folder / "call.json").read_text())
+    call.invite = notes["first_invite"]
+    return notes
+
+
+def resume(call: Call, notes: dict[str, Any]) -> list[Peer]:
+    peers = [call.add(name) for name, end in notes["ends"].items() if end == "connected"]
+    call.settle()
+    return peers
+
+
+def applied(peer: Peer) -> list[Event]:
+    return [{key: event[key] for key in event if key != "at"} for event in peer.events("applied")]

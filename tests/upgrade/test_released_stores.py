@@ -1,0 +1,70 @@
+"""What the servers and members of a release stored opens whole, and replays to the same indexes.
+
+The archive has a folder for each story of record_kept_calls.py.
+"""
+
+import shutil
+from typing import Any
+
+import pytest
+
+from harness import Call, ImpairedNetwork, wait_until
+from tests.upgrade.archives import applied, resume, unpack
+
+UNDER_SERVERS = ["orders", "long_chat", "deleted_chat", "reopened", "chat_after_the_end",
+                 "second_meeting", "orders_on_three", "deleted_chat_on_three"]
+UNDER_MEMBERS = ["orders_under_members", "chat_after_the_end_under_members"]
+
+
+def upgrade(story: str, call: Call) -> dict[str, Any]:
+    servers = call.use_three_servers() if story.endswith("three") else [call.rendezvous]
+    for server in servers:
+        server.kill()
+    for folder in call.folder.glob("*.state"):
+        shutil.rmtree(folder)
+    notes = unpack("a5fcafb5", story, call)
+    for server in servers:
+        server.launch()
+    return notes
+
+
+@pytest.mark.parametrize("story", UNDER_SERVERS + UNDER_MEMBERS)
+def test_members_go_on_with_every_event_at_its_index(
+    call: Call, network: ImpairedNetwork, story: str
+) -> None:
+    notes = upgrade(story, call)
+    peers = resume(call, notes)
+    index = peers[0].request("chat", text="after the upgrade").acked()["index"]
+
+    stored = len(notes["events"])
+    assert index > stored
+    for peer in peers:
+        peer.wait_for("applied", index=index, text="after the upgrade")
+        first = applied(peer)[0]["index"]
+        assert first == 1 or story == "long_chat"
+        assert applied(peer)[:stored - first + 1] == notes["events"][first - 1:]
+        assert peer.events("history")[-1]["id"] == notes["history"]
+
+
+@pytest.mark.parametrize("story", UNDER_SERVERS)
+def test_the_servers_alone_give_an_absent_member_all_that_it_missed(
+    call: Call, network: ImpairedNetwork, story: str
+) -> None:
+    notes = upgrade(story, call)
+    clerk = call.add("clerk")
+    clerk.wait_for("applied", index=clerk.chat().acked()["index"])
+
+    left_at = next(event["index"] for event in notes["events"] if event["kind"] == "leave")
+    for event in notes["events"][left_at:]:
+        is_deleted = event["kind"] == "chat" and event["index"] <= notes["deleted_through"]
+        assert (event in applied(clerk)) != is_deleted, event
+
+
+@pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])
+def test_a_kick_holds(call: Call, network: ImpairedNetwork, story: str) -> None:
+    resume(call, upgrade(story, call))
+    shutil.rmtree(call.folder / "flo")
+    kicked = call.add("flo")
+
+    wait_until(lambda: not kicked.alive, "the kicked member to stop")
+    assert not kicked.events("state", state="connected")
