@@ -1,5 +1,7 @@
 """What a peer says while it is not in the call."""
 
+import socket
+
 import pytest
 
 from harness import Call, wait_until
@@ -28,3 +30,23 @@ def test_whoever_is_left_of_two_goes_on_and_sees_the_other_return(call: Call) ->
     call.restart(ada)
     bo.wait_for("presence", name="ada", silent=False)
     bo.chat().acked()
+
+
+@pytest.mark.parametrize("council", ["servers", "members"])
+@pytest.mark.parametrize(("version", "words"), [(1, "an older version"), (15, "a newer version")])
+def test_a_keeper_of_another_version_is_named_as_such(
+    call: Call, council: str, version: int, words: str
+) -> None:
+    """Since 0.5.0, a server answers this Hello with a Welcome that has its own version."""
+    hello, header_bytes = b"\x1f\x10", 10
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind((call.network.add_host().ip, 0))
+        server.settimeout(30)
+        ada = call.add(servers="%s:%d" % server.getsockname())
+        while ada.state != "disconnected":
+            datagram, sender = server.recvfrom(1500)
+            if datagram.startswith(hello):
+                welcome = bytes([hello[0], version << 4 | 1]) + datagram[2:header_bytes]
+                server.sendto(welcome + bytes(140), sender)
+
+    assert words in ada.events("state")[-1]["why"]

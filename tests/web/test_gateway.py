@@ -21,6 +21,7 @@ from websockets.exceptions import ConnectionClosed, InvalidStatusCode
 from harness.programs import PROGRAM
 
 HELLO, WELCOME, DATAGRAM, SIGNAL = (bytes([kind]) for kind in range(4))
+VERSION = b"\2"
 PATIENCE = 30
 MODULE = b"\0asm" + bytes(range(256)) * 4000
 Server = dict[str, str]
@@ -82,9 +83,9 @@ def address_of(token: bytes) -> bytes:
 
 async def page(server: Server, token: bytes, **options: Any) -> WebSocketClientProtocol:
     connection = await connect(f"ws://{server['http']}/ws", **options)
-    await connection.send(HELLO + b"\1" + token * 32)
+    await connection.send(HELLO + VERSION + token * 32)
     udp_port = int(server["address"].rpartition(":")[2])
-    welcome = WELCOME + b"\1" + udp_port.to_bytes(2, "little") + b"\0\0\0\0"
+    welcome = WELCOME + VERSION + udp_port.to_bytes(2, "little") + b"\0\0\0\0"
     assert await connection.recv() == welcome
     return connection
 
@@ -200,7 +201,7 @@ def test_a_page_reaches_the_rendezvous_under_its_own_address(server: Server) -> 
 
 
 @pytest.mark.parametrize("message, code", [
-    (b"", 1007), ("text", 1007), (b"\x09", 1007), (HELLO + b"\1" + bytes(32), 1007),
+    (b"", 1007), ("text", 1007), (b"\x09", 1007), (HELLO + VERSION + bytes(32), 1007),
     (SIGNAL + b"\1\0\1\x7f\0\0\1" + bytes(2000), 1007), (DATAGRAM + bytes(5000), 1009),
 ], ids=["empty", "text", "unknown", "second hello", "long signal to UDP", "too large"])
 def test_a_bad_message_ends_only_its_own_connection(server: Server, message: bytes | str,
@@ -220,8 +221,8 @@ def test_a_bad_message_ends_only_its_own_connection(server: Server, message: byt
 def test_a_page_of_another_version_is_told_the_servers(server: Server) -> None:
     async def story() -> None:
         connection = await connect(f"ws://{server['http']}/ws")
-        await connection.send(HELLO + b"\2" + bytes(40))
-        assert (await connection.recv())[:2] == WELCOME + b"\1"
+        await connection.send(HELLO + b"\1" + bytes(40))
+        assert (await connection.recv())[:2] == WELCOME + VERSION
         with pytest.raises(ConnectionClosed, match="another version"):
             await connection.recv()
 

@@ -106,7 +106,8 @@ std::string ControlLog::awaited_of_keeper() const {
   const KeeperSeat& seat = leader()->replication().keeper_seat();
   if (seat.wish() == KeeperSeat::Wish::kReopen) return std::string(kKeeperForgot);
   if (seat.client().in_touch()) return {};
-  return std::string(seat.client().view().other_keeper ? kKeeperReplaced : kKeeperSilent);
+  const keeper::View& view = seat.client().view();
+  return std::string(view.other_keeper ? kKeeperReplaced : why_silent(view));
 }
 
 }  // namespace lanternhall

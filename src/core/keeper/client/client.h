@@ -59,6 +59,7 @@ struct View {
   std::optional<PublicKey> keeper;
   size_t servers = 0;         // of that keeper: 1 or 3, or 0 until one answers
   bool other_keeper = false;  // a server answers with another key
+  uint8_t other_version = 0;  // or in that version of the protocol
   bool any_ban = false;       // a server has banned this member, though it may be no quorum
   Reign newest;               // that any server has voted in. Stand for the term after it
   Reign certified;            // the newest that had a host

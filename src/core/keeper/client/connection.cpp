@@ -153,6 +153,7 @@ void Connection::on_report(const Report& report) {
 
 std::optional<Reply> Connection::on_datagram(const Header& header, ByteView datagram) {
   if (!secret_ || header.connection != id()) return std::nullopt;
+  if (!session_) version_ = version_of(header.type);
   if (header.type == Type::kWelcome) {
     if (const auto welcome = decode<Welcome>(datagram.subspan(Header::kBytes)))
       on_welcome(*welcome);

@@ -156,7 +156,9 @@ void Quorum::review(bool settles, Alarm& alarm) {
   view_.servers = count_servers();
   members_.clear();
   view_.other_keeper = false;
+  view_.other_version = 0;
   for (Connection& connection : connections_) {
+    if (connection.version() != kProtocolVersion) view_.other_version = connection.version();
     const std::optional<Welcome>& welcome = connection.welcome();
     if (!welcome || !view_.keeper) continue;
     if (welcome->keeper != view_.keeper) {

@@ -15,18 +15,21 @@
 // A connection belongs to that address. Nothing longer than its request goes to any other.
 namespace lanternhall::keeper {
 
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 
-// A datagram's second byte.
+// A datagram's second byte, whose upper half is its version. A Hello is the same in all, so that
+// any server answers it, and a client can say that they differ.
 enum class Type : uint8_t {
-  kHello = kProtocolVersion << 4,
-  kWelcome,
+  kHello = 0x10,
+  kWelcome = kProtocolVersion << 4 | 1,
   kEnter,
   kRequest,
   kReply,
   kReset,    // the server has no such connection
   kPartner,  // between servers
 };
+
+constexpr uint8_t version_of(Type type) { return static_cast<uint8_t>(type) >> 4; }
 
 enum class ConnectionId : uint64_t {};
 // Its lowest bits name a shard, so that a server can sort datagrams without opening them.

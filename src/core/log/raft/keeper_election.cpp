@@ -1,5 +1,6 @@
 #include "core/log/raft/keeper_election.h"
 
+#include "core/keeper/wire/channel.h"
 #include "core/log/raft/access_list.h"
 
 namespace lanternhall::control {
@@ -616,8 +617,17 @@ std::string KeeperElection::why_waiting() const {
     case Obstacle::kNone:
       break;
   }
-  return replica_.store.is_kept() && client && !client->in_touch() ? std::string(kKeeperSilent)
-                                                                   : "";
+  const bool is_silent = replica_.store.is_kept() && client && !client->in_touch();
+  return is_silent ? std::string(why_silent(client->view())) : "";
+}
+
+std::string_view why_silent(const keeper::View& view) {
+  if (view.other_version > keeper::kProtocolVersion)
+    return "the rendezvous runs a newer version of Lanternhall: upgrade to use it";
+  if (view.other_version != 0)
+    return "the rendezvous runs an older version of Lanternhall: its operator must upgrade it";
+  return "the rendezvous, which stores this call's events, does not answer. Sound and video go on, "
+         "and events wait until it is back";
 }
 
 }  // namespace lanternhall::control

@@ -222,7 +222,7 @@ std::string KeeperElection::why_members_wait() const {
   const bool has_quorum = present.elects() || resumes_alone(replica_);
   const keeper::View& view = client->view();
   if (has_quorum && needs_keeper && !client->in_touch())
-    return std::string(view.other_keeper ? kKeeperReplaced : kKeeperSilent);
+    return std::string(view.other_keeper ? kKeeperReplaced : why_silent(view));
   if (has_quorum && needs_keeper && !seating.is_imported() &&
       view.standing != keeper::Standing::kAdmitted)
     return std::string(kKeeperForgot);
