@@ -264,7 +264,7 @@ TEST(Council, AHostWhoseOnlyCompanionCrashesAcknowledgesOnlyWithTheKeeper) {
   const RequestId id = call[0].chat("anyone there?");
 
   EXPECT_FALSE(call.run_until([&] { return call[0].acked(id); }, 1min));
-  EXPECT_EQ(call[0].log().why_no_host(), control::kKeeperSilent);
+  EXPECT_EQ(call[0].log().why_no_host(), control::why_silent({}));
   call.keeper.start();
   EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 6s));
 }
