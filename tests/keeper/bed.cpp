@@ -1,5 +1,7 @@
 #include "keeper/bed.h"
 
+#include "core/keeper/server/chain.h"
+
 namespace lanternhall::keeper::testing {
 
 Member::Member(Bed& bed, const ClientConfig& config, const Address& at)
@@ -119,6 +121,20 @@ Bed::Bed(size_t servers, uint64_t seed, const Limits& limits, const CipherSuite&
 
 bool Bed::serves(size_t index) {
   return server(index).is_up() && server(index).server()->condition() == Condition::kServing;
+}
+
+size_t Bed::texts_on_disks() {
+  constexpr size_t kChecksumBytes = 4;
+  size_t count = 0;
+  for (Station& station : servers_) {
+    for (const ByteView bytes : station.model.rows()) {
+      Reader in(bytes.first(bytes.size() - kChecksumBytes));
+      const auto row = read_as<Row>(in);
+      const auto* item = std::get_if<ItemRow>(&row.body);
+      count += item && !item->text.empty() ? 1 : 0;
+    }
+  }
+  return count;
 }
 
 void Bed::restart(size_t index, Time disk_of) {

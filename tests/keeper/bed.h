@@ -73,6 +73,7 @@ class Bed {
   ModelServer& server(size_t index = 0) { return servers_[index].model; }
   Counters counters(size_t index = 0) { return server(index).server()->counters(); }
   bool serves(size_t index);
+  size_t texts_on_disks();
   // With its disk as it was then.
   void restart(size_t index = 0, Time disk_of = kNever);
 

@@ -165,6 +165,21 @@ TEST_F(Forgetting, ASecondLossIsNoticedToo) {
   EXPECT_EQ(bo.client.view().standing, Standing::kForgotten);
 }
 
+TEST_F(Forgetting, ACrashLoopNeitherHidesAnOldDiskNorMakesOneUp) {
+  ASSERT_TRUE(bo.say("two"));
+  bo.is_up = false;
+  for (const Time disk : {kNever, backup}) {
+    for (int n = 0; n < 300; ++n) {
+      bed.restart(0, n == 0 ? disk : kNever);
+      bed.run_for(1s);
+    }
+    Member& back = next_run_of(2, bo);
+    ASSERT_TRUE(back.look());
+    back.is_up = false;
+    EXPECT_EQ(bed.counters().times_forgotten, disk == backup ? 1 : 0);
+  }
+}
+
 TEST_F(Forgetting, AReceiptIsOfNoUseToAnotherKeyOrOnceChanged) {
   ASSERT_TRUE(bo.say("two"));
   bo.is_up = false;

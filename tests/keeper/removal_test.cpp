@@ -60,5 +60,75 @@ TEST_F(Removal, LetsNobodyWriteOrBeginTheCallAgain) {
   EXPECT_EQ(again.client.view().standing, Standing::kRemoved);
 }
 
+TEST_F(Removal, IsVoidIfTheCallMetAgainBeforeAnotherServerHeardOfIt) {
+  for (const size_t other : {1, 2}) bed.set_cut(Bed::address_of(0), Bed::address_of(other));
+  bed.server(0).server()->remove(bed.now, listing(0).record);
+  bed.run_for(3min);
+  Member& back = bed.add(1);
+  ASSERT_TRUE(back.host());
+  ASSERT_TRUE(back.say("the motion is carried"));
+  bed.heal();
+  bed.run_for(3min);
+  bed.restart(0);
+  bed.run_for(10s);
+  EXPECT_EQ(bed.counters(0).records, 1);
+  bed.server(1).stop();
+  EXPECT_TRUE(back.say("next item"));
+  EXPECT_EQ(listing(0).entries, back.last());
+}
+
+TEST_F(Removal, ThatAFullDiskPutOffEndsNoLaterMeeting) {
+  bed.server(0).set_disk_failing(true);
+  bed.server(0).server()->remove(bed.now, listing(0).record);
+  bed.run_for(3min);
+  Member& back = bed.add(1);
+  ASSERT_TRUE(back.host());
+  ASSERT_TRUE(back.say("the motion is carried"));
+  bed.server(0).set_disk_failing(false);
+  bed.run_for(3min);
+  EXPECT_TRUE(back.say("next item"));
+  EXPECT_FALSE(listing(0).is_removed);
+}
+
+TEST_F(Removal, ThatIsWithdrawnLeavesTheCallWhole) {
+  Server& server = *bed.server(0).server();
+  const RecordId record = listing(0).record;
+  bed.server(0).set_disk_failing(true);
+  server.remove(bed.now, record);
+  bed.run_for(3min);
+  ASSERT_TRUE(server.withdraw_removal(bed.now, record));
+  bed.server(0).set_disk_failing(false);
+  bed.run_for(3min);
+  bed.restart(0);
+  for (size_t each = 0; each < kMaxServers; ++each) {
+    EXPECT_FALSE(listing(each).is_removed);
+    EXPECT_EQ(listing(each).entries, ada.last());
+  }
+}
+
+TEST_F(Removal, IsConfirmedOnlyOnceTwoServersHaveIt) {
+  Server& server = *bed.server(0).server();
+  const RecordId record = listing(0).record;
+  for (const size_t other : {1, 2}) bed.server(other).set_disk_failing(true);
+  server.remove(bed.now, record);
+  bed.run_for(5s);
+  EXPECT_FALSE(server.is_removed_by_quorum(bed.now, record));
+  bed.server(1).set_disk_failing(false);
+  bed.run_for(2s);
+  EXPECT_TRUE(server.is_removed_by_quorum(bed.now, record));
+}
+
+TEST_F(Removal, ErasesAbandonedBranchesToo) {
+  Member& back = bed.add(1);
+  ASSERT_TRUE(back.read());
+  ASSERT_TRUE(back.reopen({Change::promote(back.id())}));
+  back.is_up = false;
+  bed.run_for(1min);
+  bed.server(0).server()->remove(bed.now, listing(0).record);
+  bed.run_for(3min);
+  for (size_t server = 0; server < kMaxServers; ++server)
+    EXPECT_LT(std::ranges::max(bed.server(server).rows(), {}, &Bytes::size).size(), 200);
+}
+
 }  // namespace
 }  // namespace lanternhall::keeper::testing

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "core/keeper/server/chain.h"
 #include "keeper/bed.h"
 
 // The text of chat, which servers withhold from later meetings' newcomers, delete and let expire.
@@ -27,19 +26,6 @@ class Withholding : public ::testing::TestWithParam<size_t> {
     Texts lines = reader.texts();
     std::erase_if(lines, [](const std::string& text) { return !text.starts_with('>'); });
     return lines;
-  }
-
-  size_t texts_on_disks() {
-    size_t count = 0;
-    for (size_t server = 0; server < GetParam(); ++server) {
-      for (const Bytes& bytes : bed.server(server).rows()) {
-        Reader in(bytes);
-        const auto row = read_as<Row>(in);
-        const auto* item = std::get_if<ItemRow>(&row.body);
-        count += item && !item->text.empty() ? 1 : 0;
-      }
-    }
-    return count;
   }
 
   Bed bed{GetParam(), 1, {.record_bytes = 200'000, .chat_days = 1}};
@@ -89,16 +75,16 @@ TEST_P(Withholding, NorDoesAHeartbeatThatWaitedForAFrozenServer) {
 
 TEST_P(Withholding, OnlyAModeratorDeletesAndThatMakesRoomOnDisk) {
   while (!ada.client.view().full) chat(ada, std::string(500, '.'));
-  const size_t written = texts_on_disks();
+  const size_t written = bed.texts_on_disks();
   ASSERT_TRUE(ada.say("unsigned", {Change::deletion()}));
   bed.run_for(3min);
-  EXPECT_GE(texts_on_disks(), written);
+  EXPECT_GE(bed.texts_on_disks(), written);
 
   ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
   EXPECT_THAT(lines_for(1), ::testing::Each(">"));
   bed.restart();
   bed.run_for(3min);
-  EXPECT_EQ(texts_on_disks(), 0);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
   EXPECT_FALSE(ada.client.view().full);
   chat(ada, "again");
   EXPECT_EQ(lines_for(1).back(), ">again");
@@ -115,7 +101,7 @@ TEST_P(Withholding, DeletionReachesALogThatBeginsFarOnAndTheShorterOneThatReplac
     chat(ada, "rude");
     ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
     bed.run_for(3min);
-    EXPECT_EQ(texts_on_disks(), 0) << start;
+    EXPECT_EQ(bed.texts_on_disks(), 0) << start;
   }
 }
 
@@ -134,15 +120,112 @@ TEST_P(Withholding, TextExpiresButTheCallStays) {
   EXPECT_THAT(lines_for(1), ElementsAre(">old", ">new"));
   stop_for(2h);
   EXPECT_THAT(lines_for(1), ElementsAre(">", ">new"));
-  EXPECT_EQ(texts_on_disks(), GetParam());
+  EXPECT_EQ(bed.texts_on_disks(), GetParam());
   if (GetParam() == 1) return;
   bed.restart(0, kLongAgo);
   bed.run_for(10s);
   EXPECT_TRUE(bed.serves(0)) << "a chain is copied without its erased text";
-  EXPECT_EQ(texts_on_disks(), GetParam());
+  EXPECT_EQ(bed.texts_on_disks(), GetParam());
+}
+
+TEST_P(Withholding, DeletionReachesTheBranchThatAReopeningAbandoned) {
+  chat(ada, "rude");
+  ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
+  ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
+  chat(ada, "polite");
+  bed.run_for(3min);
+  EXPECT_EQ(bed.texts_on_disks(), GetParam());
+}
+
+TEST_P(Withholding, EachDeletionMakesRoomHoweverShortTheLines) {
+  for (int round = 0; round < 6; ++round) {
+    while (!ada.client.view().full) chat(ada, "x");
+    ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
+    bed.run_for(2min);
+    ASSERT_FALSE(ada.client.view().full) << round;
+  }
+}
+
+TEST_P(Withholding, ExpiryMakesRoomThoughTheServersRestartAtOnce) {
+  while (!ada.client.view().full) chat(ada, std::string(500, '.'));
+  bed.run_for(3min);
+  for (const Duration stop : {24h, 0h}) {
+    for (size_t server = 0; server < GetParam(); ++server) {
+      bed.server(server).config().wall_clock += stop;
+      bed.restart(server);
+    }
+    bed.run_for(10s);
+  }
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+  EXPECT_FALSE(ada.client.view().full);
 }
 
 INSTANTIATE_TEST_SUITE_P(Servers, Withholding, ::testing::Values(1, 3));
+
+class WithholdingAtThree : public Withholding {
+ protected:
+  // Ada and the first server, from the other two.
+  void cut_off_one_site() {
+    for (const size_t far : {1, 2}) {
+      for (const Address& near : {ada.address, Bed::address_of(0)})
+        bed.set_cut(near, Bed::address_of(far));
+    }
+  }
+};
+
+TEST_P(WithholdingAtThree, ADeletionThatWasNeverCommittedErasesNothing) {
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(ada.say("join", {Change::admit(bo.id())}));
+  chat(ada, "minute");
+  bed.run_for(1s);
+  cut_off_one_site();
+  ASSERT_FALSE(ada.say("signed", {ada.endorsed(Change::deletion())}));
+  ada.is_up = false;
+  bed.set_cut(bo.address, Bed::address_of(0));
+  ASSERT_TRUE(bo.host());
+  ASSERT_TRUE(bo.say("we go on"));
+  bed.run_for(3min);
+  bed.heal();
+  bed.run_for(3min);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+}
+
+TEST_P(WithholdingAtThree, AServerThatWasAwayErasesThoughAnElectionCameToNothing) {
+  chat(ada, "rude");
+  bed.run_for(1s);
+  bed.server(0).stop();
+  ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
+  ada.is_up = false;
+  Member& candidate = bed.add(1);
+  ASSERT_TRUE(candidate.win());
+  candidate.is_up = false;
+  bed.run_for(3min);
+  bed.restart(0);
+  bed.run_for(3min);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
+TEST_P(WithholdingAtThree, ARefilledServerCountsTheDaysFromWhenEachLineWasWritten) {
+  Member& other = bed.add(bed.config_of(9, 1));
+  ASSERT_TRUE(other.create());
+  for (const char* text : {"old", "new"}) {
+    for (Member* host : {&ada, &other}) chat(*host, text);
+    for (size_t server = 0; server < kMaxServers; ++server) {
+      bed.server(server).config().wall_clock += 10h;
+      bed.restart(server);
+    }
+    bed.run_for(10s);
+  }
+  ada.is_up = other.is_up = false;
+  bed.restart(0, kLongAgo);
+  bed.run_for(3h);
+  const size_t all = bed.texts_on_disks();
+  EXPECT_GE(all, 12);
+  bed.run_for(3h);
+  EXPECT_EQ(bed.texts_on_disks(), all / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, WithholdingAtThree, ::testing::Values(3));
 
 }  // namespace
 }  // namespace lanternhall::keeper::testing

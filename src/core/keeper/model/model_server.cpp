@@ -18,7 +18,8 @@ void ModelServer::start(Time now) {
   config_.entropy = config_.suite->derive(config_.entropy, "next run");
   ServerConfig config = config_;
   config.wall_clock += now.time_since_epoch();
-  config_.restore = false;
+  config.run_step = Reader(config_.entropy).fixed<uint16_t>();
+  config_.restore = config_.is_copy = false;
   server_.emplace(config, static_cast<Storage&>(*this), output_, now).poll(now);
 }
 
@@ -35,6 +36,19 @@ void ModelServer::roll_back_to(Time time) {
   rows_.clear();
   heads_.clear();
   for (const auto& [at, batch] : synced_) apply(*batch);
+}
+
+void ModelServer::replace_disk(const Batch& whole) {
+  synced_ = {{kLongAgo, std::make_shared<Batch>(whole)}};
+  roll_back_to(kNever);
+}
+
+void ModelServer::shift_date(Time now, Duration step) {
+  config_.wall_clock += step;
+  if (!server_) return;
+  now_ = now;
+  server_->handle_date(now, config_.wall_clock + now.time_since_epoch());
+  server_->poll(now);
 }
 
 void ModelServer::handle_datagram(Time now, const Address& from, ByteView datagram) {

@@ -19,9 +19,11 @@ class ModelServer final : private Storage {
   void stop();
   // For a stopped server: its disk is as it was then. kLongAgo empties it.
   void roll_back_to(Time time);
+  void replace_disk(const Batch& whole);
   // While it is, every write fails.
   void set_disk_failing(bool failing) { failing_ = failing; }
   void set_pace(Pace pace) { pace_ = pace; }
+  void shift_date(Time now, Duration step);
   // For the next start.
   ServerConfig& config() { return config_; }
 

@@ -48,26 +48,34 @@ Branch Chain::branch_at(const Node& node, const Branch& near) const {
 }
 
 std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after, size_t pages,
-                                               Position blank_through) const {
+                                               Position blank_through,
+                                               std::vector<uint32_t>* ages) const {
   std::vector<std::vector<Stamped>> result(1);
   size_t cost = 0;
   for (; after < from.tip.link.index && !journal_.is_damaged(); after += kItemsPerStretch) {
-    std::vector<Stamped> stretch;
+    std::vector<std::pair<Stamped, uint64_t>> stretch;
     const Node last = ancestor(from, after + kItemsPerStretch);
     for (RowId next = last.row; after + stretch.size() < last.tip.link.index;) {
       ItemRow row = row_at(next);
-      if (row.node.end.position <= blank_through) row.text.clear();
-      stretch.push_back({row.node.tip.reign, std::move(row.item), std::move(row.text)});
+      if (row.node.end.position <= blank_through || journal_.has_expired(row.minute))
+        row.text.clear();
+      stretch.push_back(
+          {{row.node.tip.reign, std::move(row.item), std::move(row.text)}, row.minute});
       next = row.node.parent;
     }
-    for (auto item = stretch.rbegin(); item != stretch.rend(); ++item) {
-      if (cost + cost_of(*item) > kItemsBudget) {
+    for (auto next = stretch.rbegin(); next != stretch.rend(); ++next) {
+      auto& [item, minute] = *next;
+      if (cost + cost_of(item) > kItemsBudget) {
         if (result.size() == pages) return result;
         result.emplace_back();
         cost = 0;
       }
-      cost += cost_of(*item);
-      result.back().push_back(std::move(*item));
+      cost += cost_of(item);
+      if (ages && !item.text.empty()) {
+        ages->push_back(static_cast<uint32_t>(std::max(journal_.age_of(minute + 1), {}) / 1min));
+        cost += sizeof(uint32_t);
+      }
+      result.back().push_back(std::move(item));
     }
   }
   return result;

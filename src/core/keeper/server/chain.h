@@ -94,26 +94,48 @@ struct ItemRow {
   bool is_tip = false;  // the record's log ends here from now on
   Bytes text;           // see Stamped. It is all that can change in a row
   uint64_t minute = 0;  // when that was stored. See Meta
+  RowId before = 0;     // the record's item before it in the journal, on whichever branch
 
   static void fields(auto& self, auto& codec) {
     codec(self.node, self.is_tip);
     blob(codec, self.item);
     blob(codec, self.text);
     if (!self.text.empty()) codec(self.minute);
+    if constexpr (requires { self.before = 0; }) {
+      if (!added(codec, self.before)) self.before = self.node.parent;
+    } else if (self.before != self.node.parent) {
+      added(codec, self.before);
+    }
   }
 };
 
-// The operator has removed the record. It is also what is left of that record's items.
+// A quorum is known to have stored a deletion of chat, so the text may be erased.
+struct Deletion {
+  Position through = 0;
+  RowId before = 0;  // and all text in earlier rows, on whichever branch
+
+  static void fields(auto& self, auto& codec) { codec(self.through, self.before); }
+};
+
+// The operator has removed the record, or that is undone. A removal means the log that ended at one
+// tip, and is void if the call has gone on from there without this server.
+struct Fate {
+  std::optional<Tip> removed;
+
+  static void fields(auto& self, auto& codec) { codec(self.removed); }
+};
+
+// What is left of a removed record's item. In store 2, it was also the removal itself.
 struct Removal {
   static void fields(auto& /*self*/, auto& /*codec*/) {}
 };
 
-// What a removed record has promised, so that nobody is elected, and by which partners learn of it.
+// What a removed record had promised in store 2.
 inline constexpr Reign kLastReign{uint64_t{1} << 56, uint64_t{1} << 56};  // the most that decodes
 
 struct Row {
   RecordId record{};
-  std::variant<ItemRow, Promises, Removal> body;
+  std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns> body;
 
   static void fields(auto& self, auto& codec) { codec(self.record, self.body); }
 };
@@ -135,9 +157,11 @@ class Chain {
   // The branch that ends at `node`. It is quick if that has the summary of `near`.
   Branch branch_at(const Node& node, const Branch& near) const;
   // The items after that index, in messages' worth. The result has at most `pages` of those.
-  // Entries up to `blank_through` go without their text.
+  // Entries up to `blank_through` go without their text, and so do expired ones. `ages` gets those
+  // of the other texts, in minutes, and then the pages leave room for them.
   std::vector<std::vector<Stamped>> pages(const Node& from, uint64_t after, size_t pages,
-                                          Position blank_through = 0) const;
+                                          Position blank_through,
+                                          std::vector<uint32_t>* ages = nullptr) const;
 
   static bool accepts(const Branch& branch, const Reign& reign, const Item& item);
   // Moves the branch on to an item that it accepts, and that is to be in the journal's next row.

@@ -27,6 +27,7 @@ struct Commons {
   std::array<std::atomic<uint64_t>, kShards> records{};
   // All journals lie on one disk, so what one shard learns of its age holds for all. See Meta.
   std::array<std::atomic<Run>, kShards> eras{};
+  std::array<std::atomic<Run>, kShards> outlived{};
   std::atomic<bool> distrusted = false;
 };
 

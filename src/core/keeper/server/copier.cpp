@@ -45,11 +45,17 @@ void Copier::on(const Fetch& fetch) {
   if (!has_target || !chain.holds(last, fetch.after)) {
     return link_.send(Unfetched{fetch, has_target, record->tip()});
   }
-  auto pages = chain.pages(last, fetch.after.index, kPagesPerFetch);
+  std::vector<uint32_t> ages;
+  auto pages = chain.pages(last, fetch.after.index, kPagesPerFetch, record->head().deleted, &ages);
   Link previous = fetch.after;
+  auto age = ages.begin();
   for (const std::vector<Stamped>& items : pages) {
-    link_.send(Fetched{fetch.record, previous, &items != &pages.back(), items});
-    for (const Stamped& item : items) previous = next_link(context_.suite, previous, item);
+    Fetched fetched{fetch.record, previous, &items != &pages.back(), items};
+    for (const Stamped& item : items) {
+      previous = next_link(context_.suite, previous, item);
+      if (!item.text.empty()) fetched.ages.push_back(*age++);
+    }
+    link_.send(std::move(fetched));
   }
 }
 
@@ -60,7 +66,9 @@ void Copier::on(const Fetched& fetched) {
   Record& record = context_.records.find_or_make(fetched.record, context_.now);
   if (!fetched.more_follow) job.due = kLongAgo;
   if (fetched.previous != job.after || !record.wants(job.target)) return;
-  if (const auto reached = record.copy(job.draft, job.after, fetched.items, job.target)) {
+  if (const auto reached =
+          record.copy(job.draft, job.after, fetched.items, fetched.ages, job.target)) {
+    record.confirm_deletion();
     job.after = *reached;
     ++context_.counters.pages_copied;
   } else {

@@ -7,15 +7,21 @@ void Desk::examine_receipt(const Visitor& visitor) {
   Journal& journal = context_.journal;
   if (!context_.is_lone() || !receipt || journal.covers({receipt->run, receipt->row})) return;
   // A loss from before the present era has cost the records their seats already.
-  if (context_.era() >= journal.run() || receipt->run < context_.era()) return;
-  journal.commit_meta().era = std::max(journal.run(), receipt->run + 1);
+  const Run outlived = std::max(journal.meta().outlived, context_.era());
+  if (context_.era() >= journal.run()) {
+    if (receipt->era > outlived) journal.commit_meta().outlived = receipt->era;
+    return;
+  }
+  if (receipt->era != context_.era() && receipt->era <= outlived) return;
+  journal.commit_meta().era =
+      std::max(journal.run(), std::max(receipt->run, receipt->era) + 1 + context_.config.run_step);
   ++context_.counters.times_forgotten;
 }
 
 bool Desk::may_take_back(const Visitor& visitor, const Record& record) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   const Founding& founding = record.log().summary.founding;
-  if (!receipt || !(receipt->host || receipt->moderator) || receipt->era >= founding.era) {
+  if (!receipt || !(receipt->host || receipt->moderator) || receipt->era == founding.era) {
     return false;
   }
   return founding.by != visitor.holder.member &&
@@ -43,7 +49,7 @@ Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
   const Credentials& shown = visitor.shown;
   const Role role = access.role_of(visitor.holder.member);
   const bool has_key = access.key_for(shown).has_value();
-  const bool forgot = record->log().summary.founding.era < context_.era();
+  const bool forgot = record->log().summary.founding.era != context_.era();
   // It was admitted by a later list than this one.
   if (forgot && has_key && shown.receipt && shown.receipt->tip > record->tip())
     return Standing::kForgotten;

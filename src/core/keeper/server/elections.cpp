@@ -65,7 +65,7 @@ bool Elections::may_reopen(Visitor& visitor, const Record* record) {
                                     : receipt && receipt->moderator;
   if (has_log && !is_moderator) {
     // A reopener may replace the log and the list, so a guest may only where the keeper forgot.
-    if (record->log().summary.founding.era >= context_.era()) return false;
+    if (record->log().summary.founding.era == context_.era()) return false;
     const bool was_host = record->promises().host.holder.member == member;
     const bool knows_more = shows_authority(visitor) && receipt->tip.reign >= record->tip().reign;
     if (!was_host && !knows_more) return false;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/keeper/server/chain.h"
+
 namespace lanternhall::keeper {
 namespace {
 
@@ -22,6 +24,11 @@ Journal::Journal(const CipherSuite& suite, Storage& storage) : suite_(suite), st
   const std::optional<Bytes> stored = storage.meta();
   if (!stored || !stored->empty()) meta_ = decoded<Meta>(checked(stored, {})).value_or(Meta{});
   open_.after = meta_.last;
+  // A lost or old Meta would have rows written over.
+  if (storage.row(meta_.last + 1) != Bytes{}) damaged_ = true;
+  if (!meta_.is_of_store_2) return;
+  meta_.calendar = Calendar(static_cast<int64_t>(meta_.minute) * 1min);
+  if (meta_.runs.size() == Meta::kMostRuns) meta_.unlisted_before = meta_.runs.front().run;
 }
 
 Meta& Journal::commit_meta() {
@@ -30,19 +37,30 @@ Meta& Journal::commit_meta() {
   return meta_;
 }
 
-void Journal::begin_run(Run earliest) {
+void Journal::begin_run(Duration date, uint32_t step) {
   std::vector<Cursor>& runs = commit_meta().runs;
-  const Run after = std::max(meta_.era, runs.empty() ? 0 : runs.back().run);
-  if (runs.size() == Meta::kMostRuns) runs.erase(runs.begin());
-  runs.push_back({std::max(earliest, after + 1), meta_.last});
+  const Run after = std::max({meta_.era, meta_.outlived, runs.empty() ? 0 : runs.back().run});
+  runs.push_back({std::max<Run>(date.count(), after + 1 + step), meta_.last});
+  if (runs.size() <= Meta::kMostRuns) return;
+  const auto kept = runs.begin() + EarlierRuns::kMost;
+  const EarlierRuns earlier{{runs.begin(), kept}, meta_.earlier_runs};
+  meta_.earlier_runs = append({}, encode(Row{{}, earlier}));
+  runs.erase(runs.begin(), kept);
 }
 
-RowId Journal::common_with(const Cursor& cursor) const {
-  const std::vector<Cursor>& runs = meta_.runs;
-  if (runs.size() == Meta::kMostRuns && cursor.run < runs.front().run) return cursor.row;
-  const auto found = std::ranges::find(runs, cursor.run, &Cursor::run);
-  if (found == runs.end()) return 0;
-  return std::min(cursor.row, found + 1 == runs.end() ? meta_.last : found[1].row);
+RowId Journal::common_with(const Cursor& cursor) {
+  if (cursor.run < meta_.unlisted_before) return cursor.row;
+  RowId end = meta_.last;
+  for (EarlierRuns some{meta_.runs, meta_.earlier_runs};;) {
+    for (auto run = some.runs.rbegin(); run != some.runs.rend(); end = run++->row) {
+      if (run->run <= cursor.run) return run->run == cursor.run ? std::min(cursor.row, end) : 0;
+    }
+    if (some.earlier == 0) return 0;
+    Row next = row<Row>(some.earlier);
+    auto* earlier = std::get_if<EarlierRuns>(&next.body);
+    if (!earlier) return 0;
+    some = std::move(*earlier);
+  }
 }
 
 std::optional<RecordId> Journal::record_of(RowId id) const {
@@ -62,7 +80,7 @@ RowId Journal::append(const RecordId& record, ByteView row) {
 
 void Journal::rewrite(RowId id, ByteView row, size_t freed) {
   hurry();
-  open_.rewritten.emplace_back(id, with_checksum(row, encode(id)));
+  rewritten_[id] = open_.rewritten.emplace_back(id, with_checksum(row, encode(id))).second;
   open_bytes_ += row.size();
   meta_.bytes -= std::min<uint64_t>(freed, meta_.bytes);
 }
@@ -75,6 +93,8 @@ void Journal::save_head(const RecordId& record, ByteView head) {
 
 Bytes Journal::row_bytes(RowId id) {
   if (id == 0 || id > meta_.last) return {};
+  if (const auto found = rewritten_.find(id); found != rewritten_.end())
+    return checked(found->second, encode(id));
   if (id <= durable_row()) return checked(storage_.row(id), encode(id));
   const Batch& batch = id > open_.after ? open_ : *writing_;
   const Bytes& blob = batch.rows[id - batch.after - 1];
@@ -104,7 +124,7 @@ void Journal::poll(Time now, Alarm& alarm) {
   }
   alarm.no_later_than(retry_at_);
   if (writing_ || !wanted_) return;
-  Bytes scratch(sizeof(Meta) + 2 * sizeof(Cursor) * Meta::kMostRuns);
+  Bytes scratch(2 * sizeof(Meta) + Calendar::kMostBytes + 2 * sizeof(Cursor) * Meta::kMostRuns);
   open_.meta = with_checksum(encode_in(scratch, meta_), {});
   writing_ = std::make_shared<Batch>(std::exchange(open_, {.after = meta_.last}));
   open_bytes_ = 0;
@@ -117,6 +137,10 @@ void Journal::on_write_done(Time now, bool durable) {
   if (!durable) {
     retry_at_ = now + kRetryAfter;
     return;
+  }
+  for (const auto& [id, row] : writing_->rewritten) {
+    const auto found = rewritten_.find(id);
+    if (found != rewritten_.end() && found->second == row) rewritten_.erase(found);
   }
   writing_.reset();
   ++durable_;

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "core/crypto/cipher_suite.h"
+#include "core/keeper/server/calendar.h"
 #include "core/keeper/server/storage.h"
 #include "core/keeper/wire/encoding.h"
 
@@ -20,6 +22,31 @@ struct Cursor {
   static void fields(auto& self, auto& codec) { codec(self.run, self.row); }
 };
 
+// The last fields of a blob. False if it ends before them, as those of store 2 do.
+bool added(Encoder& codec, const auto&... values) { return codec(values...), true; }
+bool added(Decoder& codec, auto&... values) {
+  ByteView rest;
+  codec.rest(rest);
+  if (rest.empty()) return false;
+  Reader in(rest);
+  Decoder{in}(values...);
+  codec.require(in.ok() && in.remaining() == 0);
+  return true;
+}
+
+// The runs that Meta has no more room for, as a row of the journal.
+struct EarlierRuns {
+  static constexpr size_t kMost = 64;
+
+  std::vector<Cursor> runs;
+  RowId earlier = 0;
+
+  static void fields(auto& self, auto& codec) {
+    list(codec, self.runs, kMost);
+    codec(self.earlier);
+  }
+};
+
 struct Meta {
   static constexpr size_t kMostRuns = 128;
 
@@ -33,17 +60,23 @@ struct Meta {
   uint8_t server = 0;
   uint8_t servers = 0;       // 0 on an empty disk
   std::vector<Cursor> runs;  // the latest, each with the last row before it
-  // Rises when the keeper learns that it may have lost something. Histories that were founded in an
-  // earlier era have no seat.
+  // Changes when the keeper learns that it may have lost something. Histories that were founded in
+  // any other era have no seat. It rises on one disk, but an empty disk has only the date to go by.
   Run era = 0;
   bool distrusted = false;  // the disk was found old or empty, and has yet to catch up
   RowId last = 0;
   RowId checkpoint = 0;  // the stored heads reflect every row so far
   uint64_t bytes = 0;
   uint64_t records = 0;
-  uint64_t minute = 0;  // of Unix time. It never falls, whatever the clock does
+  uint64_t minute = 0;  // of `calendar`
   RowId expired = 0;    // no row so far has any text
   std::array<Partner, kMaxServers> partners;
+  Calendar calendar;
+  RowId earlier_runs = 0;
+  Run unlisted_before = 0;  // store 2 kept no note of runs before this one
+  Run outlived = 0;         // eras up to this one, but for the present, came before the present
+  RowId backdated = 0;      // the last row whose text is older than that of rows before it
+  bool is_of_store_2 = false;
 
   static void fields(auto& self, auto& codec) {
     codec(self.server, self.servers);
@@ -51,6 +84,9 @@ struct Meta {
     codec(self.era, self.distrusted, self.last, self.checkpoint, self.bytes, self.records,
           self.minute, self.expired);
     for (auto& partner : self.partners) codec(partner);
+    const bool is_whole = added(codec, self.calendar, self.earlier_runs, self.unlisted_before,
+                                self.outlived, self.backdated);
+    if constexpr (requires { self.is_of_store_2 = true; }) self.is_of_store_2 = !is_whole;
   }
 };
 
@@ -68,17 +104,26 @@ class Journal {
   bool meta_is_durable() const { return durable_ >= meta_batch_; }
   BatchId meta_batch() const { return meta_batch_; }
 
-  void begin_run(Run earliest);
+  // Without `step`, two runs from one backup could get the same number, if the date was set back.
+  void begin_run(Duration date, uint32_t step);
   Run run() const { return meta_.runs.back().run; }
   // The journal holds all that it held then.
-  bool covers(const Cursor& cursor) const { return common_with(cursor) == cursor.row; }
+  bool covers(const Cursor& cursor) { return common_with(cursor) == cursor.row; }
   // The last row that is sure to be as it was then.
-  RowId common_with(const Cursor& cursor) const;
+  RowId common_with(const Cursor& cursor);
+
+  Duration age_of(uint64_t minute) const {
+    return meta_.calendar.since(static_cast<int64_t>(minute) * 1min);
+  }
+  // Of the text that was stored in that minute, as it was a while ago.
+  bool has_expired(uint64_t minute, Duration ago = {}) const {
+    return chat_days > 0 && (age_of(minute + 1) - ago) / 24h >= chat_days;
+  }
+  uint32_t chat_days = 0;  // see Limits
 
   RowId append(const RecordId& record, ByteView row);
   // Of one of the latest rows, which spares a partner's question a read of the disk.
   std::optional<RecordId> record_of(RowId id) const;
-  // Puts a shorter one in the place of a row.
   void rewrite(RowId id, ByteView row, size_t freed);
   void save_head(const RecordId& record, ByteView head);
   // Makes sure that there is a next batch.
@@ -126,6 +171,7 @@ class Journal {
   Meta meta_;
   std::deque<RecordId> latest_;
   Batch open_;
+  std::map<RowId, Bytes> rewritten_;  // until the disk has them
   size_t open_bytes_ = 0;
   bool wanted_ = false;
   std::shared_ptr<const Batch> writing_;

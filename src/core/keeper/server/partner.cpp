@@ -66,7 +66,7 @@ void Partner::tell(const Cursor& asked) {
       notices.after = notices.through;
       notices.records.clear();
     }
-    if (record) notices.records.push_back({id, record->promises().promised, record->tip()});
+    if (record) notices.records.push_back({id, record->promises().promised, record->own_copy()});
     named.insert(id);
     ++notices.through;
   }
@@ -95,7 +95,7 @@ void Partner::on(const Notices& notices) {
 
 void Partner::take(const Notices::Notice& notice) {
   Record& record = context_.records.find_or_make(notice.record, context_.now);
-  if (notice.promised == kLastReign) return record.remove();
+  record.hear(link_.partner(), notice.copy);
   Promises promises = record.promises();
   // A server that took up every term at once would pass one server's vote on to the others, and so
   // past the host's objection.
@@ -104,7 +104,7 @@ void Partner::take(const Notices::Notice& notice) {
     if (!caught_up_) promises.raise_to(notice.promised);
     record.set_promises(promises);
   }
-  copier_.want(notice.record, notice.tip, taken_.row);
+  if (!notice.copy.is_removed) copier_.want(notice.record, notice.copy.tip, taken_.row);
 }
 
 void Partner::move_cursor() {

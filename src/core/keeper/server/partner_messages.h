@@ -1,7 +1,6 @@
 #pragma once
 
-#include "core/keeper/server/journal.h"
-#include "core/keeper/wire/item.h"
+#include "core/keeper/server/record.h"
 
 // What the three servers of a keeper say to each other.
 namespace lanternhall::keeper {
@@ -24,11 +23,11 @@ struct Notices {
   struct Notice {
     RecordId record{};
     Reign promised;
-    Tip tip;
+    Copy copy;
 
-    static void fields(auto& self, auto& codec) { codec(self.record, self.promised, self.tip); }
+    static void fields(auto& self, auto& codec) { codec(self.record, self.promised, self.copy); }
   };
-  static constexpr size_t kMost = 13;
+  static constexpr size_t kMost = 12;
 
   Cursor asked;
   RowId after = 0;  // short of `asked` if the journal has lost that row
@@ -57,10 +56,12 @@ struct Fetched {
   Link previous;
   bool more_follow = false;
   std::vector<Stamped> items;
+  std::vector<uint32_t> ages;  // see Chain::pages()
 
   static void fields(auto& self, auto& codec) {
     codec(self.record, self.previous, self.more_follow);
     list(codec, self.items, kMaxItemsPerMessage);
+    list(codec, self.ages, kMaxItemsPerMessage);
   }
 };
 

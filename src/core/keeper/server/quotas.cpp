@@ -62,14 +62,14 @@ bool Quotas::take_read(const Address& source) {
 }
 
 bool Quotas::has_room_for_chat(const Record& record) const {
-  const uint64_t bytes = record.head().bytes;
+  const uint64_t bytes = record.head().charged;
   return bytes < context_.config.limits.record_bytes &&
          !(short_of_room_ && bytes >= kScarceRecordBytes);
 }
 
 bool Quotas::has_room(const Record& record, MemberId member) const {
   const Limits& limits = context_.config.limits;
-  const uint64_t bytes = record.head().bytes;
+  const uint64_t bytes = record.head().charged;
   if (bytes < limits.record_bytes + limits.reserve_bytes) return true;
   return bytes < limits.record_bytes + 2 * limits.reserve_bytes &&
          record.access().role_of(member) == Role::kModerator;

@@ -7,27 +7,33 @@ namespace lanternhall::keeper {
 
 void Record::replay(RowId id, const Row& row) {
   if (id <= head_.through) return;
-  head_.through = id;
-  head_.bytes += encode(row).size();
-  head_.minute = journal_.meta().minute;
-  if (std::holds_alternative<Removal>(row.body)) become_removed();
+  count_row(id, encode(row).size());
+  if (std::holds_alternative<Removal>(row.body)) head_.removed = Tip{kLastReign};
+  if (const auto* fate = std::get_if<Fate>(&row.body)) head_.removed = fate->removed;
+  if (const auto* deletion = std::get_if<Deletion>(&row.body)) apply(*deletion);
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
   const auto* item = std::get_if<ItemRow>(&row.body);
+  if (item) head_.last_item = id;
   if (!item || !item->is_tip) return;
   if (item->node.parent == head_.log.node.row) {
     chain().follow(head_.log, *item);
   } else {
     head_.log = chain().branch_at(item->node, head_.log);
-    head_.erased = 0;
+    head_.deleted = 0;
   }
   head_.promises.raise_to(tip().reign);
 }
 
+void Record::count_row(RowId id, size_t bytes) {
+  head_.through = id;
+  head_.bytes += bytes;
+  head_.charged += bytes;
+  head_.minute = journal_.meta().minute;
+}
+
 void Record::append_row(const Row& row) {
   const Bytes bytes = encode(row);
-  head_.through = journal_.append(id_, bytes);
-  head_.bytes += bytes.size();
-  head_.minute = journal_.meta().minute;
+  count_row(journal_.append(id_, bytes), bytes.size());
   batch_ = journal_.open_batch();
 }
 
@@ -50,17 +56,19 @@ Branch* Record::branch_to_grow(Draft& draft, const Link& link, const Item& next)
 }
 
 void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped& stamped,
-                 const Item& item, bool replaces_any) {
+                 const Item& item, bool replaces_any, Duration age) {
   const bool is_newer = new_tip > tip();
   chain().grow(branch, new_tip, item);
   const bool is_log = &branch == &head_.log;
   const bool is_tip = is_log || (!branch.summary.opening && (is_newer || replaces_any));
-  append_row(
-      {id_, ItemRow{branch.node, stamped.item, is_tip, stamped.text, journal_.meta().minute}});
+  const auto minute = static_cast<uint64_t>(journal_.meta().calendar.ago(age) / 1min);
+  append_row({id_, ItemRow{branch.node, stamped.item, is_tip, stamped.text, minute,
+                           std::exchange(head_.last_item, branch.node.row)}});
+  if (age > Duration{}) journal_.edit_meta().backdated = head_.last_item;
   if (!is_tip) return;
   if (!is_log) {
     head_.log = std::move(branch);
-    head_.erased = 0;
+    head_.deleted = 0;
   }
   draft.reset();
   head_.promises.raise_to(new_tip.reign);
@@ -120,49 +128,6 @@ Position Record::withheld_from(MemberId member, Time now) const {
                   access().deleted_through());
 }
 
-bool Record::erase_deleted_text() {
-  constexpr Position kEntriesAtOnce = 256;
-  head_.erased = std::max(head_.erased, log().summary.start);
-  const Position through = std::min(
-      {access().deleted_through(), log().node.end.position, head_.erased + kEntriesAtOnce});
-  if (through <= head_.erased) return false;
-  for (ItemRow row = chain().row_at(chain().last_within(log().node, through).row);
-       row.node.end.position > head_.erased; row = chain().row_at(row.node.parent)) {
-    erase_text(row.node.row, row);
-  }
-  head_.erased = through;
-  return true;
-}
-
-void Record::erase_text(RowId id, ItemRow row) {
-  const size_t freed = std::exchange(row.text, {}).size();
-  if (freed == 0) return;
-  journal_.rewrite(id, encode(Row{id_, std::move(row)}), freed);
-  head_.bytes -= std::min<uint64_t>(freed, head_.bytes);
-}
-
-void Record::remove() {
-  if (is_removed()) return;
-  append_row({id_, Removal{}});
-  become_removed();
-  --journal_.edit_meta().records;
-}
-
-void Record::become_removed() {
-  head_ = {.through = head_.through, .promises = {kLastReign}, .to_erase = head_.log.node.row};
-  hosts_draft_.reset();
-}
-
-void Record::erase_removed_items() {
-  constexpr size_t kItemsAtOnce = 256;
-  const Bytes left = encode(Row{id_, Removal{}});
-  for (size_t n = 0; n < kItemsAtOnce && head_.to_erase != 0; ++n) {
-    const ItemRow row = chain().row_at(head_.to_erase);
-    journal_.rewrite(std::exchange(head_.to_erase, row.node.parent), left,
-                     encode(Row{id_, row}).size() - left.size());
-  }
-}
-
 bool Record::wants(const Tip& other) const {
   if (is_removed()) return false;
   // A certificate's base has all that was acknowledged before it, and its host needs just that log.
@@ -173,16 +138,21 @@ bool Record::wants(const Tip& other) const {
 }
 
 std::optional<Link> Record::copy(Draft& draft, const Link& previous, std::span<const Stamped> items,
-                                 const Tip& target) {
+                                 std::span<const uint32_t> ages, const Tip& target) {
   if (!has(draft, previous)) return std::nullopt;
   Link at = previous;
   for (const Stamped& stamped : items) {
     const Link next = next_link(suite_, at, stamped);
+    Duration age{};
+    if (!stamped.text.empty() && !ages.empty()) {
+      age = int64_t{ages.front()} * 1min;
+      ages = ages.subspan(1);
+    }
     if (!has(draft, next)) {
       const std::optional<Item> item = decode<Item>(stamped.item);
       Branch* branch = item ? branch_to_grow(draft, at, *item) : nullptr;
       if (!branch || !Chain::accepts(*branch, stamped.reign, *item)) return std::nullopt;
-      add(*branch, draft, {stamped.reign, next}, stamped, *item, next == target.link);
+      add(*branch, draft, {stamped.reign, next}, stamped, *item, next == target.link, age);
     }
     at = next;
   }

@@ -6,17 +6,51 @@ namespace lanternhall::keeper {
 
 // All that a server needs to answer for a record. It is what the record's rows add up to.
 struct Head {
+  // The erasing of deleted text, which goes back through the record's items.
+  struct Sweep {
+    RowId before = 0;  // see Deletion
+    RowId next = 0;
+    RowId done = 0;  // no item so far has any text
+
+    static void fields(auto& self, auto& codec) { codec(self.before, self.next, self.done); }
+  };
+
   RowId through = 0;
   uint64_t bytes = 0;  // of all those rows
   Promises promises;
   Branch log;
-  Position erased = 0;  // the text of deleted chat is gone so far
-  uint64_t minute = 0;  // of its last row. See Meta
-  RowId to_erase = 0;   // of a removed record, the last item that is left
+  Position deleted = 0;  // the log's last deletion that is known to be committed
+  uint64_t minute = 0;   // of its last row. See Meta
+  RowId to_erase = 0;    // of a removed log, the last item that is left
+  RowId last_item = 0;   // on any branch
+  // What counts toward its limit: the rows since the last deletion, but for expired lines. The rest
+  // is the call's record, which nothing could free.
+  uint64_t charged = 0;
+  Sweep sweep;
+  std::optional<Tip> removed;  // see Fate
 
   static void fields(auto& self, auto& codec) {
-    codec(self.through, self.bytes, self.promises, self.log, self.erased, self.minute,
+    codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,
           self.to_erase);
+    if (added(codec, self.last_item, self.charged, self.sweep, self.removed)) return;
+    if constexpr (requires { self.charged = 0; }) {
+      self.last_item = self.log.node.row;
+      self.charged = self.bytes;
+      if (self.promises.promised == kLastReign) self.removed = Tip{kLastReign};
+    }
+  }
+};
+
+// How one server holds a record, as it tells the others.
+struct Copy {
+  Tip tip;
+  Position deleted = 0;  // see Head
+  bool counts = false;   // toward a quorum: it is synced, and no later reign was promised
+  bool is_removed = false;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.tip, self.deleted);
+    codec.flags(self.counts, self.is_removed);
   }
 };
 
@@ -58,31 +92,46 @@ class Record {
   bool comes_after_meeting(MemberId member, Time now) const;
   // It gets the entries up to here without their text.
   Position withheld_from(MemberId member, Time now) const;
-  // Does a little of that work. False if none was left.
-  bool erase_deleted_text();
-  void erase_text(RowId id, ItemRow row);
 
-  // For good. Its id stays taken, or whoever was kicked could begin the call again.
-  void remove();
-  bool is_removed() const { return promises().promised == kLastReign; }
-  // Does a little of that work.
-  void erase_removed_items();
+  Copy own_copy() const;
+  // Follows that server's removal, or takes back one that its log disproves.
+  void hear(size_t server, const Copy& theirs);
+  // Has the text of the log's last deletion erased, if a quorum is known to hold that.
+  void confirm_deletion();
+  void erase_text(ItemRow row);
+  bool has_more_to_erase() const;
+  // Its head must be saved in the same batch, so that no erased row is ever replayed.
+  void erase_some();
+
+  // A removed record's id stays taken, or whoever was kicked could begin the call again.
+  void set_fate(const Fate& fate);
+  bool is_removed() const { return head_.removed.has_value(); }
+  // Nobody may learn of it yet, since it is taken back if the disk fails.
+  bool awaits_removal() const { return is_removed() && fate_batch_ > journal_.durable_batch(); }
+  bool is_removed_by_quorum() const;
+  // See migrate_store_2().
+  void take_stock(RowId last_item, uint64_t bytes);
 
   // Whether another server's log should replace this one.
   bool wants(const Tip& other) const;
   // Takes items on the way to `target`. Gives how far it has come, or nothing if it lacks
-  // `previous`.
+  // `previous`. For `ages`, see Chain::pages().
   std::optional<Link> copy(Draft& draft, const Link& previous, std::span<const Stamped> items,
-                           const Tip& target);
+                           std::span<const uint32_t> ages, const Tip& target);
 
  private:
   // The branch that ends at `link`: the log, or else the draft, begun there if need be.
   Branch* branch_to_grow(Draft& draft, const Link& link, const Item& next);
   bool host_may_add(const Link& previous, const Item& item) const;
   void add(Branch& branch, Draft& draft, const Tip& tip, const Stamped& stamped, const Item& item,
-           bool replaces_any);
+           bool replaces_any, Duration age = {});
   bool has(const Draft& draft, const Link& link) const;
-  void become_removed();
+  bool is_committed(Position position) const;
+  void order_deletion(Position through);
+  void apply(const Deletion& deletion);
+  void erase_deleted_text();
+  void erase_removed_items();
+  void count_row(RowId id, size_t bytes);
   void append_row(const Row& row);
 
   const CipherSuite& suite_;
@@ -91,6 +140,8 @@ class Record {
   Head head_;
   Draft hosts_draft_;
   BatchId batch_ = 0;
+  BatchId fate_batch_ = 0;
+  std::array<Copy, kMaxServers> copies_;  // as the others last told
 };
 
 }  // namespace lanternhall::keeper

@@ -8,6 +8,7 @@ constexpr Duration kReviewEvery = 1min;
 constexpr size_t kReviewsAtOnce = 16;
 constexpr Duration kBetweenReviews = 5ms;
 constexpr size_t kMostUnwrittenHeads = 64;
+constexpr Duration kLookAheadEvery = 1h;
 constexpr size_t kRowsExpiredAtOnce = 256;
 constexpr size_t kMostUnwrittenBytes =
     1'000'000;  // so that erasing keeps live calls' commits short
@@ -19,6 +20,7 @@ Records::Records(const CipherSuite& suite, Journal& journal, Time now, uint64_t 
   const RowId checkpoint = journal.meta().checkpoint;
   for (RowId id = checkpoint + 1; id <= journal.meta().last && !journal.is_damaged(); ++id) {
     const auto row = journal.row<Row>(id);
+    if (std::holds_alternative<EarlierRuns>(row.body)) continue;
     const auto found = loaded_.find(row.record);
     Record& record =
         found != loaded_.end()
@@ -64,24 +66,40 @@ Head Records::head_of(const RecordId& id) {
                                 : journal_.head<Head>(id).value_or(Head{});
 }
 
-// Rows lie in the order of their age, so one cursor serves all records.
-void Records::expire(uint32_t days, Time now, Alarm& alarm) {
+void Records::save(const RecordId& id) {
+  Loaded& loaded = loaded_.at(id);
+  scratch_.resize(AccessList::kMostBytes + kMaxBytes);
+  journal_.save_head(id, encode_in(scratch_, loaded.record.head()));
+  loaded.saved_through = loaded.record.head().through;
+  loaded.saved_in = journal_.open_batch();
+}
+
+// Rows lie in the order of their age, so one cursor serves all records. Only those that were copied
+// from a partner may have expired behind one that has not.
+void Records::expire(Duration ago, Time now, Alarm& alarm) {
   if (now < expire_at_) return alarm.no_later_than(expire_at_);
   Meta& meta = journal_.edit_meta();
+  std::set<RecordId> changed;
   bool is_done = false;
-  for (size_t n = 0; n < kRowsExpiredAtOnce && journal_.unwritten_bytes() < kMostUnwrittenBytes;
+  for (size_t n = 0; n < kRowsExpiredAtOnce && journal_.unwritten_bytes() < kMostUnwrittenBytes &&
+                     changed.size() < kMostUnwrittenHeads;
        ++n) {
-    is_done = meta.expired == meta.last;
+    const RowId id = std::max(expiring_, meta.expired) + 1;
+    const bool is_ahead = id > meta.expired + 1;
+    is_done = id > meta.last || (is_ahead && (id > meta.backdated || now < look_ahead_at_));
     if (is_done) break;
-    const auto row = journal_.row<Row>(meta.expired + 1);
+    expiring_ = id;
+    const auto row = journal_.row<Row>(id);
     if (const auto* item = std::get_if<ItemRow>(&row.body); item && !item->text.empty()) {
-      is_done = item->minute + uint64_t{days} * (24h / 1min) >= meta.minute;
-      if (is_done) break;
-      find_or_make(row.record, now).erase_text(meta.expired + 1, *item);
-      loaded_.at(row.record).saved_through = 0;
+      if (!journal_.has_expired(item->minute, ago)) continue;
+      find_or_make(row.record, now).erase_text(*item);
+      changed.insert(row.record);
     }
-    ++meta.expired;
+    if (!is_ahead) ++meta.expired;
   }
+  for (const RecordId& id : changed) save(id);
+  if (is_done && std::exchange(expiring_, 0) > meta.expired + 1 && ago == Duration{})
+    look_ahead_at_ = now + kLookAheadEvery;
   alarm.no_later_than(expire_at_ = now + (is_done ? kReviewEvery : kBetweenReviews));
 }
 
@@ -92,26 +110,17 @@ void Records::poll(Time now, Alarm& alarm, const std::function<bool(const Record
     if (journal_.unwritten_heads() >= kMostUnwrittenHeads) break;
     const RecordId id = reviews_.front().id;
     Loaded& loaded = loaded_.at(id);
+    Record& record = loaded.record;
+    record.confirm_deletion();
     // The checkpoint waits for this, so a restart takes it up again.
-    if (loaded.record.head().erased < loaded.record.access().deleted_through() &&
-        (journal_.unwritten_bytes() > kMostUnwrittenBytes || loaded.record.erase_deleted_text())) {
-      loaded.saved_through = 0;
+    if (record.awaits_removal()) break;
+    if (record.has_more_to_erase()) {
+      if (journal_.unwritten_bytes() > kMostUnwrittenBytes) break;
+      record.erase_some();
+      save(id);
       break;
     }
-    const Head& head = loaded.record.head();
-    if (head.to_erase != 0) {
-      if (journal_.unwritten_bytes() > kMostUnwrittenBytes) break;
-      // Its head goes in the same batch, so that no erased row is ever replayed.
-      loaded.record.erase_removed_items();
-      loaded.saved_through = 0;
-    }
-    if (head.through != loaded.saved_through) {
-      scratch_.resize(AccessList::kMostBytes + kMaxBytes);
-      journal_.save_head(id, encode_in(scratch_, head));
-      loaded.saved_through = head.through;
-      loaded.saved_in = journal_.open_batch();
-    }
-    if (head.to_erase != 0) break;
+    if (record.head().through != loaded.saved_through) save(id);
     reviews_.pop_front();
     const bool is_saved = loaded.saved_in <= journal_.durable_batch();
     if (is_saved) never_saved_.erase(id);

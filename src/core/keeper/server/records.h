@@ -27,8 +27,10 @@ class Records {
   size_t loaded() const { return loaded_.size(); }
 
   void poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use);
-  // Erases the text that was stored more than so many days ago.
-  void expire(uint32_t days, Time now, Alarm& alarm);
+  // Of one that is loaded, with the next batch.
+  void save(const RecordId& id);
+  // Erases the text that had expired a while ago.
+  void expire(Duration ago, Time now, Alarm& alarm);
 
  private:
   struct Loaded {
@@ -53,6 +55,8 @@ class Records {
   Bytes scratch_;
   Time review_at_ = kLongAgo;
   Time expire_at_ = kLongAgo;
+  RowId expiring_ = 0;  // how far it has looked ahead, among backdated rows
+  Time look_ahead_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::keeper

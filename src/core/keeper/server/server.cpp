@@ -3,6 +3,7 @@
 #include <deque>
 #include <utility>
 
+#include "core/keeper/server/earlier_store.h"
 #include "core/keeper/server/elections.h"
 #include "core/keeper/server/partner.h"
 
@@ -11,6 +12,12 @@ namespace {
 
 constexpr Duration kVouchAfter = 2s;
 constexpr Duration kHostsReturnWithin = 7s;
+// A machine may boot with any date. Until NTP has had time to set it, a long stop withholds the
+// chat that seems to have expired, but erases none.
+constexpr Duration kDateIsSetWithin = 100s;
+constexpr Duration kOrdinaryStop = 24h;
+// An idle server's time would otherwise count as a stop.
+constexpr Duration kSaveCalendarEvery = 1h;
 constexpr RowId kRowsUnderWay = 512;
 // While the disk is this far behind, requests are dropped. Clients send them again.
 constexpr size_t kMostUnwrittenBytes = 16'000'000;
@@ -28,15 +35,20 @@ class Server::Parts {
   Parts(const ServerConfig& config, Storage& storage, Output& output, Time now)
       : context(config, storage, output, now), misplaced_(is_misplaced(journal.meta(), context)) {
     if (misplaced_) return;
-    set_time(now);
     const bool is_empty = journal.meta().servers == 0;
-    journal.begin_run(config.wall_clock.count());
+    const Duration date = std::max(config.wall_clock, {});
+    journal.chat_days = config.limits.chat_days;
+    journal.begin_run(date, config.run_step);
+    if (journal.meta().is_of_store_2) migrate_store_2(journal, context.records, now);
+    doubted_ = std::max(journal.edit_meta().calendar.start(date) - kOrdinaryStop, {});
+    set_time(now);
     context.runs.of[config.server] = journal.run();
     Meta& meta = journal.commit_meta();
     meta.server = context.runs.server;
     meta.servers = static_cast<uint8_t>(context.servers());
     if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
-    meta.distrusted = !context.is_lone() && !config.restore && (meta.distrusted || is_empty);
+    meta.distrusted =
+        !context.is_lone() && !config.restore && (meta.distrusted || is_empty || config.is_copy);
     trusted_ = is_restored_ = config.restore;
     for (size_t index = 0; index < context.servers(); ++index) {
       if (index != config.server) partners_.emplace_back(context, index);
@@ -45,10 +57,15 @@ class Server::Parts {
   }
 
   void set_time(Time now) {
-    context.now = now;
-    const Duration unix_time = context.config.wall_clock + (now - context.started);
-    uint64_t& minute = journal.edit_meta().minute;
-    minute = std::max<uint64_t>(minute, std::max(unix_time, Duration{}) / 1min);
+    Meta& meta = journal.edit_meta();
+    meta.calendar.advance(now - std::exchange(context.now, now));
+    meta.minute = meta.calendar.now() / 1min;
+  }
+
+  void on_date(Duration date) {
+    if (!journal.edit_meta().calendar.set_date(date) && context.now < save_calendar_at_) return;
+    save_calendar_at_ = context.now + kSaveCalendarEvery;
+    journal.hurry();
   }
 
   Condition condition() const {
@@ -87,8 +104,8 @@ class Server::Parts {
                return partner.copier().is_copying(id);
              });
     });
-    if (const uint32_t days = context.config.limits.chat_days; days > 0)
-      context.records.expire(days, context.now, alarm);
+    if (context.now - context.started >= kDateIsSetWithin) doubted_ = {};
+    if (journal.chat_days > 0) context.records.expire(doubted_, context.now, alarm);
     journal.poll(context.now, alarm);
   }
 
@@ -115,6 +132,7 @@ class Server::Parts {
     Commons& commons = *context.commons;
     const Meta& meta = journal.meta();
     if (auto& era = commons.eras[context.shard]; era != meta.era) era = meta.era;
+    if (auto& era = commons.outlived[context.shard]; era != meta.outlived) era = meta.outlived;
     if (auto& records = commons.records[context.shard]; records != meta.records)
       records = meta.records;
     if (meta.distrusted && !std::exchange(was_distrusted_, true)) commons.distrusted = true;
@@ -125,6 +143,9 @@ class Server::Parts {
       if (era <= context.era()) continue;
       journal.commit_meta().era = era;
       ++context.counters.times_forgotten;
+    }
+    for (const Run era : context.commons->outlived) {
+      if (era > journal.meta().outlived) journal.commit_meta().outlived = era;
     }
     if (context.commons->distrusted && !std::exchange(was_distrusted_, true))
       journal.commit_meta().distrusted = true;
@@ -182,6 +203,7 @@ class Server::Parts {
     if (const auto* stance = std::get_if<Stance>(&request.body)) {
       return elections_.on_stance(visitor, *stance);
     }
+    if (const Record* record = record_of(visitor); record && record->awaits_removal()) return;
     if (must_wait(visitor, request)) {
       if (std::holds_alternative<Append>(request.body)) ++context.counters.shed_writes;
       return void(++context.counters.shed);
@@ -223,6 +245,8 @@ class Server::Parts {
   Progress on_append(Visitor& visitor, const Append& append) {
     using enum Progress::State;
     const Reign& reign = append.reign;
+    if (const Record* known = record_of(visitor); known && known->is_removed())
+      return {reign, kUnclaimed};
     if (append.certificate && !take_certificate(visitor, *append.certificate)) {
       return {reign, kOutbid};
     }
@@ -233,7 +257,7 @@ class Server::Parts {
     if (host.reign != reign || host.holder != visitor.holder) return {reign, kUnclaimed};
     const bool is_banned = record->tip().reign == reign &&
                            record->access().role_of(visitor.holder.member) == Role::kBanned;
-    if (is_banned || host.founding.era < context.era()) return {reign, kUnseated};
+    if (is_banned || host.founding.era != context.era()) return {reign, kUnseated};
     const bool is_outbid = record->promises().promised > reign;
     // A host that cannot mark a new meeting must not revive the last.
     if (!is_outbid || context.now - record->host_heard_at < kMeetingEndsAfter)
@@ -245,6 +269,7 @@ class Server::Parts {
     if (bytes > 0 && quotas.has_room(*record, visitor.holder.member) &&
         quotas.take_bytes(visitor.source, bytes)) {
       record->write(append.previous, append.items);
+      record->confirm_deletion();
     } else if (bytes > 0) {
       ++context.counters.shed;
       ++context.counters.shed_writes;
@@ -258,6 +283,8 @@ class Server::Parts {
   Desk desk_{context, connections, quotas};
   Elections elections_{context, connections, desk_, quotas, journal.meta().servers != 0};
   std::deque<Partner> partners_;
+  Duration doubted_{};  // of the last stop
+  Time save_calendar_at_ = context.started + kSaveCalendarEvery;
   bool trusted_ = false;
   bool is_restored_ = false;
   bool was_distrusted_ = false;  // in this run
@@ -285,6 +312,11 @@ void Server::handle_write_done(Time now, bool durable) {
   ++(durable ? parts_->context.counters.commits : parts_->context.counters.failed_commits);
 }
 
+void Server::handle_date(Time now, Duration date) {
+  parts_->set_time(now);
+  parts_->on_date(std::max(date, {}));
+}
+
 void Server::poll(Time now) {
   parts_->set_time(now);
   parts_->poll();
@@ -302,15 +334,30 @@ std::optional<Listing> Server::listing_after(Time now, const RecordId& record) {
   return Listing{*next,
                  head.log.node.end.position,
                  head.bytes,
-                 static_cast<int64_t>(parts_->journal.meta().minute - head.minute) * 1min,
+                 std::chrono::floor<std::chrono::minutes>(parts_->journal.age_of(head.minute)),
                  parts_->connections.has_any(*next),
-                 head.promises.promised == kLastReign};
+                 head.removed.has_value()};
 }
 
-uint64_t Server::remove(Time now, const RecordId& record) {
+void Server::remove(Time now, const RecordId& record) {
   Record* found = parts_->context.records.find(record, now);
-  if (found) found->remove();
-  return found ? found->batch() : 0;
+  if (found && !found->is_removed()) found->set_fate({found->tip()});
+}
+
+bool Server::is_removed_by_quorum(Time now, const RecordId& record) {
+  const Record* found = parts_->context.records.find(record, now);
+  return found && found->is_removed_by_quorum();
+}
+
+bool Server::withdraw_removal(Time now, const RecordId& record) {
+  Record* found = parts_->context.records.find(record, now);
+  if (found && found->awaits_removal()) found->set_fate({});
+  return !found || !found->is_removed();
+}
+
+uint64_t Server::try_disk() {
+  parts_->journal.hurry();
+  return parts_->journal.open_batch();
 }
 
 bool Server::has_synced(uint64_t batch) const { return parts_->journal.durable_batch() >= batch; }

@@ -34,11 +34,13 @@ struct ServerConfig {
   const CipherSuite* suite = nullptr;
   Secret secret{};        // the keeper's. Its three servers share it, and two keepers never may
   Secret entropy{};       // fresh for each run
-  Duration wall_clock{};  // Unix time at the start. It only names the run
+  Duration wall_clock{};  // Unix time at the start. See Calendar
+  uint32_t run_step = 0;  // random, and the same for all shards. See Journal::begin_run()
   std::vector<Address> servers;  // all three, in the same order at each; empty for a lone one
   size_t server = 0;             // this one, among those
   // The operator's word that this disk is the best that is left, though it may lack something.
   bool restore = false;
+  bool is_copy = false;  // so one of three asks both others what it lacks
   Limits limits;
   // A server may be kShards of these, each with its own journal and entropy. All must be
   // constructed before any is used.
@@ -112,6 +114,8 @@ class Server {
   void handle_datagram(Time now, const Address& from, const Address& source, ByteView datagram,
                        Pace pace = Pace::kKeepingUp);
   void handle_write_done(Time now, bool durable);
+  // Unix time. Give it every second or so, since the clock may have been set.
+  void handle_date(Time now, Duration date);
   void poll(Time now);
   Time deadline() const;
 
@@ -120,9 +124,13 @@ class Server {
 
   // The next record by its id.
   std::optional<Listing> listing_after(Time now, const RecordId& record);
-  // For good, and at the other servers too. Gives the batch that must be synced before that is
-  // said.
-  uint64_t remove(Time now, const RecordId& record);
+  // For good, and at the other servers too, unless the call has gone on there.
+  void remove(Time now, const RecordId& record);
+  bool is_removed_by_quorum(Time now, const RecordId& record);
+  // Takes back a removal that the disk has not confirmed. False if it is too late for that.
+  bool withdraw_removal(Time now, const RecordId& record);
+  // Writes a batch, though it may have nothing to say.
+  uint64_t try_disk();
   bool has_synced(uint64_t batch) const;
   // A server that has just started, or is cut off, would take live calls for idle ones.
   bool knows_what_is_idle(Time now) const;

@@ -1,0 +1,72 @@
+#include "core/keeper/server/calendar.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lanternhall::keeper {
+namespace {
+
+// Stamps are stored in minutes.
+constexpr Duration kLeastStep = 1min;
+
+}  // namespace
+
+Duration Calendar::since(Duration stamp) const {
+  Duration age = now_ - stamp;
+  for (const Stop& stop : stops_) age -= std::clamp(stop.ended - stamp, {}, stop.disproved);
+  return age;
+}
+
+Duration Calendar::ago(Duration age) const {
+  Duration stamp = now_ - age;
+  for (auto stop = stops_.rbegin(); stop != stops_.rend() && stamp < stop->ended; ++stop)
+    stamp -= stop->disproved;
+  return std::max(stamp, {});
+}
+
+Duration Calendar::start(Duration date) {
+  Duration length = date - std::exchange(date_, date).value_or(date);
+  if (length < Duration{}) return go_back(-length), Duration{};
+  // A date that is nearer to the one from before it was set back has been put right.
+  if (2 * length >= set_back_) {
+    const Duration regained = std::min(length, set_back_);
+    set_back_ -= regained;
+    length -= regained;
+  }
+  now_ += length;
+  if (length >= kLeastStep) stops_.push_back({now_, length});
+  if (stops_.size() > kMostStops) {
+    stops_.erase(std::ranges::min_element(
+        stops_.begin(), stops_.end() - 1, {},
+        [](const Stop& one) { return std::pair(one.disproved / 1h, one.length); }));
+  }
+  return length;
+}
+
+void Calendar::advance(Duration time) {
+  now_ += time;
+  if (date_) *date_ += time;
+}
+
+bool Calendar::set_date(Duration date) {
+  const Duration step = date - date_.value_or(date);
+  if (std::chrono::abs(step) < kLeastStep) return false;
+  date_ = date;
+  if (step < Duration{}) {
+    go_back(-step);
+  } else {
+    set_back_ -= std::min(step, set_back_);
+  }
+  return true;
+}
+
+void Calendar::go_back(Duration step) {
+  set_back_ += step;
+  for (auto stop = stops_.rbegin(); stop != stops_.rend(); ++stop) {
+    const Duration part = std::min(step, stop->length - stop->disproved);
+    stop->disproved += part;
+    step -= part;
+  }
+}
+
+}  // namespace lanternhall::keeper

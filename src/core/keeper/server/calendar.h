@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "core/keeper/wire/encoding.h"
+
+namespace lanternhall::keeper {
+
+// The clock by which a server ages what it stores. It counts the time that the server runs, and
+// asks the date only how long each stop was. A date may be wrong, and what is erased cannot be
+// brought back, so a stop counts for the least that any later reading has made it.
+class Calendar {
+ public:
+  Calendar() = default;
+  // That of store 2, whose stamps were dates.
+  explicit Calendar(Duration date) : now_(date), date_(date) {}
+
+  // A stamp. It never falls, and means nothing to another disk.
+  Duration now() const { return now_; }
+  Duration since(Duration stamp) const;
+  // The stamp that has that age.
+  Duration ago(Duration age) const;
+
+  // Gives how long the server seems to have been stopped.
+  Duration start(Duration date);
+  void advance(Duration time);
+  // False if the date is as expected.
+  bool set_date(Duration date);
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.now_, self.date_, self.set_back_);
+    list(codec, self.stops_, kMostStops);
+  }
+  static constexpr size_t kMostBytes = 512;
+
+ private:
+  static constexpr size_t kMostStops = 16;
+
+  struct Stop {
+    Duration ended{};
+    Duration length{};
+    Duration disproved{};  // of that
+
+    static void fields(auto& self, auto& codec) { codec(self.ended, self.length, self.disproved); }
+  };
+
+  void go_back(Duration step);
+
+  Duration now_ = 30 * 365 * 24h;  // so that what is copied from a partner can be older
+  std::optional<Duration> date_;
+  Duration set_back_{};      // how far the date is behind where it has been
+  std::vector<Stop> stops_;  // the longest, in their order
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,137 @@
+#include <algorithm>
+#include <utility>
+
+#include "core/keeper/server/record.h"
+
+// The part of Record that erases: deleted and expired chat, and what the operator removes.
+namespace lanternhall::keeper {
+namespace {
+
+constexpr size_t kItemsAtOnce = 256;
+
+}  // namespace
+
+void Record::hear(size_t server, const Copy& theirs) {
+  if (theirs.is_removed) {
+    if (is_removed() ? theirs.tip > head_.removed : theirs.tip >= tip()) set_fate({theirs.tip});
+  } else if (is_removed() && theirs.tip > head_.removed) {
+    set_fate({});
+  }
+  copies_[server] = theirs;
+  confirm_deletion();
+}
+
+Copy Record::own_copy() const {
+  const bool is_synced = batch_ <= journal_.durable_batch();
+  if (head_.removed && !awaits_removal()) return {.tip = *head_.removed, .is_removed = true};
+  return {tip(), head_.deleted, is_synced && promises().promised == tip().reign};
+}
+
+// Two servers that held an item before either promised a later reign have put it in every later
+// base. This one's own sync comes no later than that of anything which follows from it.
+bool Record::is_committed(Position position) const {
+  if (journal_.meta().servers == 1) return true;
+  return std::ranges::any_of(copies_, [&](const Copy& theirs) {
+    if (theirs.tip.reign != tip().reign) return false;
+    return theirs.deleted >= position ||
+           (theirs.counts && promises().promised == tip().reign &&
+            chain().ancestor(log().node, theirs.tip.link.index).end.position >= position);
+  });
+}
+
+void Record::confirm_deletion() {
+  const Position through = access().deleted_through();
+  if (through > head_.deleted && is_committed(through)) order_deletion(through);
+}
+
+void Record::order_deletion(Position through) {
+  // An opening only tells of an earlier deletion, which meant no line that was written since.
+  const uint64_t index = chain().last_within(log().node, through - 1).tip.link.index + 1;
+  const RowId row = chain().ancestor(log().node, index).row;
+  const Item item = decode<Item>(chain().row_at(row).item).value_or(Item{});
+  const bool is_order = std::ranges::count(item.changes, Change::Kind::kDelete, &Change::kind) > 0;
+  const Deletion deletion{through, is_order ? row : 0};
+  append_row({id_, deletion});
+  apply(deletion);
+}
+
+void Record::apply(const Deletion& deletion) {
+  Head::Sweep& sweep = head_.sweep;
+  if (deletion.before > sweep.before) head_.charged = 0;
+  head_.deleted = deletion.through;
+  sweep.before = std::max(sweep.before, deletion.before);
+  sweep.next = head_.last_item;
+}
+
+void Record::erase_text(ItemRow row) {
+  const size_t before = encode(Row{id_, row}).size();
+  if (std::exchange(row.text, {}).empty()) return;
+  const Bytes left = encode(Row{id_, row});
+  journal_.rewrite(row.node.row, left, before - left.size());
+  head_.bytes -= std::min<uint64_t>(before - left.size(), head_.bytes);
+  if (row.node.row > head_.sweep.before) head_.charged -= std::min<uint64_t>(before, head_.charged);
+}
+
+void Record::set_fate(const Fate& fate) {
+  if (fate.removed.has_value() != is_removed()) {
+    uint64_t& records = journal_.edit_meta().records;
+    records = is_removed() ? records + 1 : records - 1;
+  }
+  append_row({id_, fate});
+  fate_batch_ = batch_;
+  head_.removed = fate.removed;
+}
+
+bool Record::is_removed_by_quorum() const {
+  return is_removed() && !awaits_removal() &&
+         (journal_.meta().servers == 1 || std::ranges::any_of(copies_, &Copy::is_removed));
+}
+
+bool Record::has_more_to_erase() const {
+  return head_.to_erase != 0 || head_.sweep.next != 0 ||
+         (is_removed() && !awaits_removal() && head_.last_item != 0);
+}
+
+void Record::erase_some() {
+  if (head_.to_erase != 0) return erase_removed_items();
+  if (head_.sweep.next != 0) return erase_deleted_text();
+  head_ = {.through = head_.through,
+           .promises = head_.promises,
+           .to_erase = head_.last_item,
+           .removed = head_.removed};
+  hosts_draft_.reset();
+}
+
+void Record::erase_deleted_text() {
+  Head::Sweep& sweep = head_.sweep;
+  for (size_t n = 0; n < kItemsAtOnce && sweep.next > sweep.done; ++n) {
+    ItemRow row = chain().row_at(sweep.next);
+    sweep.next = row.before;
+    if (row.node.row < sweep.before || row.node.end.position <= head_.deleted)
+      erase_text(std::move(row));
+  }
+  if (sweep.next <= sweep.done) sweep = {.before = sweep.before, .done = sweep.before};
+}
+
+void Record::erase_removed_items() {
+  const Bytes left = encode(Row{id_, Removal{}});
+  for (size_t n = 0; n < kItemsAtOnce && head_.to_erase != 0; ++n) {
+    const ItemRow row = chain().row_at(head_.to_erase);
+    journal_.rewrite(std::exchange(head_.to_erase, row.before), left,
+                     encode(Row{id_, row}).size() - left.size());
+  }
+}
+
+void Record::take_stock(RowId last_item, uint64_t bytes) {
+  head_.last_item = last_item;
+  head_.to_erase = 0;
+  head_.charged = head_.bytes = bytes;
+  // Each of these adds a row, so that a restart takes the erasing up again.
+  if (is_removed()) return set_fate({head_.removed});
+  const Position through = access().deleted_through();
+  const uint64_t last_used = head_.minute;
+  if (through > 0 && through <= head_.deleted) order_deletion(through);
+  head_.minute = last_used;
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,153 @@
+#include <gmock/gmock.h>
+
+#include "keeper/bed.h"
+
+// Servers whose date is wrong, or is set while they run.
+namespace lanternhall::keeper::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr Duration kDay = 24h;
+constexpr Duration kYear = 365 * kDay;
+
+class WrongDate : public ::testing::Test {
+ protected:
+  void SetUp() override { stop_for(57 * kYear, kLongAgo); }
+
+  void stop_for(Duration by_its_clock, Time disk = kNever) {
+    bed.server().config().wall_clock += by_its_clock;
+    bed.restart(0, disk);
+    bed.run_for(10s);
+  }
+  void set_clock(Duration step) {
+    bed.server().shift_date(bed.now, step);
+    bed.run_for(1s);
+  }
+  void chat(const std::string& text) {
+    ada.log.push_back({ada.reign.term, bytes_of(">" + text), {}, text.size()});
+    ada.client.append(ada.log.back());
+    EXPECT_TRUE(bed.run_until([&] { return ada.client.stored() == ada.last(); }));
+  }
+  // Once the server has had time to erase whatever it would.
+  Texts lines() {
+    bed.run_for(3min);
+    Member& reader = bed.add(1);
+    EXPECT_TRUE(reader.read());
+    Texts all = reader.texts();
+    std::erase(all, "first");
+    return all;
+  }
+  int64_t idle_days() {
+    return bed.server().server()->listing_after(bed.now, {}).value_or(Listing{}).idle / kDay;
+  }
+
+  Bed bed{1, 1, {.chat_days = 30}};
+  Member& ada = bed.add(1);
+};
+
+TEST_F(WrongDate, AnOldOneThatIsSetAfterTheStartAgesNothing) {
+  stop_for(-kYear, kLongAgo);
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  set_clock(kYear);
+  chat("after");
+  stop_for(1min);
+  EXPECT_THAT(lines(), ElementsAre(">before", ">after"));
+  EXPECT_EQ(idle_days(), 0);
+}
+
+TEST_F(WrongDate, AnOldOneThatIsSetBetweenTwoRunsAgesNothing) {
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  stop_for(20 * kDay);
+  stop_for(-kYear);
+  chat("meanwhile");
+  stop_for(kYear);
+  EXPECT_THAT(lines(), ElementsAre(">before", ">meanwhile"));
+  EXPECT_EQ(idle_days(), 0);
+}
+
+TEST_F(WrongDate, AFutureOneThatIsSetSoonAfterTheStartErasesNothing) {
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  stop_for(10 * kYear);
+  chat("meanwhile");
+  set_clock(-10 * kYear);
+  EXPECT_THAT(lines(), ElementsAre(">before", ">meanwhile"));
+  stop_for(31 * kDay);
+  EXPECT_THAT(lines(), ElementsAre(">", ">"));
+}
+
+TEST_F(WrongDate, AFutureOneMakesNoCallIdleOnceItIsSet) {
+  ASSERT_TRUE(ada.create());
+  ada.is_up = false;
+  stop_for(10 * kYear);
+  bed.run_for(1h);
+  stop_for(-10 * kYear + 2 * kDay);
+  EXPECT_EQ(idle_days(), 2);
+}
+
+TEST_F(WrongDate, ALeapWhileItRunsErasesNothing) {
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  set_clock(10 * kYear);
+  stop_for(1min);
+  EXPECT_THAT(lines(), ElementsAre(">before"));
+}
+
+TEST_F(WrongDate, ChatStillExpiresAfterAFutureOne) {
+  stop_for(10 * kYear, kLongAgo);
+  stop_for(-10 * kYear);
+  ASSERT_TRUE(ada.create());
+  chat("private");
+  ada.is_up = false;
+  stop_for(60 * kDay);
+  EXPECT_EQ(idle_days(), 60);
+  Member& reader = bed.add(1);
+  ASSERT_TRUE(reader.read());
+  EXPECT_EQ(reader.texts().back(), ">");
+}
+
+TEST_F(WrongDate, AnEmptyServerWithAnOldOneRevivesNoHost) {
+  ASSERT_TRUE(ada.create());
+  ada.is_up = false;
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.host());
+  ASSERT_TRUE(bo.say("second"));
+  bo.is_up = false;
+  stop_for(-kYear, kLongAgo);
+  ada.is_up = true;
+  EXPECT_FALSE(ada.say("second too"));
+}
+
+TEST_F(WrongDate, ThatLossCostsTheSeatsOnceAndTheNextIsNoticed) {
+  ASSERT_TRUE(ada.create());
+  ClientConfig absent = bed.config_of(1);
+  absent.receipt = ada.client.receipt();
+  stop_for(-kYear, kLongAgo);
+  ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
+  stop_for(1min);
+  ASSERT_TRUE(bed.add(absent).look());
+  const Time backup = bed.now;
+  EXPECT_TRUE(ada.say("more"));
+  stop_for(1min, backup);
+  EXPECT_FALSE(ada.say("in its place"));
+}
+
+TEST_F(WrongDate, TwoRunsFromOneBackupAreNotTakenForEachOther) {
+  ASSERT_TRUE(ada.create());
+  const Time backup = bed.now;
+  stop_for(-kYear);
+  ASSERT_TRUE(ada.say("lost"));
+  ada.is_up = false;
+  stop_for({}, backup);
+  Member& other = bed.add(bed.config_of(9, 1));
+  ASSERT_TRUE(other.create());
+  ada.is_up = true;
+  bed.run_for(10s);
+  EXPECT_EQ(bed.counters().times_forgotten, 1);
+}
+
+}  // namespace
+}  // namespace lanternhall::keeper::testing
