@@ -10,6 +10,6 @@
 
 **What is left.** A date that is ahead at a start, and stays so for 100 s, cannot be told from a long stop. Nor can a right date after a store's whole life with an old one. Up to a day of any stop counts at once.
 
-**Tests.** `WrongDate.*` and `test_a_clock_that_is_set_makes_no_call_idle`.
+**Tests.** `WrongDate.*` and `test_setting_the_clock_makes_no_call_idle`.
 
 **Cost.** Store 3. Each shard reads the date once a second, and commits once an hour. A stop that ends in a boot with an old date does not count, so chat then expires that much later.

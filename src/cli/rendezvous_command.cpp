@@ -56,9 +56,13 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
                   "Erase each line of chat after this long. By default none is erased")
       ->type_name("N")
       ->transform(whole_number(1, kMost));
-  command.add_flag(
+  CLI::Option* restore = command.add_flag(
       "--restore", options.restore,
       "Mark the state folder as the best that is left, though it may lack events, and exit");
+  command
+      .add_flag("--moved", options.moved,
+                "Mark the state folder as copied whole after the server's last stop, and exit")
+      ->excludes(restore);
 }
 
 void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option* http) {

@@ -23,8 +23,10 @@ void tell(const std::string& words) {
 }
 
 std::runtime_error unusable(const fs::path& folder, const std::exception& error) {
-  return std::runtime_error(
-      printable(fmt::format("cannot use the state folder {}: {}", folder.native(), error.what())));
+  std::string words =
+      fmt::format("cannot use the state folder {}: {}", folder.native(), error.what());
+  if (dynamic_cast<const Damaged*>(&error)) words += fmt::format(". {}", keeper::kCureForDamage);
+  return std::runtime_error(printable(words));
 }
 
 size_t place_among(const std::vector<Address>& servers, const Address& bound) {
@@ -106,6 +108,21 @@ fs::path default_folder(const Address& bound, bool is_passing) {
   }
 }
 
+// For a stopped server. `mark` gives what to tell the operator.
+void mark_folder(const KeeperOptions& options, const Address& listen, std::string_view verb,
+                 const std::function<std::string_view(const keeper::Folder&)>& mark) {
+  const fs::path path =
+      options.state_dir.empty() ? keeper::Folder::default_for(listen) : fs::path(options.state_dir);
+  try {
+    if (!fs::exists(path / "keeper.db"))
+      throw std::runtime_error(fmt::format("it holds nothing to {}", verb));
+    const std::string words = fmt::format("{} is {}", path.native(), mark(keeper::Folder(path)));
+    std::puts(printable(words).c_str());
+  } catch (const std::runtime_error& error) {
+    throw unusable(path, error);
+  }
+}
+
 }  // namespace
 
 KeeperProgram::KeeperProgram(EventLoop& loop, ServerThreads& threads, const KeeperOptions& options,
@@ -124,10 +141,16 @@ void KeeperProgram::open() {
     if (!folder_) folder_.emplace(path_).set_inheritable(is_passing_);
     if (folder_) opened_ = &service_.emplace(loop_, threads_, *folder_, options_, tell);
     if (waits_for_room_) tell("the keeper can write again");
+  } catch (const keeper::Copied& error) {
+    // Members who need only to be introduced can go on meanwhile.
+    waits_for_room_ = false;
+    tell(unusable(path_, error).what());
+  } catch (const Damaged& error) {
+    throw unusable(path_, error);
   } catch (const std::runtime_error& error) {
     // Room may have been made since it failed, so that is worth one more try.
     const bool is_full = is_on_a_full_disk(path_);
-    const bool was_full = std::exchange(waits_for_room_, is_full);
+    const bool was_full = waits_for_room_.exchange(is_full);
     if (!is_full && !was_full) throw unusable(path_, error);
     if (!was_full) {
       tell(fmt::format("the disk of {} is full, so the keeper confirms nothing until there is room",
@@ -151,15 +174,21 @@ KeeperProgram::~KeeperProgram() {
   fs::remove_all(folder_->path(), ignored);
 }
 
+std::string_view KeeperProgram::trouble() const {
+  if (const keeper::Service* service = opened_) return service->trouble();
+  return waits_for_room_ ? "The keeper's disk is full.\n"
+                         : "The keeper's folder is a copy, and needs --restore or --moved.\n";
+}
+
 std::string KeeperProgram::metrics() const {
-  if (!service_) return "";
-  const keeper::Service::Status status = service_->status();
+  const keeper::Service::Status status = service_ ? service_->status() : keeper::Service::Status{};
   const keeper::Counters& total = status.counters;
-  const bool serves = status.condition == keeper::Condition::kServing;
+  const bool serves = status.condition == keeper::Condition::kServing && trouble().empty();
+  const bool is_short = service_ ? service_->is_short_of_room() : waits_for_room_.load();
   const std::array figures{
-      figure("", "serving", "1 once it has caught up and answers", serves ? 1 : 0),
+      figure("", "serving", "1 while it has caught up and its disk works", serves ? 1 : 0),
       figure("", "short_of_room", "1 while it refuses new calls for want of room",
-             service_->is_short_of_room() ? 1 : 0),
+             is_short ? 1 : 0),
       figure("", "records", "Calls whose logs it holds", total.records),
       figure("", "loaded_records", "Of those, the ones in memory", total.loaded_records),
       figure("", "connections", "Members connected", total.connections),
@@ -188,20 +217,18 @@ std::string KeeperProgram::metrics() const {
 }
 
 void order_restore(const KeeperOptions& options, const Address& listen) {
-  const fs::path path =
-      options.state_dir.empty() ? keeper::Folder::default_for(listen) : fs::path(options.state_dir);
-  try {
-    if (!fs::exists(path / "keeper.db")) throw std::runtime_error("it holds nothing to restore");
-    keeper::Folder(path).set_to_be_restored(true);
-  } catch (const std::runtime_error& error) {
-    throw unusable(path, error);
-  }
-  std::fputs(printable(fmt::format("{} is marked as restored. Start the server as usual; each of "
-                                   "its calls must then be reopened",
-                                   path.native()))
-                 .append("\n")
-                 .c_str(),
-             stdout);
+  mark_folder(options, listen, "restore", [](const keeper::Folder& folder) {
+    folder.set_to_be_restored(true);
+    return "marked as restored. Start the server as usual; each of its calls must then be reopened";
+  });
+}
+
+void accept_move(const KeeperOptions& options, const Address& listen) {
+  mark_folder(options, listen, "move", [](const keeper::Folder& folder) {
+    Database store = keeper::open_store(folder.database(), false);
+    keeper::adopt(store, folder.database());
+    return "marked as moved whole. Start the server as usual";
+  });
 }
 
 }  // namespace lanternhall

@@ -17,6 +17,7 @@ struct KeeperOptions {
   uint64_t new_calls_per_hour = keeper::Limits{}.new_calls_per_hour;
   uint32_t keep_chat_days = 0;
   bool restore = false;
+  bool moved = false;
 };
 
 // The keeper's part of the rendezvous program: its folder, its options and its metrics.
@@ -37,6 +38,8 @@ class KeeperProgram {
   size_t place() const { return options_.server; }
   bool wants_token() const { return !options_.limits.tokens.empty(); }
   std::string metrics() const;
+  // See Service::trouble().
+  std::string_view trouble() const;
 
  private:
   // While the disk is full, it tries again.
@@ -51,11 +54,13 @@ class KeeperProgram {
   std::optional<RecordsSocket> records_;
   std::atomic<keeper::Service*> opened_ = nullptr;
   bool is_passing_ = false;  // and the folder is the default one
-  bool waits_for_room_ = false;
+  std::atomic<bool> waits_for_room_ = false;
   Timer retry_{loop_, [this] { open(); }};
 };
 
 // Marks the folder, so that the next start takes it for the best that is left.
 void order_restore(const KeeperOptions& options, const Address& listen);
+// Records the operator's word that the folder, though a copy, lacks nothing.
+void accept_move(const KeeperOptions& options, const Address& listen);
 
 }  // namespace lanternhall

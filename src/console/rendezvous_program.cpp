@@ -94,7 +94,7 @@ class RendezvousProgram {
           web::ServerOptions{
               parse_address(options.http),
               options.page_dir.empty() ? web::default_page_folder().string() : options.page_dir,
-              greeting, options.max_connections},
+              greeting, options.max_connections, [this] { return keeper_.trouble(); }},
           [this](const Address& page, const Address& source, ByteView datagram) {
             return threads_.of(datagram).post(page, source, datagram);
           },
@@ -183,6 +183,7 @@ class RendezvousProgram {
 
 void run_rendezvous(const RendezvousOptions& options) {
   if (options.keeper.restore) return order_restore(options.keeper, parse_address(options.listen));
+  if (options.keeper.moved) return accept_move(options.keeper, parse_address(options.listen));
   RendezvousProgram program(options);
   program.announce(options.json);
   program.run();

@@ -61,8 +61,12 @@ std::optional<Response> back_to_fragment(std::string_view target) {
   return response;
 }
 
+Response health_response(std::string_view trouble) {
+  return trouble.empty() ? plain_response(status::ok, "ok\n")
+                         : plain_response(status::service_unavailable, trouble);
+}
+
 Response response_to_get(const Request& request, const Site& site) {
-  if (request.target() == "/healthz") return plain_response(status::ok, "ok\n");
   if (const Site::File* file = site.find(request.target())) return file_response(request, *file);
   if (auto redirect = back_to_fragment(request.target())) return std::move(*redirect);
   return plain_response(status::not_found, "There is no such page here.\n");
@@ -102,14 +106,16 @@ std::string security_policy(const std::vector<std::string>& urls) {
   return policy;
 }
 
-Response respond(const Request& request, const Site& site, std::string_view policy) {
+Response respond(const Request& request, const Site& site, std::string_view policy,
+                 const std::function<std::string_view()>& trouble) {
   const bool is_head = request.method() == http::verb::head;
   if (request.method() != http::verb::get && !is_head) {
     Response refusal = plain_response(status::method_not_allowed, "Only GET and HEAD work here.\n");
     refusal.set(field::allow, "GET, HEAD");
     return refusal;
   }
-  Response response = response_to_get(request, site);
+  Response response =
+      request.target() == "/healthz" ? health_response(trouble()) : response_to_get(request, site);
   response.set("Content-Security-Policy", policy);
   if (is_head) response.body() = {};
   return response;

@@ -3,6 +3,7 @@
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/span_body.hpp>
+#include <functional>
 
 #include "core/base/address.h"
 #include "web/site.h"
@@ -19,7 +20,8 @@ using Response = http::response<http::span_body<const char>>;
 // Of a page that may connect to the servers at those addresses.
 std::string security_policy(const std::vector<std::string>& urls);
 // For anything but a WebSocket.
-Response respond(const Request& request, const Site& site, std::string_view policy);
+Response respond(const Request& request, const Site& site, std::string_view policy,
+                 const std::function<std::string_view()>& trouble);
 // A browser keeps storage for each origin, and would be a stranger to its meetings under a second
 // one. So whoever asks for a page under one of the servers' own `urls` is sent to `page_url`.
 std::optional<Response> redirect_to(std::string_view page_url, const Request& request,

@@ -60,6 +60,7 @@ struct Shared {
   Pages pages;
   std::vector<std::string> urls;
   std::string page_url;
+  std::function<std::string_view()> trouble;
   std::string policy = security_policy(urls);
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused_full = 0;
@@ -101,7 +102,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (auto redirect = redirect_to(shared_.page_url, request, shared_.urls))
       return write(std::move(*redirect), keeps_alive);
     if (request.target() != "/ws" || !beast::websocket::is_upgrade(request))
-      return write(respond(request, shared_.site, shared_.policy), keeps_alive);
+      return write(respond(request, shared_.site, shared_.policy, shared_.trouble), keeps_alive);
     if (!is_own_origin(request, shared_.page_url)) {
       ++shared_.refused_origin;
       return write(
@@ -160,7 +161,9 @@ class Server::Listener {
       : shared_{Site(options.page_folder),
                 Quota(std::min(options.max_connections, room_for_connections()), kMostFromOneHome),
                 Pages(options.greeting, counters_, std::move(on_datagram), std::move(send_udp)),
-                options.greeting.urls, options.greeting.page_url} {
+                options.greeting.urls,
+                options.greeting.page_url,
+                options.trouble} {
     listen(options.address);
     accept();
     thread_ = std::jthread([this] { io_.run(); });

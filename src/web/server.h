@@ -15,6 +15,8 @@ struct ServerOptions {
   std::filesystem::path page_folder;
   Greeting greeting;
   size_t max_connections = 0;
+  // What /healthz says is wrong, as a literal. It is asked on the server's thread.
+  std::function<std::string_view()> trouble = [] { return std::string_view(); };
 };
 
 // Totals since the server started, but for `pages`.

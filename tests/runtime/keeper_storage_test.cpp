@@ -1,5 +1,6 @@
 #include <fstream>
 #include <future>
+#include <latch>
 
 #include "runtime/fixtures.h"
 #include "runtime/keeper/sqlite_storage.h"
@@ -27,6 +28,54 @@ TEST(KeepersFiles, HoldNoErasedTextWhileTheServerRuns) {
   writer.purge_erased();
   write({.after = 1});
   EXPECT_FALSE(holds_text());
+}
+
+// Of several shards, so that rows are put between others.
+class ManyRows : public ::testing::Test {
+ protected:
+  static constexpr size_t kShardsUsed = 4;
+  static constexpr RowId kRows = 3000;
+
+  ManyRows() {
+    for (RowId row = 0; row < kRows; row += 100) {
+      Batch batch{.after = row};
+      for (size_t n = 0; n < 100; ++n) batch.rows.emplace_back(150 + (row + n) * 37 % 400, '#');
+      write_to_each_shard(batch);
+    }
+    purge();
+    full_size = std::filesystem::file_size(scratch / "db");
+    Batch erasure{.after = kRows};
+    for (RowId row = kRows; row > 0; --row) erasure.rewritten.emplace_back(row, Bytes(100, '.'));
+    write_to_each_shard(erasure);
+    purge();
+  }
+
+  void write_to_each_shard(const Batch& batch) {
+    const auto left = std::make_shared<std::latch>(kShardsUsed);
+    for (size_t shard = 0; shard < kShardsUsed; ++shard)
+      writer.write(shard, std::make_shared<Batch>(batch),
+                   [left](const auto&) { left->count_down(); });
+    left->wait();
+  }
+  void purge() {
+    writer.purge_erased();
+    write_to_each_shard({.after = kRows});
+  }
+
+  const ScratchFolder scratch;
+  SqliteWriter writer{scratch / "db", [](const std::string& failure) { FAIL() << failure; }};
+  uintmax_t full_size = 0;
+};
+
+TEST_F(ManyRows, LeaveNoPieceOnceErased) {
+  std::stringstream file;
+  file << std::ifstream(scratch / "db").rdbuf();
+  EXPECT_EQ(file.str().find("########"), std::string::npos);
+}
+
+TEST_F(ManyRows, GiveTheirRoomBackOnceErased) {
+  purge();
+  EXPECT_LT(std::filesystem::file_size(scratch / "db"), full_size * 2 / 3);
 }
 
 }  // namespace

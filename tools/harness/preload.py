@@ -14,6 +14,18 @@ int fsync(int fd) {
 }
 int fdatasync(int fd) { return fsync(fd); }
 """
+YEAR_BEHIND = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  const int result = syscall(SYS_clock_gettime, clock, now);
+  if (clock == CLOCK_REALTIME && access(getenv("WRONG_WHILE"), F_OK) == 0)
+    now->tv_sec -= 365 * 86400;
+  return result;
+}
+"""
 STOCK_RMEM_MAX = """
 #include <sys/socket.h>
 #include <sys/syscall.h>

@@ -60,10 +60,11 @@ void Folder::set_inheritable(bool inheritable) const {
   fs::remove(path_ / kInheritable, ignored);
 }
 
-bool Folder::is_nearly_full() const {
+bool Folder::is_nearly_full(uint64_t free_in_database) const {
   std::error_code unknown;
   const fs::space_info space = fs::space(path_, unknown);
-  return !unknown && space.available < std::min(kLeastFreeBytes, space.capacity / 20);
+  return !unknown &&
+         space.available + free_in_database < std::min(kLeastFreeBytes, space.capacity / 20);
 }
 
 void Folder::set_to_be_restored(bool ordered) const {

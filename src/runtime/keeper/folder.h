@@ -24,7 +24,7 @@ class Folder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path database() const { return path_ / "keeper.db"; }
   std::filesystem::path default_key() const { return path_ / "keeper.key"; }
-  bool is_nearly_full() const;
+  bool is_nearly_full(uint64_t free_in_database) const;
   void set_inheritable(bool inheritable) const;
 
   // The operator's order lasts until a server has recorded it, so that it is obeyed just once.

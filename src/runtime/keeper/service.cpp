@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/keeper/server/commons.h"
+#include "core/keeper/wire/channel.h"
 #include "runtime/os/entropy.h"
 #include "runtime/state/identity.h"
 
@@ -10,6 +11,12 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kReviewRoomEvery = 1s;
+constexpr Duration kReadDateEvery = 1s;
+constexpr Duration kReviewStallsEvery = 1s;
+constexpr int kLongestStall = 10;  // of those
+constexpr Duration kRemovedWithin = 20s;
+// Whoever starts three servers in turn may wait for each to be healthy, and none serves alone.
+constexpr Duration kCaughtUpWithin = 30s;
 constexpr Duration kPurgeEvery = 5s;
 constexpr Duration kTellOfWaitAfter = 5s;
 
@@ -24,6 +31,7 @@ class Service::Shard {
         storage_(service.writer_, shard, loop_,
                  [this](bool durable) { server().handle_write_done(loop_.now(), durable); }),
         server_(config, storage_, service.threads_.of_shard(shard), loop_.now()) {
+    date_timer_.set(loop_.now() + kReadDateEvery);
     publish();
   }
 
@@ -48,8 +56,16 @@ class Service::Shard {
     publish();
   }
 
+  void read_date() {
+    // The loop's time stands still during a turn, however long the process was paused in it.
+    const Duration date = unix_time();
+    server().handle_date(loop_.now(), date - (boot_time() - loop_.now()));
+    date_timer_.set(loop_.now() + kReadDateEvery);
+  }
+
   void publish() {
-    const Status status{server_.condition(), server_.counters(), storage_.read_failure()};
+    const Status status{server_.condition(), server_.counters(), storage_.read_failure(),
+                        loop_.now()};
     const std::lock_guard lock(mutex_);
     if (status.condition != status_.condition ||
         status.counters.times_forgotten != status_.counters.times_forgotten)
@@ -63,6 +79,7 @@ class Service::Shard {
   Server server_;
   bool has_news_ = false;
   Timer timer_{loop_, [this] { has_news_ = true; }};
+  Timer date_timer_{loop_, [this] { read_date(); }};
   BeforeWaiting turn_{loop_, [this] { poll(); }};
   mutable std::mutex mutex_;
   Status status_;
@@ -76,14 +93,17 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
       tell_(std::move(tell)),
       max_bytes_(options.max_bytes),
       has_partners_(!options.servers.empty()),
-      writer_(folder.database(),
-              [this](const std::string& failure) {
-                handle_.post([this, failure] {
-                  tell_(failure.empty()
-                            ? "the keeper can write again"
-                            : "the keeper cannot write, so it confirms nothing: " + failure);
-                });
-              }),
+      writer_(
+          folder.database(),
+          [this](const std::string& failure) {
+            cannot_write_ = !failure.empty();
+            handle_.post([this, failure] {
+              tell_(failure.empty()
+                        ? "the keeper can write again"
+                        : "the keeper cannot write, so it confirms nothing: " + failure);
+            });
+          },
+          folder.is_to_be_restored()),
       patience_(loop, [this] {
         tell_(
             "the keeper is waiting to catch up with the other two servers. All three need the same "
@@ -100,6 +120,7 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
     });
     review_condition();
     review_room();
+    review_stalls();
     purge();
   } catch (...) {
     stop();
@@ -121,17 +142,44 @@ void Service::handle(const ServerThread::Arrival& arrival) {
                                  arrival.pace);
 }
 
-void Service::await_sync(const std::array<uint64_t, kShards>& batches) {
-  for (const Time patience = boot_time() + 1min; boot_time() < patience;) {
-    std::atomic<bool> is_synced = true;
+bool Service::await_shards(const std::function<bool(size_t)>& is_ready) {
+  for (const Time patience = boot_time() + kRemovedWithin;; std::this_thread::sleep_for(2ms)) {
+    std::atomic<bool> all_are = true;
     threads_.for_each_shard([&](size_t shard) {
-      if (!shards_[shard]->server().has_synced(batches[shard])) is_synced = false;
+      if (!is_ready(shard)) all_are = false;
     });
-    if (is_synced) return;
-    std::this_thread::sleep_for(2ms);
+    if (all_are || cannot_write_ || boot_time() >= patience) return all_are;
   }
-  throw std::runtime_error(
-      "the server cannot write. Some further calls may be removed once it can");
+}
+
+void Service::try_disk() {
+  std::array<uint64_t, kShards> batches{};
+  threads_.for_each_shard(
+      [&](size_t shard) { batches[shard] = shards_[shard]->server().try_disk(); });
+  if (!await_shards(
+          [&](size_t shard) { return shards_[shard]->server().has_synced(batches[shard]); }))
+    throw std::runtime_error("the server cannot write, so nothing was removed");
+}
+
+std::string_view Service::finish_removal(std::array<std::vector<Listing>, kShards>& found) {
+  const auto is_done = [this](const Listing& one) {
+    Shard& shard = *shards_[shard_of(one.record)];
+    return shard.server().is_removed_by_quorum(shard.now(), one.record);
+  };
+  if (await_shards([&](size_t index) { return std::ranges::all_of(found[index], is_done); }))
+    return {};
+  std::atomic<bool> is_undone = true;
+  threads_.for_each_shard([&](size_t index) {
+    Shard& shard = *shards_[index];
+    std::erase_if(found[index], [&](const Listing& one) {
+      if (is_done(one)) return false;
+      if (!shard.server().withdraw_removal(shard.now(), one.record)) is_undone = false;
+      return true;
+    });
+  });
+  return is_undone ? "the server cannot write, so no further call was removed"
+                   : "neither of the other servers has confirmed it. Some further calls are "
+                     "removed once one does, unless they meet again first";
 }
 
 void Service::list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell) {
@@ -143,10 +191,10 @@ void Service::list(Duration idle, bool removes, const std::function<bool(const L
   if (removes && has_partners_ && idle == 0s)
     throw std::runtime_error(
         "one of three servers removes only calls that have been idle for a day");
+  if (removes) try_disk();
   std::vector<std::optional<RecordId>> cursors(kShards, RecordId{});
   while (std::ranges::any_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) {
     std::array<std::vector<Listing>, kShards> found;
-    std::array<uint64_t, kShards> batches{};
     std::atomic<bool> is_unsure = false;
     threads_.for_each_shard([&](size_t index) {
       Shard& shard = *shards_[index];
@@ -160,15 +208,16 @@ void Service::list(Duration idle, bool removes, const std::function<bool(const L
         cursor = next ? std::optional(next->record) : std::nullopt;
         if (!next || next->is_removed || next->idle < idle) continue;
         if (next->is_in_use && (removes || idle > 0s)) continue;
-        if (removes) batches[index] = shard.server().remove(shard.now(), next->record);
+        if (removes) shard.server().remove(shard.now(), next->record);
         found[index].push_back(*next);
       }
     });
-    await_sync(batches);
+    const std::string_view failure = removes ? finish_removal(found) : "";
     for (const std::vector<Listing>& some : found) {
       if (!std::ranges::all_of(some, tell)) return;
     }
     // Only now, since what the other shards have removed must be told.
+    if (!failure.empty()) throw std::runtime_error(std::string(failure));
     if (is_unsure) {
       throw std::runtime_error(
           "the server has only just started, or is out of touch with another, so it cannot tell "
@@ -185,8 +234,17 @@ Service::Status Service::status() const {
     total.condition = most > Condition::kServing ? most : least;
     total.counters.add(one.counters);
     if (total.read_failure.empty()) total.read_failure = one.read_failure;
+    total.polled_at = std::min(total.polled_at, one.polled_at);
   }
   return total;
+}
+
+std::string_view Service::trouble() const {
+  if (cannot_write_) return "The keeper cannot write.\n";
+  if (is_stalled_) return "The keeper's disk does not answer.\n";
+  if (status().condition == Condition::kServing || boot_time() < started_ + kCaughtUpWithin)
+    return {};
+  return "The keeper has yet to catch up with the other servers.\n";
 }
 
 ServerConfig Service::config_for(const ServiceOptions& options) {
@@ -204,29 +262,33 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   const Secret secret = load_secret(file, "lanternhall-keeper-1 ", "key");
   const PublicKey key = key_of(real_suite(), secret);
   if (owner && owner != key && !restore) throw refuse("is another keeper's");
+  if (writer_.was_copy() && !has_partners_) throw Copied();
   if (owner != key) writer_.set_owner(key);
   // So that each thread spends the same share of its time on them, however many shards it has.
   Limits limits = options.limits;
   limits.between_welcomes = limits.between_welcomes * kShards / threads_.size();
   return {.suite = &real_suite(),
           .secret = secret,
-          .wall_clock = std::chrono::duration_cast<Duration>(
-              std::chrono::system_clock::now().time_since_epoch()),
+          .wall_clock = unix_time(),
+          .run_step = Reader(random_secret()).fixed<uint32_t>() >> 8,
           .servers = options.servers,
           .server = options.server,
           .restore = restore,
+          .is_copy = writer_.was_copy(),
           .limits = limits,
           .commons = std::make_shared<Commons>()};
 }
 
 void Service::purge() {
+  if (writer_.was_copy() && condition_ != Condition::kStarting) writer_.adopt();
   writer_.purge_erased();
   purger_.set(loop_.now() + kPurgeEvery);
 }
 
 void Service::review_room() {
   room_review_.set(loop_.now() + kReviewRoomEvery);
-  const bool is_short = folder_.is_nearly_full() || status().counters.journal_bytes >= max_bytes_;
+  const bool is_short =
+      folder_.is_nearly_full(writer_.free_bytes()) || status().counters.journal_bytes >= max_bytes_;
   if (std::exchange(short_of_room_, is_short) == is_short) return;
   threads_.for_each_shard(
       [&](size_t shard) { shards_[shard]->server().set_short_of_room(is_short); });
@@ -234,13 +296,23 @@ void Service::review_room() {
                  : "the keeper has room for new calls again");
 }
 
+void Service::review_stalls() {
+  stall_review_.set(loop_.now() + kReviewStallsEvery);
+  const std::optional<uint64_t> work = writer_.work_under_way();
+  write_stalls_ = std::exchange(last_work_, work) == work && work ? write_stalls_ + 1 : 0;
+  const Time polled_at = status().polled_at;
+  read_stalls_ = std::exchange(last_poll_, polled_at) == polled_at ? read_stalls_ + 1 : 0;
+  const bool is_stalled = std::max(write_stalls_, read_stalls_) >= kLongestStall;
+  if (is_stalled_.exchange(is_stalled) == is_stalled) return;
+  tell_(is_stalled ? "the keeper's disk does not answer, so it confirms nothing"
+                   : "the keeper's disk answers again");
+}
+
 void Service::review_condition() {
-  const auto [condition, counters, cause] = status();
+  const auto [condition, counters, cause, polled_at] = status();
   if (condition == Condition::kDamaged) {
-    throw std::runtime_error(fmt::format(
-        "{} cannot be read: {}. One of three servers can start again with an empty folder. A lone "
-        "one needs a backup, and --restore",
-        folder_.database().native(), cause.empty() ? "it is damaged" : cause));
+    throw std::runtime_error(fmt::format("{} cannot be read: {}. {}", folder_.database().native(),
+                                         cause.empty() ? "it is damaged" : cause, kCureForDamage));
   }
   if (condition == Condition::kMisplaced) {
     throw std::runtime_error(

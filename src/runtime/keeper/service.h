@@ -15,6 +15,20 @@ struct ServiceOptions {
   Limits limits;
 };
 
+// A lone server's folder is a copy, and only the operator knows whether it is the latest.
+class Copied : public std::runtime_error {
+ public:
+  Copied()
+      : std::runtime_error(
+            "it is a copy, and may lack events. Stop the server, and run it once with --restore if "
+            "this is a backup, or with --moved if it was copied after the server's last stop") {}
+};
+
+// What the operator can do about it.
+inline constexpr std::string_view kCureForDamage =
+    "One of three servers can start again without keeper.db and keeper.db-wal. A lone one needs a "
+    "backup, and --restore";
+
 // A keeper's server on a real disk and clock. Its shards run on the server's threads, and the rest
 // on the loop that it is given. The threads must hand it no more datagrams when it is destroyed.
 class Service {
@@ -26,6 +40,7 @@ class Service {
     Condition condition = Condition::kStarting;
     Counters counters;
     std::string read_failure;
+    Time polled_at = kNever;  // of the shard that has waited longest
   };
 
   // Throws std::runtime_error, naming the cause. So does the loop, once the disk is found damaged.
@@ -45,13 +60,20 @@ class Service {
   // Of all shards together.
   Status status() const;
   bool is_short_of_room() const { return short_of_room_; }
+  // Why it confirms nothing, as a literal. Empty if it does, or is about to. From any thread.
+  std::string_view trouble() const;
 
  private:
   class Shard;
 
   ServerConfig config_for(const ServiceOptions& options);
   void stop();
-  void await_sync(const std::array<uint64_t, kShards>& batches);
+  // False if the disk fails first, or it takes too long.
+  bool await_shards(const std::function<bool(size_t shard)>& is_ready);
+  void try_disk();
+  // Leaves those that a quorum has removed, and gives what became of the others.
+  std::string_view finish_removal(std::array<std::vector<Listing>, kShards>& found);
+  void review_stalls();
   void purge();
   void review_room();
   void review_condition();
@@ -63,11 +85,20 @@ class Service {
   Tell tell_;
   uint64_t max_bytes_;
   bool has_partners_;
+  const Time started_ = boot_time();
   SqliteWriter writer_;
   std::array<std::unique_ptr<Shard>, kShards> shards_;
   Condition condition_ = Condition::kStarting;
   uint64_t times_forgotten_ = 0;
   bool short_of_room_ = false;
+  std::atomic<bool> cannot_write_ = false;
+  std::atomic<bool> is_stalled_ = false;
+  std::optional<uint64_t> last_work_;
+  Time last_poll_ = kLongAgo;
+  // Counted in reviews, since the whole process may have been paused.
+  int write_stalls_ = 0;
+  int read_stalls_ = 0;
+  Timer stall_review_{loop_, [this] { review_stalls(); }};
   Timer room_review_{loop_, [this] { review_room(); }};
   Timer purger_{loop_, [this] { purge(); }};
   Timer patience_;

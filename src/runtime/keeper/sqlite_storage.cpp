@@ -1,46 +1,14 @@
 #include "runtime/keeper/sqlite_storage.h"
 
-#include <fmt/format.h>
-
 #include "core/keeper/wire/channel.h"
-#include "runtime/os/files.h"
 
 namespace lanternhall::keeper {
 namespace {
 
-constexpr int kApplicationId = 0x4c484b50;  // "LHKP"
-constexpr int64_t kOwnerFact = -1;          // the others are the shards' metas
-
 int64_t key_of_row(size_t shard, RowId row) { return static_cast<int64_t>(shard << 48 | row); }
 
-Database open_for_writing(const std::filesystem::path& file) {
-  if (!std::filesystem::exists(file)) write_private_file(file, "", IfPresent::kKeep, Lasting::kYes);
-  Database database(file, Database::Use::kWriter);
-  const bool is_new = database.integer("SELECT count(*) FROM sqlite_schema") == 0;
-  if (!is_new && database.integer("PRAGMA application_id") != kApplicationId) {
-    throw std::runtime_error(fmt::format("{} is not a keeper's", file.filename().native()));
-  }
-  const int64_t version = database.integer("PRAGMA user_version");
-  if (!is_new && version != SqliteWriter::kFormatVersion) {
-    throw std::runtime_error(fmt::format(
-        "it has format {}, and this release reads only {}. Use the release that wrote it", version,
-        SqliteWriter::kFormatVersion));
-  }
-  database.execute(
-      "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA secure_delete = ON");
-  if (!is_new) return database;
-  // Rows are only appended, so a commit touches a few pages however many calls it is for.
-  database.execute(fmt::format(R"(
-      BEGIN;
-      PRAGMA application_id = {};
-      PRAGMA user_version = {};
-      CREATE TABLE journal(row INTEGER PRIMARY KEY, body BLOB NOT NULL);
-      CREATE TABLE heads(record BLOB PRIMARY KEY, body BLOB NOT NULL);
-      CREATE TABLE facts(fact INTEGER PRIMARY KEY, body BLOB NOT NULL);
-      COMMIT)",
-                               kApplicationId, SqliteWriter::kFormatVersion)
-                       .c_str());
-  return database;
+uint64_t free_bytes_in(Database& database) {
+  return database.integer("PRAGMA freelist_count") * database.integer("PRAGMA page_size");
 }
 
 template <class Key>
@@ -50,16 +18,21 @@ void put(Database::Statement& statement, Key key, ByteView body) {
 
 }  // namespace
 
-SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change)
+SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change, bool is_restored)
     : file_(std::move(file)),
-      database_(open_for_writing(file_)),
+      database_(open_store(file_, is_restored)),
+      was_copy_(!is_restored && is_copy(database_, file_)),
+      drop_row_(database_.prepare("DELETE FROM journal WHERE row = ?")),
       // A batch that failed after it was committed comes again.
       put_row_(database_.prepare("INSERT OR REPLACE INTO journal VALUES(?, ?)")),
       // An update leaves the index alone, where a replacement would write a page of it.
       put_head_(database_.prepare(
           "INSERT INTO heads VALUES(?, ?) ON CONFLICT DO UPDATE SET body = excluded.body")),
       put_fact_(database_.prepare("INSERT OR REPLACE INTO facts VALUES(?, ?)")),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)),
+      free_bytes_(free_bytes_in(database_)) {
+  if (!was_copy_) keeper::adopt(database_, file_);
+}
 
 std::optional<PublicKey> SqliteWriter::owner() {
   Database::Statement query = database_.prepare("SELECT body FROM facts WHERE fact = ?");
@@ -72,16 +45,45 @@ void SqliteWriter::set_owner(const PublicKey& key) { put(put_fact_, kOwnerFact, 
 void SqliteWriter::write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written) {
   const std::lock_guard lock(mutex_);
   waiting_.push_back({shard, std::move(batch), std::move(on_written)});
-  if (waiting_.size() == 1) thread_.add([this] { commit_waiting(); });
+  if (waiting_.size() == 1) run([this] { commit_waiting(); });
+}
+
+void SqliteWriter::run(std::function<void()> work) {
+  thread_.add([this, work = std::move(work)] {
+    ++steps_;
+    try {
+      work();
+    } catch (const std::runtime_error&) {
+      database_.roll_back();  // it is tried again, and commits report a failing disk
+    }
+    ++steps_;
+  });
+}
+
+std::optional<uint64_t> SqliteWriter::work_under_way() const {
+  const uint64_t steps = steps_;
+  return steps % 2 == 1 ? std::optional(steps) : std::nullopt;
+}
+
+void SqliteWriter::adopt() {
+  run([this] {
+    if (is_copy(database_, file_)) keeper::adopt(database_, file_);
+  });
 }
 
 void SqliteWriter::purge_erased() {
-  thread_.add([this] {
-    try {
-      if (holds_erased_) holds_erased_ = database_.integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0;
-    } catch (const DatabaseError&) {
-      return;  // it is tried again, and commits report a failing disk
-    }
+  run([this] {
+    free_bytes_ = free_bytes_in(database_);
+    if (!holds_erased_) return;
+    holds_erased_ = database_.integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0;
+    database_.execute("PRAGMA shrink_memory");  // its cached pages are not scrubbed
+  });
+  // Some 8 MB at a time, so that commits hardly wait. The next checkpoint shortens the file.
+  run([this] {
+    constexpr uint64_t kWorthGivingBack = 256'000;
+    if (free_bytes_ < kWorthGivingBack || database_.integer("PRAGMA auto_vacuum") == 0) return;
+    database_.execute("PRAGMA incremental_vacuum(2000)");
+    holds_erased_ = true;
   });
 }
 
@@ -90,7 +92,11 @@ void SqliteWriter::add(size_t shard, const Batch& batch) {
   RowId row = batch.after;
   for (const Bytes& body : batch.rows) put(put_row_, key_of_row(shard, ++row), body);
   for (const auto& [record, body] : batch.heads) put(put_head_, ByteView(record), body);
-  for (const auto& [id, body] : batch.rewritten) put(put_row_, key_of_row(shard, id), body);
+  for (const auto& [id, body] : batch.rewritten) {
+    // SQLite merges nearly empty pages after a deletion, but not after a replacement.
+    drop_row_.reset().bind(key_of_row(shard, id)).step();
+    put(put_row_, key_of_row(shard, id), body);
+  }
   put(put_fact_, static_cast<int64_t>(shard), batch.meta);
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "core/keeper/server/storage.h"
+#include "runtime/keeper/store_file.h"
 #include "runtime/os/loop_handle.h"
 #include "runtime/os/workers.h"
-#include "runtime/state/database.h"
 
 namespace lanternhall::keeper {
 
@@ -13,23 +14,29 @@ namespace lanternhall::keeper {
 // commits whatever batches are waiting, together and with one full sync.
 class SqliteWriter {
  public:
-  static constexpr int kFormatVersion = 2;
   // Runs on that thread. `failure` is empty if the batch is durable.
   using OnWritten = std::function<void(const std::string& failure)>;
 
-  // Creates the file if it is missing. The caller holds the folder's lock. Throws
-  // std::runtime_error, naming the cause. `on_change` is told when the outcome of commits changes.
-  SqliteWriter(std::filesystem::path file, OnWritten on_change);
+  // See open_store(). The caller holds the folder's lock. `on_change` is told when the outcome of
+  // commits changes.
+  SqliteWriter(std::filesystem::path file, OnWritten on_change, bool is_restored = false);
 
   const std::filesystem::path& file() const { return file_; }
   // The key of the keeper that has used it, if any has. Both are for before the first write().
   std::optional<PublicKey> owner();
   void set_owner(const PublicKey& key);
+  bool was_copy() const { return was_copy_; }
 
   // From any thread.
   void write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written);
   // Erased text stays in the file and in its write-ahead log until this is done.
   void purge_erased();
+  // The file is no copy any more, since every shard has recorded what follows from that.
+  void adopt();
+  // Within the file, which the disk's own figure lacks.
+  uint64_t free_bytes() const { return free_bytes_; }
+  // Names the work that the disk has yet to finish, if any.
+  std::optional<uint64_t> work_under_way() const;
 
  private:
   struct Job {
@@ -38,17 +45,22 @@ class SqliteWriter {
     OnWritten on_written;
   };
 
+  void run(std::function<void()> work);
   void commit_waiting();
   void add(size_t shard, const Batch& batch);
 
   std::filesystem::path file_;
   Database database_;
+  const bool was_copy_;  // and is not being restored
+  Database::Statement drop_row_;
   Database::Statement put_row_;
   Database::Statement put_head_;
   Database::Statement put_fact_;
   OnWritten on_change_;
   std::string failure_;
   bool holds_erased_ = true;  // an earlier run may have left some
+  std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<uint64_t> steps_ = 0;  // odd during work
   std::mutex mutex_;
   std::vector<Job> waiting_;
   Workers thread_{1};

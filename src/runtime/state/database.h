@@ -67,6 +67,7 @@ class Database {
   std::string as_file();
   // Undoes the open transaction, if SQLite has not done so itself.
   void roll_back() noexcept;
+  sqlite3* connection() { return connection_.get(); }
 
  private:
   void open(const char* name, Use use = Use::kAlone);

@@ -160,10 +160,9 @@ void check_journal(const std::filesystem::path& database) {
   const Bytes journal = content_of(file);
   // SQLite syncs the headers of both files before it writes any frame.
   if (journal.size() <= kHeaderBytes) return;
-  if (has_lost_a_synced_write(journal)) {
-    throw Damaged("state.db-wal fails its checksums");
-  }
-  if (!std::filesystem::exists(database)) throw Damaged("state.db is lost");
+  const std::string name = database.filename();
+  if (has_lost_a_synced_write(journal)) throw Damaged(name + "-wal fails its checksums");
+  if (!std::filesystem::exists(database)) throw Damaged(name + " is lost");
 }
 
 }  // namespace lanternhall

@@ -1,0 +1,15 @@
+# A backup that was put back unmarked passed for the latest
+
+**Found by** a test from outside, of restores.
+
+**How it showed.** Lines were lost, their indexes were used again, and a kicked person got in. After 128 starts, even a receipt changed nothing.
+
+**Cause.** A disk was presumed whole, and a run that had left the list of 128 was presumed covered.
+
+**Fix.** The store holds its own file's time of birth, or its inode where there is none. On a copy, a lone server serves no log until the operator says `--restore` or `--moved`, and one of three asks both partners. The process stays up, so that it still introduces members and `/healthz` can name the cause. Older runs move into rows of the journal.
+
+**What is left.** A snapshot of the disk, or files that are overwritten in place, equal an honest earlier stop until a receipt comes. A store of 0.5.0 is trusted once.
+
+**Tests.** `test_a_copy_waits_for_the_operators_word` and `Forgetting.ACrashLoopNeitherHidesAnOldDiskNorMakesOneUp`.
+
+**Cost.** Moving a lone server takes one more command.

@@ -1,0 +1,112 @@
+#include "runtime/keeper/store_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "runtime/keeper/page_scrubber.h"
+#include "runtime/os/files.h"
+#include "runtime/state/journal_check.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kApplicationId = 0x4c484b50;  // "LHKP"
+constexpr int kOldestFormat = 2;
+
+// Copying keeps neither of these, but a new file often gets the inode of one that was just deleted.
+Bytes identity_of(const fs::path& file) {
+  struct statx status {};
+  checked(statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_INO, &status), file.native());
+  const std::string text =
+      (status.stx_mask & STATX_BTIME) != 0
+          ? fmt::format("born {}.{:09}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec)
+          : fmt::format("inode {}", status.stx_ino);
+  return {text.begin(), text.end()};
+}
+
+// Rows are only appended, so a commit touches a few pages however many calls it is for.
+void create_tables(Database& store) {
+  store.execute(fmt::format(R"(
+      BEGIN;
+      PRAGMA application_id = {};
+      PRAGMA user_version = {};
+      CREATE TABLE journal(row INTEGER PRIMARY KEY, body BLOB NOT NULL);
+      CREATE TABLE heads(record BLOB PRIMARY KEY, body BLOB NOT NULL);
+      CREATE TABLE facts(fact INTEGER PRIMARY KEY, body BLOB NOT NULL);
+      COMMIT)",
+                            kApplicationId, kFormatVersion)
+                    .c_str());
+}
+
+void check_format(Database& store, const fs::path& file) {
+  if (store.integer("PRAGMA application_id") != kApplicationId)
+    throw std::runtime_error(fmt::format("{} is not a keeper's", file.filename().native()));
+  const int64_t version = store.integer("PRAGMA user_version");
+  if (version < kOldestFormat || version > kFormatVersion) {
+    throw std::runtime_error(fmt::format(
+        "it has format {}, and this release reads only {} to {}. Use the release that wrote it",
+        version, kOldestFormat, kFormatVersion));
+  }
+}
+
+// A blob's checksum cannot tell that the way to it is lost, and a record may rightly have no head.
+void check_heads(Database& store) {
+  if (store.integer("SELECT integrity_check = 'ok' FROM pragma_integrity_check('heads')") == 0)
+    throw Damaged("the index of its calls does not match them");
+}
+
+// Store 2 never gave room back, and kept pieces of erased text between its rows.
+void rebuild_if_old(Database& store, const fs::path& file) {
+  std::error_code unknown;
+  if (store.integer("PRAGMA auto_vacuum") != 0 ||
+      fs::space(file, unknown).available / 3 < fs::file_size(file)) {
+    return;
+  }
+  try {
+    store.execute("PRAGMA auto_vacuum = INCREMENTAL; VACUUM");
+  } catch (const Damaged&) {
+    throw;
+  } catch (const DatabaseError&) {
+    return;  // it works as it is, and the next start tries again
+  }
+}
+
+}  // namespace
+
+Database open_store(const fs::path& file, bool is_restored) {
+  if (!is_restored) check_journal(file);
+  if (!fs::exists(file)) write_private_file(file, "", IfPresent::kKeep, Lasting::kYes);
+  Database store(file, Database::Use::kWriter);
+  const bool is_new = store.integer("SELECT count(*) FROM sqlite_schema") == 0;
+  is_new ? store.execute("PRAGMA auto_vacuum = INCREMENTAL") : check_format(store, file);
+  store.execute("PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA secure_delete = ON");
+  scrub_written_pages(store);
+  if (is_new) create_tables(store);
+  if (is_restored) store.execute("REINDEX heads");
+  check_heads(store);
+  if (store.integer("PRAGMA user_version") != kFormatVersion)
+    store.execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
+  rebuild_if_old(store, file);
+  return store;
+}
+
+bool is_copy(Database& store, const fs::path& file) {
+  Database::Statement query = store.prepare("SELECT body FROM facts WHERE fact = ?");
+  return query.bind(kFileFact).step() && !std::ranges::equal(query.blob(0), identity_of(file));
+}
+
+void adopt(Database& store, const fs::path& file) {
+  const Bytes identity = identity_of(file);
+  store
+      .prepare(
+          "INSERT INTO facts VALUES(?, ?) "
+          "ON CONFLICT DO UPDATE SET body = excluded.body WHERE body != excluded.body")
+      .bind(kFileFact)
+      .bind(identity)
+      .step();
+}
+
+}  // namespace lanternhall::keeper

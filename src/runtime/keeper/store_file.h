@@ -1,0 +1,23 @@
+#pragma once
+
+#include "runtime/state/database.h"
+
+// Opening a keeper's database, and judging whether it is the one that the last run left.
+namespace lanternhall::keeper {
+
+inline constexpr int kFormatVersion = 3;
+
+// The other facts are the shards' metas.
+inline constexpr int64_t kOwnerFact = -1;
+inline constexpr int64_t kFileFact = -2;
+
+// Creates it if it is missing. Throws std::runtime_error, naming the cause. Of one that
+// `is_restored`, it takes whatever is whole.
+Database open_store(const std::filesystem::path& file, bool is_restored);
+
+// It was last used as another file, so a later state of it may exist or have existed.
+bool is_copy(Database& store, const std::filesystem::path& file);
+// From now on it is no copy.
+void adopt(Database& store, const std::filesystem::path& file);
+
+}  // namespace lanternhall::keeper
