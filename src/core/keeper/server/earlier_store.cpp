@@ -1,6 +1,7 @@
 #include "core/keeper/server/earlier_store.h"
 
 #include <map>
+#include <utility>
 
 namespace lanternhall::keeper {
 

@@ -1,5 +1,7 @@
 #include "core/keeper/server/records.h"
 
+#include <utility>
+
 namespace lanternhall::keeper {
 namespace {
 
