@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <cmath>
 
 #include "rtp/extensions.h"
@@ -12,8 +13,10 @@
 namespace lanternhall::rtp {
 namespace {
 
-constexpr int kSampleHz = 8000;  // the cheapest rate, which has nearly all of speech's energy
-constexpr size_t kMostSamples = 1500;
+// All that a listener could hear. Mixed into one channel, two of opposite phase would cancel.
+constexpr int kSampleHz = 48'000;
+constexpr size_t kChannels = 2;
+constexpr int kMostSamples = kSampleHz * 120 / 1000;  // in each, of the longest packet (RFC 6716)
 constexpr double kFullScale = 32768;
 constexpr double kQuietestDb = 127;
 constexpr uint8_t kLevelBits = 0x7f;
@@ -22,6 +25,12 @@ uint8_t level_of(std::span<const int16_t> samples) {
   double energy = 0;
   for (const double sample : samples) energy += sample * sample;
   return level_of_power(energy / static_cast<double>(samples.size()) / (kFullScale * kFullScale));
+}
+
+// In the two-byte form GStreamer counts the padding byte as part of the value.
+bool has_size_of_level(const Packet& packet, ByteView value) {
+  return value.size() == 1 ||
+         (packet.extension_profile != kOneByteProfile && value.size() == 2 && value[1] == 0);
 }
 
 }  // namespace
@@ -33,16 +42,34 @@ uint8_t level_of_power(double power) {
 
 void LevelMeter::Destroy::operator()(OpusDecoder* decoder) const { opus_decoder_destroy(decoder); }
 
+// Undeclared, only the usual id counts, and not while it is one digit or letter, as a MID would be.
+bool LevelMeter::has_sure_label(const Packet& packet) {
+  bool has_usual = false;
+  for_each_extension(packet, [&](uint8_t id, ByteView value) {
+    if (id != kUsualAudioLevelId || !has_size_of_level(packet, value)) return;
+    has_usual = true;
+    const bool is_text = std::isdigit(value[0]) != 0 || std::islower(value[0]) != 0;
+    usual_is_level_ |= !is_text || first_usual_.value_or(value[0]) != value[0];
+    if (!first_usual_) first_usual_ = value[0];
+  });
+  return packet.extension_profile == kNamedProfile || (has_usual && usual_is_level_);
+}
+
+// A label that is only a guess never makes sound count as quieter than it is.
+std::optional<uint8_t> LevelMeter::level(Codec codec, const Packet& packet) {
+  const std::optional<uint8_t> label = read_label(packet);
+  if (label && has_sure_label(packet)) return label;
+  const std::optional<uint8_t> measured = measure(codec, packet.payload);
+  return label && (!measured || label < measured) ? label : measured;
+}
+
 // Of a sender that has declared no ids, this takes the usual one, or else the first element of the
-// level's size. A MID (RFC 8843) has that size too, but never leaves "0" or "1".
+// level's size. A MID (RFC 8843) has that size too, but is nearly always "0" or "1".
 std::optional<uint8_t> LevelMeter::read_label(const Packet& packet) {
   const bool named = packet.extension_profile == kNamedProfile;
   std::optional<uint8_t> level;
   for_each_extension(packet, [&](uint8_t id, ByteView value) {
-    // In the two-byte form GStreamer counts the padding byte as part of the value.
-    const bool padded =
-        packet.extension_profile != kOneByteProfile && value.size() == 2 && value[1] == 0;
-    if (value.size() != 1 && !padded) return;
+    if (!has_size_of_level(packet, value)) return;
     if (value[0] != '0' && value[0] != '1') not_a_mid_[id] = true;
     if (named ? id == kNamedAudioLevel : not_a_mid_[id] && (!level || id == kUsualAudioLevelId)) {
       level = value[0] & kLevelBits;
@@ -53,19 +80,19 @@ std::optional<uint8_t> LevelMeter::read_label(const Packet& packet) {
 
 std::optional<uint8_t> LevelMeter::measure(Codec codec, ByteView payload) {
   if (payload.empty() || payload.size() > kMostSamples) return std::nullopt;
-  std::array<int16_t, kMostSamples> samples{};
+  std::array<int16_t, kChannels * kMostSamples> samples;
   if (codec == Codec::kPcmu || codec == Codec::kPcma) {
     std::ranges::transform(payload, samples.begin(),
                            codec == Codec::kPcmu ? mu_law_sample : a_law_sample);
     return level_of(std::span(samples).first(payload.size()));
   }
   if (codec != Codec::kOpus) return std::nullopt;
-  if (!opus_) opus_.reset(opus_decoder_create(kSampleHz, 1, nullptr));
+  if (!opus_) opus_.reset(opus_decoder_create(kSampleHz, kChannels, nullptr));
   if (!opus_) throw std::bad_alloc();
   const int count = opus_decode(opus_.get(), payload.data(), static_cast<int>(payload.size()),
-                                samples.data(), samples.size(), 0);
+                                samples.data(), kMostSamples, 0);
   if (count <= 0) return std::nullopt;
-  return level_of(std::span(samples).first(count));
+  return level_of(std::span(samples).first(kChannels * count));
 }
 
 }  // namespace lanternhall::rtp

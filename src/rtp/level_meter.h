@@ -19,17 +19,22 @@ uint8_t level_of_power(double power);
 class LevelMeter {
  public:
   // Both are in RFC 6464's terms: dB below full scale, up to 127.
+  std::optional<uint8_t> level(Codec codec, const Packet& packet);
   std::optional<uint8_t> read_label(const Packet& packet);
+
+ private:
+  bool has_sure_label(const Packet& packet);
   // Nothing if it cannot decode the payload.
   std::optional<uint8_t> measure(Codec codec, ByteView payload);
 
- private:
   struct Destroy {
     void operator()(OpusDecoder* decoder) const;
   };
 
   std::unique_ptr<OpusDecoder, Destroy> opus_;
   std::bitset<256> not_a_mid_;  // by extension id
+  std::optional<uint8_t> first_usual_;
+  bool usual_is_level_ = false;
 };
 
 }  // namespace lanternhall::rtp

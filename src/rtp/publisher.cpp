@@ -156,8 +156,7 @@ MediaPacket Publisher::bystander(Time now, const Lane& lane, MediaPacket labels)
 
 void Publisher::label_audio(Time now, MediaPacket& media, const Packet& packet,
                             const Inspector::Finding& found) {
-  std::optional<uint8_t> level = meter_.read_label(packet);
-  if (!level) level = meter_.measure(found.stream.codec, packet.payload);
+  std::optional<uint8_t> level = meter_.level(found.stream.codec, packet);
   if (!level && (found.undecided || packet.payload_type == kComfortNoise)) level = kQuietestKnown;
   if (level) media.audio_level = std::min(*level, kQuietestKnown);
 

@@ -1,0 +1,15 @@
+# Loud sound is cut as silence
+
+**Found by** a test from outside, with ffmpeg's Opus.
+
+**How it showed.** 95% of the packets were left out if the sound lay above 4 kHz, had an inverted channel, or came with a MID of "a".
+
+**Cause.** The level was measured at 8 kHz in mono, and any extension of one byte but "0" and "1" passed for a level. Both were good enough for ranking speakers, and were later used to drop packets too.
+
+**Fix.** Opus is decoded at 48 kHz in stereo. A label is believed without a measurement only if it was declared, or has the usual id and does not look like a MID. Any other can only make sound count as louder.
+
+**What failed.** Measuring behind every undeclared label broke senders whose label under the usual id is right, but whose payload is not plain Opus, as the manual allows.
+
+**Test.** `LoudSound`, in `tests/rtp`.
+
+**Cost.** A full decoding of its own audio, for a sender with no sure label. Pages declare theirs.
