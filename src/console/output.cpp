@@ -1,7 +1,9 @@
 #include "console/output.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -44,6 +46,16 @@ int write_all(int fd, std::string_view& text) {
   return 0;
 }
 
+// The most that a pipe or socket can still hold of what was written. It is lost with the reader.
+uint64_t unread_in(int fd) {
+  struct stat file {};
+  if (fstat(fd, &file) != 0 || !(S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode))) return 0;
+  int bytes = 0;
+  ioctl(fd, S_ISFIFO(file.st_mode) ? FIONREAD : SIOCOUTQ, &bytes);
+  pollfd closed{fd};  // which empties a socket
+  return poll(&closed, 1, 0) > 0 ? UINT64_MAX : bytes;
+}
+
 }  // namespace
 
 struct Output::Backlog {
@@ -58,6 +70,8 @@ struct Output::Backlog {
   std::deque<Chunk> chunks;
   size_t bytes = 0;  // the chunk being written included
   size_t inherited_bytes = 0;
+  uint64_t written = 0;
+  std::deque<std::pair<uint64_t, uint64_t>> unread_marks;  // each after so many bytes
   uint64_t mark_passed = 0;
   int failure = 0;
   bool closing = false;
@@ -73,6 +87,15 @@ struct Output::Backlog {
     }
   }
 
+  void pass_marks(const Chunk& last, uint64_t unread) {
+    written += last.text.size();
+    if (last.mark != 0) unread_marks.emplace_back(written, last.mark);
+    while (!unread_marks.empty() && written - unread_marks.front().first >= unread) {
+      mark_passed = std::max(mark_passed, unread_marks.front().second);
+      unread_marks.pop_front();
+    }
+  }
+
   void drain_to(int fd) {
     std::unique_lock lock(mutex);
     while (failure == 0) {
@@ -82,11 +105,12 @@ struct Output::Backlog {
       chunks.pop_front();
       lock.unlock();
       const int cause = write_when_there_is_room(fd, chunk.text);
+      const uint64_t unread = unread_in(fd);
       lock.lock();
       failure = cause;
       bytes -= chunk.text.size();
       inherited_bytes = std::min(inherited_bytes, bytes);
-      if (failure == 0) mark_passed = std::max(mark_passed, chunk.mark);
+      if (failure == 0) pass_marks(chunk, unread);
       changed.notify_all();
     }
   }

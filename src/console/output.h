@@ -35,7 +35,7 @@ class Output {
 
   // Names the place that the text has reached.
   void mark(uint64_t name);
-  // The last mark up to which all has been handed to the system, or 0.
+  // A mark up to which the reader has taken all, or 0. It may lag by what the system buffers.
   uint64_t mark_passed() const;
 
  private:

@@ -18,6 +18,7 @@ constexpr size_t kMaxStdoutBacklogBytes = 64 << 20;
 constexpr size_t kMaxStderrBacklogBytes = 1 << 20;
 // After a leave, TimelyExit comes first.
 constexpr Duration kPatienceWithReader = 3s;
+constexpr Duration kLookAtReaderEvery = 10ms;
 
 enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
 
@@ -51,7 +52,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
     exit_.count_down();
   }
   void on_leave_extended() override { exit_.put_off(); }
-  void on_ended() override { loop_.stop(); }
+  void on_ended() override;
 
   std::unique_ptr<MetricsServer> serve_metrics(const std::string& address);
   std::string metrics() const;
@@ -76,6 +77,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   CallSession& session_ = native_.session();
   std::unique_ptr<View> view_;
   std::optional<Input> input_;
+  Timer reader_{loop_, [this] { on_ended(); }};
   bool leaving_ = false;
   bool output_failed_ = false;
 };
@@ -111,8 +113,15 @@ int PeerProgram::run() {
   }
   if (const int cause = out_.failure(); cause != 0 && !output_failed_) {
     log_.write(log_line(cannot_print(cause)));
+    if (!leaving_ && exit_.code() == kLeft) exit_.set_code(kFailed);
   }
   return exit_.code();
+}
+
+// Only a leave that was asked for has a deadline. After an end or a kick there may be no next run.
+void PeerProgram::on_ended() {
+  if (leaving_ || out_.drain({})) return loop_.stop();
+  reader_.set(boot_time() + kLookAtReaderEvery);
 }
 
 void PeerProgram::on_event(const Event& event) {

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include "console/input.h"
 #include "console/line_editor.h"
@@ -103,6 +104,29 @@ TEST(Output, InheritedTextRaisesTheLimitOnlyUntilItIsMadeUpFor) {
   ASSERT_TRUE(output.drain(30s));
   output.write(text);
   EXPECT_TRUE(output.overflowed());
+}
+
+TEST(Output, AMarkPassesOnlyOnceTheReaderHasTakenItsText) {
+  for (const bool is_socket : {false, true}) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(is_socket ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) : pipe(ends.data()), 0);
+    const Descriptor reading(ends[0]);
+    const Descriptor writing(ends[1]);
+    Output output(writing.get(), 200'000);
+    const auto print = [&](uint64_t mark) {
+      output.write(std::string(4096, '.'));
+      output.mark(mark);
+      ASSERT_TRUE(output.drain(30s));
+    };
+
+    for (uint64_t mark = 1; mark <= 5; ++mark) print(mark);
+    EXPECT_EQ(output.mark_passed(), 0);
+    std::array<char, 4096> buffer{};
+    for (int count = 0; count < 5; ++count)
+      ASSERT_EQ(read(reading.get(), buffer.data(), buffer.size()), buffer.size());
+    print(6);
+    EXPECT_THAT(output.mark_passed(), testing::AllOf(testing::Ge(3), testing::Le(5)));
+  }
 }
 
 TEST(RequestBook, ForgetsOnlyTheOldestAnswersAndNoOpenRequest) {

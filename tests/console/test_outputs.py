@@ -11,6 +11,7 @@ from harness.clock import PATIENCE_S
 from harness.network import namespace_refusal
 from harness.preload import preload
 
+KICK = {"do": "kick", "target": "busy"}
 FULL_OUTPUT = """
 #define _GNU_SOURCE
 #include <errno.h>
@@ -97,12 +98,36 @@ def test_a_reader_that_pauses_at_a_leave_gets_the_rest_or_stderr_says_not(call: 
     assert b'"left"' in rest or "reader" in slow.log.read_text()
 
 
-def test_a_kicked_peer_says_that_its_reader_was_not_waited_for(call: Call) -> None:
+@pytest.mark.parametrize(("order", "code"), [({"do": "end"}, 0), (KICK, 3)])
+def test_a_busy_reader_gets_everything_after_an_end_or_a_kick(
+    call: Call, order: dict[str, str], code: int
+) -> None:
+    (ada,) = call.gather(1, uplink_kbps=100_000)
+    busy = call.add("busy", read_output=False)
+    ada.wait_for_member("join", busy)
+    for number in range(300):
+        busy.request("chat", text=f"{number}".ljust(850, "."))
+    # An author sends only a few lines beyond those that it has applied.
+    last = ada.wait_for("applied", timeout_s=120, text="299".ljust(850, "."))["index"] - 20
+    ada.request(**order).acked()
+    time.sleep(6)
+
+    assert busy.run.process.stdout
+    assert indexes_in(busy.run.process.stdout.read()) >= set(range(1, last + 1))
+    assert busy.run.process.wait(PATIENCE_S) == code
+
+
+@pytest.mark.parametrize("by_signal", [True, False])
+def test_a_kicked_peer_that_is_told_to_leave_says_that_its_reader_was_not_waited_for(
+    call: Call, by_signal: bool
+) -> None:
     (ada,) = call.gather(1, uplink_kbps=100_000)
     stuck = call.add("stuck", read_output=False)
     ada.wait_for_member("join", stuck)
     talk(ada, 100)
     ada.request("kick", target=stuck.name).acked()
+    time.sleep(3)
+    stuck.stop() if by_signal else stuck.write(b'{"do":"leave"}\n')
 
     assert stuck.run.process.wait(PATIENCE_S) == 3
     assert "reader" in stuck.log.read_text()
