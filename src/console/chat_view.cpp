@@ -43,6 +43,13 @@ constexpr std::array kHelp{
     "//text                  send a line that starts with a slash",
 };
 
+bool takes_nothing(std::string_view command) {
+  constexpr std::array<std::string_view, 8> kOwn{"who",   "stats", "invite", "moderator_link",
+                                                 "sleep", "wake",  "leave",  "quit"};
+  const Verb* verb = find_verb(command);
+  return verb != nullptr ? verb->argument.empty() : std::ranges::count(kOwn, command) > 0;
+}
+
 std::string label_of(const MemberSummary& member, const PeerStats& stats, std::string_view self,
                      std::string_view root) {
   std::vector<std::string_view> notes;
@@ -95,6 +102,8 @@ void ChatView::on_line(std::string_view line) {
 }
 
 void ChatView::on_command(std::string_view name, std::string_view argument) {
+  if (!argument.empty() && takes_nothing(name))
+    return notice(fmt::format("/{} takes no further words, so nothing was done; try /help", name));
   if (const Verb* verb = find_verb(name)) return submit(*verb, argument);
   if (name == "who") return show_roster();
   if (name == "stats") return show_stats();

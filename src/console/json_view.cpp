@@ -224,8 +224,10 @@ void JsonView::carry_out(const Line& line, RequestId number) {
     if (verb->argument == "to" && line.contains("target")) {
       throw std::invalid_argument(fmt::format("'{}' takes 'to', not 'target'", name));
     }
-    const std::string argument =
-        verb->argument.empty() ? "" : text_field(line, verb->argument, verb->argument_optional);
+    // The session refuses a target where none can be.
+    const std::string argument = verb->argument.empty()
+                                     ? text_field(line, "target", true)
+                                     : text_field(line, verb->argument, verb->argument_optional);
     return session_.submit(boot_time(), request_for(*verb, number, argument));
   }
   const bool has_id = !line.value("request", Line()).is_null();

@@ -8,6 +8,12 @@
 namespace lanternhall {
 namespace {
 
+bool falls_on_everyone(RequestKind kind) {
+  using enum RequestKind;
+  return kind == kDeleteChat || kind == kMuteAll || kind == kEnd || kind == kReplaceInvite ||
+         kind == kReopen;
+}
+
 bool ends_session(const Event& event) {
   const auto* change = std::get_if<StateChanged>(&event);
   if (change == nullptr) return std::holds_alternative<JoinRefused>(event);
@@ -129,6 +135,8 @@ void CallSession::submit(Time now, Request request) {
   if (request.kind != RequestKind::kPost && !is_utf8(request.text))
     return notify(Refused{request.id, "the text is not valid UTF-8"});
   request.target = std::string(trimmed(request.target));  // as names are
+  if (!request.target.empty() && falls_on_everyone(request.kind))
+    return notify(Refused{request.id, "this request falls on everyone, and takes no target"});
   peer_.submit(advance(now), request);
 }
 

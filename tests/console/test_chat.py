@@ -102,3 +102,16 @@ def test_the_cause_of_a_refused_join_stays_on_the_screen(call: Call) -> None:
     # A line lasts if it takes the footer's place. One that follows the footer is erased with it.
     footer_erased = b"\r\x1b[A\x1b[J"
     assert not terminal.shown.split(b"cannot join")[0].split(footer_erased)[-1].count(b"\x1b[?7l")
+
+
+def test_a_command_with_words_left_over_does_nothing(call: Call, terminal: Terminal) -> None:
+    ada = call.peers["ada"]
+    ada.request("promote", target="bo").acked()
+    for line in "/delete_chat troll", "/mute_all but me", "/end of story", "/leave it to me":
+        terminal.type(line + "\r")
+        terminal.expect(f"{line.split()[0]} takes no further words")
+    terminal.type("still here\r")
+
+    ada.wait_for("applied", text="still here")
+    assert {event["kind"] for event in ada.events("applied")} == {"join", "chat"}
+    assert not ada.events("chat_deleted")
