@@ -18,8 +18,8 @@ int main(int argc, char** argv) {
   lh_request(call, LH_CHAT, "hello");
   int status = 0;
   lh_event event;
-  while (lh_next_event(call, &event, -1) == 1 && event.type != LH_EVENT_ACKED) {
-    if (event.type == LH_EVENT_ENDED) status = fail(event.text);
+  while (status == 0 && lh_next_event(call, &event, -1) == 1 && event.type != LH_EVENT_ACKED) {
+    if (event.type == LH_EVENT_REFUSED || event.type == LH_EVENT_ENDED) status = fail(event.text);
   }
   lh_close(call);
   return status;

@@ -15,6 +15,7 @@ int main(int argc, char** argv) try {
   std::set<std::string> heard;
   while (const auto event = call.next_event(std::chrono::milliseconds::max())) {
     if (event->type == Type::kAcked && event->request == hello) greeted = true;
+    if (event->type == Type::kRefused && !greeted) throw std::runtime_error(event->text);
     if (event->type == Type::kAudio && heard.insert(event->name).second) {
       call.request(lanternhall::Action::kChat, "I hear " + event->name);
     }

@@ -50,6 +50,12 @@ def assert_both_greeters_work(call: Call, built: Path) -> None:
     assert greeter.wait(PATIENCE_S) == 0
     ada.wait_for("applied", 0, PATIENCE_S, kind="leave", **{"from": "c++"})
 
+    ada.request("who_may_chat", to="moderators").acked()
+    for name in "greeter-c", "greeter":
+        refused = call.network.spawn(
+            ["env", f"XDG_STATE_HOME={call.folder}", built / name, call.invite, name])
+        assert refused.wait(PATIENCE_S) == 1
+
 
 def test_an_installed_copy_serves_cmake(call: Call, tmp_path: Path) -> None:
     prefix = tmp_path / "prefix"
