@@ -70,6 +70,17 @@ TEST_F(Status, AMemberWhoseTreeLacksTheHostSaysSoThoughEventsReachIt) {
   EXPECT_EQ(call.state(guests[2]), PeerState::kConnected);
 }
 
+TEST_F(Status, NobodyWhoWakesIsToldThatEveryoneIsGone) {
+  for (const Duration nap : {6s, 15s}) {
+    for (const std::string& name : kEveryone) {
+      call.pause(name, nap);
+      call.run_for(nap + 5s);
+      for (const StateChanged& change : call.diary(name).all<StateChanged>())
+        ASSERT_THAT(change.why, testing::Not(testing::HasSubstr("is gone"))) << name;
+    }
+  }
+}
+
 TEST_F(Status, AChangeOfRootUnderTheSameHostDisconnectsNobody) {
   call.impair(kEveryone, {.loss = {.share = 0.15}});
   for (int stalls = 0; stalls < 20; ++stalls) {

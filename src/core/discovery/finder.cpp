@@ -241,6 +241,7 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
   }
   const Address at = context_.config.rendezvous[*server];
   shows_nobody_[*server] = reply->count == 0;
+  if (reply->proven && role_.seeking) shown_list_at_ = context_.now;
   const auto entries = std::span(reply->entries).first(reply->count);
   for (const auto& entry : entries) {
     if (!is_known(entry.address))
@@ -389,6 +390,8 @@ std::string_view Finder::why_alone(bool had_company, std::string_view carriers_t
                         : "the call's members run a newer version of Lanternhall: upgrade to join";
   }
   if (!knows_of_member()) {
+    if (had_company && context_.now - shown_list_at_ > kFindingHoldsFor)
+      return "this peer has been asleep or out of touch, and is looking for the others";
     if (!had_company && context_.now - found_own_identity_at_ <= kFindingHoldsFor) {
       return "another process with this identity is alone in the call, or has just crashed: go on "
              "there, or this one takes its place once someone else joins";

@@ -87,6 +87,7 @@ class Finder {
   RendezvousClient::Role role_;
   std::vector<Address> seen_at_;    // by each server
   std::vector<bool> shows_nobody_;  // likewise
+  Time shown_list_at_ = kLongAgo;
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
   size_t known_ = 0;  // contacts, at the last review
