@@ -1,6 +1,5 @@
 # A client of the public library and of the room. Nothing here is a dependency of the relay.
 find_package(Boost 1.81 REQUIRED)
-find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 pkg_check_modules(meet_libraries REQUIRED IMPORTED_TARGET cpp-httplib libsodium)
 
@@ -11,7 +10,7 @@ target_include_directories(lanternhall-meet PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_options(lanternhall-meet PRIVATE ${lanternhall_warnings})
 target_compile_definitions(lanternhall-meet PRIVATE LANTERNHALL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(lanternhall-meet PRIVATE
-  Boost::headers CLI11::CLI11 fmt::fmt lanternhall::lanternhall lanternhall_room lanternhall_web
+  Boost::headers fmt::fmt lanternhall::lanternhall lanternhall_arguments lanternhall_room lanternhall_web
   PkgConfig::meet_libraries)
 # It looks for the page beside itself, and `make page` builds that.
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/build-wasm/page ${PROJECT_BINARY_DIR}/page SYMBOLIC)

@@ -1,15 +1,14 @@
-#include <fmt/format.h>
-#include <lanternhall/addresses.h>
 #include <malloc.h>
 #include <sys/time.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <charconv>
 #include <csignal>
 #include <iostream>
 
+#include "arguments/call_arguments.h"
+#include "arguments/values.h"
 #include "meet/output/printer.h"
 #include "meet/server/library_participant.h"
 #include "meet/server/page_server.h"
@@ -25,8 +24,6 @@ using Type = CallEvent::Type;
 
 constexpr auto kLookEvery = 50ms;
 constexpr int kUsageError = 2;
-constexpr uint32_t kMaxUplinkKbps = 100'000'000;
-constexpr uint32_t kMaxChildren = UINT8_MAX;
 
 struct Options {
   lanternhall::CallOptions call;
@@ -54,33 +51,12 @@ void on_signal(int /*number*/) {
   if (!told_to_leave.exchange(true)) exit_in(kExitWithin);
 }
 
-// Also takes off leading zeros, by which CLI11 would read the number as octal.
-CLI::Validator whole_number(uint32_t most) {
-  const auto fault_in = [most](std::string& text) {
-    uint32_t value = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-    const bool good = error == std::errc() && end == text.data() + text.size() && value <= most;
-    if (good) text = std::to_string(value);
-    return good ? "" : fmt::format("it must be a whole number from 0 to {}", most);
-  };
-  return {fault_in, ""};
-}
-
 void add_options(CLI::App& command, Options& options) {
-  lanternhall::CallOptions& call = options.call;
-  command.add_option("--name", call.name, "Shown to the others (default: your login name)");
-  command.add_option("--listen", call.listen, "The peer's one UDP socket, as ADDR:PORT")
-      ->check(lanternhall::fault_in_address);
-  command.add_option("--state-dir", call.state_dir, "Its log and votes");
-  command.add_option("--identity", call.identity, "Its key, created if missing");
-  command.add_option("--region", call.region, "Its failure domain");
-  command.add_option("--uplink-kbps", call.uplink_kbps, "A claim about its uplink")
-      ->transform(whole_number(kMaxUplinkKbps));
-  command.add_option("--max-children", call.max_children, "A cap on the peers that it feeds")
-      ->transform(whole_number(kMaxChildren));
+  lanternhall::add_call_options(command, options.call);
   command.add_option("--port", options.port, "The page's port on loopback (default: a free one)")
-      ->transform(whole_number(UINT16_MAX));
-  command.add_option("--page-dir", options.page_dir, "The page's files, if not the installed ones");
+      ->transform(lanternhall::whole_number(0, UINT16_MAX));
+  lanternhall::add_text(command, "--page-dir", "DIR", options.page_dir,
+                        "The page's files, if not the installed ones");
   command.add_flag("--json", options.json, "Print JSON lines in place of text");
 }
 
@@ -127,28 +103,19 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   Options options;
   CLI::App& start = *app.add_subcommand("start", "Create a call, and serve its page");
-  start
-      .add_option("--rendezvous", options.call.rendezvous, "Where newcomers find it, as ADDR:PORT")
-      ->check(lanternhall::fault_in_addresses)
-      ->required();
+  lanternhall::add_rendezvous_option(start, options.call);
   start
       .add_option("--council", options.council,
                   "Who stores a new call's events: with servers they outlive every member, and "
                   "with members the call goes on while the rendezvous is down")
       ->check(CLI::IsMember({"servers", "members"}))
       ->capture_default_str();
-  start.add_option("--token", options.call.token, "For servers that start calls only with one")
-      ->envname("LANTERNHALL_TOKEN");
   add_options(start, options);
   CLI::App& join = *app.add_subcommand("join", "Join a call, and serve its page");
-  join.add_option("invite", options.call.invite, "As printed by start")
-      ->envname("LANTERNHALL_INVITE")
-      ->multi_option_policy(CLI::MultiOptionPolicy::Join)
-      ->allow_extra_args()
-      ->required();
+  lanternhall::add_invite_argument(join, options.call, [] {});
   add_options(join, options);
   try {
-    app.parse(argc, argv);
+    app.parse(lanternhall::words_to_parse(argc, argv));
   } catch (const CLI::ParseError& error) {
     if (app.exit(error) != 0) return kUsageError;
     if (!std::cout.flush()) throw std::runtime_error("cannot write to stdout");

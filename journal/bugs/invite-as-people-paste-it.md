@@ -35,4 +35,10 @@ A meeting's link avoids the problem: see [meeting-link](../meeting-link.md).
 
 **Test.** `Invite.OpensHoweverItsHyphensWereTypeset` and `Invite.OpensThoughItWasPercentEncoded`, which failed before.
 
-**Left.** A chat program that takes two underscores for emphasis removes them from what it shows. That invite is called damaged.
+## Again, without two underscores
+
+A chat program that takes two underscores for emphasis removes them from what it shows. When nothing else opens, every pair of places
+in the invite's first word is now tried against the checksum. That is about 5,000 tries, so one damaged invite in a million is wrongly mended, and then
+finds no call. Two pairs would need 4 million tries, which a checksum of 32 bits cannot tell apart safely, so that invite is still called damaged.
+
+**Test.** `Invite.OpensThoughTwoUnderscoresWereTakenForEmphasis`.

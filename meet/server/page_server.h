@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "meet/server/http_server.h"
 #include "meet/server/media_socket.h"
 #include "meet/server/shared_room.h"
+#include "web/request_server.h"
 #include "web/site.h"
 
 namespace meet {
@@ -17,10 +17,10 @@ class PagePort {
   explicit PagePort(uint16_t number);
 
   int number() const { return number_; }
-  HttpServer& server() { return server_; }
+  lanternhall::web::RequestServer& server() { return server_; }
 
  private:
-  HttpServer server_;
+  lanternhall::web::RequestServer server_;
   int number_;
 };
 
@@ -41,7 +41,7 @@ class PageServer {
 
   std::string base_;
   int port_;
-  HttpServer& server_;
+  lanternhall::web::RequestServer& server_;
   MediaSocket& media_;
   std::jthread thread_;
 };

@@ -11,6 +11,7 @@ target_link_libraries(lanternhall PRIVATE
   absl::strings
   CLI11::CLI11
   fmt::fmt
+  lanternhall_arguments
   lanternhall_check
   lanternhall_console
   lanternhall_demo

@@ -16,7 +16,4 @@ void add_swarm_command(CLI::App& app, int& exit_code);
 void add_search_command(CLI::App& app, int& exit_code);
 void add_merge_command(CLI::App& app, int& exit_code);
 
-// A piece of a wrapped invite may begin with a dash. This keeps it from passing for an option.
-void shield_invite_pieces(std::vector<std::string>& words);
-
 }  // namespace lanternhall

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <stdexcept>
 
+#include "arguments/call_arguments.h"
 #include "cli/commands.h"
 #include "session/text.h"
 
@@ -36,11 +37,8 @@ int run(int argc, char** argv) {
   lanternhall::add_search_command(app, exit_code);
   lanternhall::add_merge_command(app, exit_code);
 
-  std::vector<std::string> words(argv + 1, argv + argc);
-  lanternhall::shield_invite_pieces(words);
-  std::ranges::reverse(words);  // as CLI11 takes them
   try {
-    app.parse(words);
+    app.parse(lanternhall::words_to_parse(argc, argv));
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageError;
   }

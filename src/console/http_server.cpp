@@ -1,10 +1,9 @@
 #include "console/http_server.h"
 
-#include <httplib.h>
-
 #include <future>
 
 #include "runtime/os/descriptor.h"
+#include "web/request_server.h"
 
 namespace lanternhall {
 namespace {
@@ -40,7 +39,7 @@ class ThreadForEach final : public httplib::TaskQueue {
 }  // namespace
 
 HttpServer::HttpServer(const Address& address, const std::function<void(httplib::Server&)>& set_up)
-    : address_(address), server_(std::make_unique<httplib::Server>()) {
+    : address_(address), server_(std::make_unique<web::RequestServer>()) {
   server_->new_task_queue = [] { return new ThreadForEach; };
   server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1);
   // The library's default, SO_REUSEPORT, would let two processes share the port unawares.

@@ -163,6 +163,27 @@ std::optional<Found> invite_at(const Beginning& beginning) {
   return std::nullopt;
 }
 
+// A chat program shows _these_ in italics, and without the underscores. The checksum finds their
+// places.
+std::optional<Invite> with_emphasis_undone(const Beginning& beginning) {
+  constexpr size_t kMostLetters = 300;  // the time grows with the cube
+  if (!is_readable(beginning.version)) return std::nullopt;
+  const std::string word = readings_of(beginning.rest.substr(0, beginning.rest.find(' '))).front();
+  if (!word.starts_with(kBase64.mark) || word.size() > kMostLetters) return std::nullopt;
+  for (size_t closes = 2; closes <= word.size(); ++closes) {
+    for (size_t opens = 1; opens < closes; ++opens) {
+      const std::string text = std::string(word).insert(closes, "_").insert(opens, "_");
+      if (auto invite = decode(beginning.version, text, kBase64)) return invite;
+    }
+  }
+  return std::nullopt;
+}
+
+// A meeting's link is its invite without the code.
+bool agree(const Invite& one, const Invite& other) {
+  return one.code && other.code ? one == other : meeting_fragment(one) == meeting_fragment(other);
+}
+
 Failure no_invite_in(std::string_view text) {
   if (text.find("://") != std::string_view::npos)
     return {"this link holds no invite: copy all of it, with the part after the '#'"};
@@ -240,10 +261,13 @@ Result<Invite> read_invite(std::string_view text) {
     const std::optional<Found> one = invite_at(beginning);
     if (!one) continue;
     if (one->runs_on) return Failure{kDamaged};
-    if (found && one->invite != found) {
+    if (found && !agree(one->invite, *found)) {
       return Failure{"this holds more than one invite: give only the newest"};
     }
-    found = one->invite;
+    if (!found || one->invite.code) found = one->invite;
+  }
+  for (const Beginning& beginning : beginnings) {
+    if (!found) found = with_emphasis_undone(beginning);
   }
   if (found) return *found;
   if (std::ranges::any_of(beginnings, is_readable, &Beginning::version)) {

@@ -86,3 +86,17 @@ def test_metrics_follow_the_call_and_each_is_documented(
     documented = set(re.findall(r"`(\w+)`", (ROOT / "docs/metrics.md").read_text()))
     names = [re.sub("^lanternhall_(rendezvous_)?", "", name) for name in [*host, *rendezvous]]
     assert {*names, *bo.stats()} - {"at", "event"} <= documented
+
+
+@pytest.mark.parametrize(("opening", "part"), [
+    (b"GET /metrics HTTP/1.1\r\n", b"X: " + b"a" * 995 + b"\r\n"),
+    (b"GET /", b"a" * 1000),
+    (b"POST /metrics HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
+     b"3e8\r\n" + b"a" * 1000 + b"\r\n"),
+], ids=["headers", "line", "body"])
+def test_a_request_that_never_ends_is_cut_off(call: Call, opening: bytes, part: bytes) -> None:
+    (ada,) = call.gather(1, metrics=METRICS)
+    address = ada.wait_for("ready")["metrics"]
+    with socket.create_connection(address.split(":"), 30) as client, pytest.raises(ConnectionError):
+        client.sendall(opening + part * 40_000)
+    assert scrape(address)["lanternhall_hosting"] == 1

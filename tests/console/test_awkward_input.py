@@ -3,6 +3,7 @@
 import base64
 import os
 import subprocess
+import textwrap
 
 from harness import PROGRAM, Call, now
 from harness.clock import PATIENCE_S
@@ -62,3 +63,25 @@ def test_join_takes_a_link_that_a_mail_has_wrapped(call: Call) -> None:
                "--identity", bo.identity, "--listen", f"{bo.machine.ip}:0"])
     bo.request("chat", text="from a link").acked()
     ada.wait_for("applied", text="from a link")
+
+
+def test_an_order_for_everyone_is_refused_if_it_names_someone(call: Call) -> None:
+    ada, _ = call.gather(2)
+    for order in "delete_chat", "mute_all", "replace_invite", "end":
+        assert "takes no target" in ada.request(order, target="bo").answer().get("why", "")
+    ada.request("mute_all", target=None).acked()
+
+
+def test_a_wrapped_moderators_link_opens_and_no_part_of_a_damaged_one_is_shown(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.request("moderator_link").acked()
+    pieces = textwrap.wrap(ada.wait_for("moderator_link")["link"], 30)
+    ada.stop()
+    ada.run.process.wait(PATIENCE_S)
+    options = ["--json", "--name", "ada", "--state-dir", str(call.folder / "laptop")]
+
+    cut = subprocess.run([PROGRAM, "join", *pieces[:-1], *options], stdin=subprocess.DEVNULL,
+                         capture_output=True, text=True, timeout=PATIENCE_S)
+    assert "damaged" in cut.stderr and not any(piece in cut.stderr for piece in pieces[:-1])
+    ada.launch([PROGRAM, "join", *pieces, *options, "--listen", f"{ada.machine.ip}:0"])
+    ada.request("door", to="lobby").acked()

@@ -37,6 +37,7 @@ ORDER = """
     src/rtp
     include/lanternhall
     src/session
+    src/arguments
     src/json
     src/room
     src/endpoint
@@ -94,7 +95,9 @@ def test_the_tree_media_and_status_see_the_log_only_through_its_view_and_one_int
 def test_the_meeting_client_uses_only_the_public_library_the_room_and_the_pages_files() -> None:
     texts = [file.read_text() for kind in ("h", "cpp") for file in ROOT.glob(f"meet/**/*.{kind}")]
     headers = set(re.findall(r'^#include "(.*)"', "".join(texts), re.MULTILINE))
-    assert {each for each in headers if not each.startswith(("meet/", "room/"))} == {"web/site.h"}
+    own_or_shared = "meet/", "room/", "arguments/"
+    assert {each for each in headers if not each.startswith(own_or_shared)} == {
+        "web/site.h", "web/request_server.h"}
 
 
 def test_no_folders_include_each_other_in_a_cycle() -> None:

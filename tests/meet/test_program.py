@@ -180,3 +180,18 @@ def test_a_signal_waits_for_as_long_as_those_who_stay_need_it(
         process.send_signal(signal.SIGINT)
     assert [process.wait(PATIENCE_S) for process in leavers] == [0] * len(leavers)
     stayer.chat().acked()
+
+
+@pytest.mark.parametrize("words", [
+    ["--name", "Ada", "Quill"], ["--name", "--json"], ["--name", ""], ["--state-dir", ""]])
+def test_a_stray_word_or_a_missing_value_is_a_wrong_command_line(
+    call: Call, words: list[str]
+) -> None:
+    guest(call, "bo")
+    assert run_meet(call, call.folder, "join", call.invite, *words).wait(PATIENCE_S) == 2
+
+
+def test_join_takes_a_token(call: Call) -> None:
+    guest(call, "ada")
+    joined = run_meet(call, call.folder, "join", call.invite, "--token", "of-the-club")
+    assert invite_printed(joined) == call.invite

@@ -182,6 +182,26 @@ TEST(Link, EveryTypoAndEveryCutIsNoticed) {
   EXPECT_THAT([&] { parse_invite(page + "lh3baaaa"); }, fails_with("version 3"));
 }
 
+TEST(Invite, KeepsItsCodeBesideItsMeetingsLink) {
+  Invite invite = sample();
+  invite.code = Secret{4, 5, 6};
+  const std::string text = to_string(invite);
+  const std::string link = "https://meet.example/#" + meeting_fragment(invite);
+  EXPECT_EQ(parse_invite(text + "\n* link for browsers: " + link), invite);
+  EXPECT_EQ(parse_invite(link + " or " + text), invite);
+
+  invite.code = Secret{7};
+  EXPECT_THAT([&] { parse_invite(text + " " + to_string(invite)); }, fails_with("more than one"));
+}
+
+TEST(Invite, OpensThoughTwoUnderscoresWereTakenForEmphasis) {
+  Invite invite = sample();
+  invite.secret[4] = invite.secret[19] = 0xfc;
+  std::string shown = to_string(invite);
+  ASSERT_EQ(std::erase(shown, '_'), 2);
+  EXPECT_EQ(parse_invite("Come to " + shown + " at eight."), invite);
+}
+
 TEST(Invite, OneOfTwoIsNotGuessed) {
   Invite newer = sample();
   newer.secret[0] ^= 1;

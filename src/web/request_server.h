@@ -2,11 +2,13 @@
 
 #include <httplib.h>
 
-namespace meet {
+namespace lanternhall::web {
 
+// Bounds the whole of a request, which the library does not.
+//
 // Does not read cookies. A browser sends those of every application on 127.0.0.1, whatever its
 // port, and the library refuses a request in which they come to over 8 KiB.
-class HttpServer : public httplib::Server {
+class RequestServer : public httplib::Server {
  public:
   // Gets a request for a WebSocket, which the library knows nothing of, with its text and its
   // socket. If it returns false, the request is answered like any other.
@@ -20,4 +22,4 @@ class HttpServer : public httplib::Server {
   Upgrade upgrade_;
 };
 
-}  // namespace meet
+}  // namespace lanternhall::web

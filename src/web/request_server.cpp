@@ -1,4 +1,4 @@
-#include "meet/server/http_server.h"
+#include "web/request_server.h"
 
 #include <poll.h>
 #include <strings.h>
@@ -8,11 +8,12 @@
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <optional>
 
-namespace meet {
+namespace lanternhall::web {
 namespace {
 
 constexpr std::string_view kCookie = "cookie:";
-constexpr size_t kMaxHeadBytes = 1 << 20;
+constexpr size_t kMaxRequestBytes = 1 << 20;
+constexpr size_t kMaxHeadBytes = 32 << 10;  // without its cookies
 
 class WithoutCookies final : public httplib::Stream {
  public:
@@ -22,7 +23,7 @@ class WithoutCookies final : public httplib::Stream {
   bool read_head() {
     std::string line;
     char byte = 0;
-    for (size_t count = 0; count < kMaxHeadBytes && inner_.read(&byte, 1) == 1; ++count) {
+    while (head_.size() < kMaxHeadBytes && read_more(&byte, 1) == 1) {
       line += byte;
       if (byte != '\n') continue;
       if (strncasecmp(line.c_str(), kCookie.data(), kCookie.size()) != 0) head_ += line;
@@ -35,7 +36,7 @@ class WithoutCookies final : public httplib::Stream {
   const std::string& head() const { return head_; }
 
   ssize_t read(char* to, size_t size) override {
-    if (taken_ == head_.size()) return inner_.read(to, size);
+    if (taken_ == head_.size()) return read_more(to, size);
     const size_t copied = head_.copy(to, size, taken_);
     taken_ += copied;
     return static_cast<ssize_t>(copied);
@@ -52,7 +53,14 @@ class WithoutCookies final : public httplib::Stream {
   socket_t socket() const override { return inner_.socket(); }
 
  private:
+  ssize_t read_more(char* to, size_t size) {
+    const ssize_t count = room_ == 0 ? -1 : inner_.read(to, std::min(size, room_));
+    if (count > 0) room_ -= count;
+    return count;
+  }
+
   Stream& inner_;
+  size_t room_ = kMaxRequestBytes;
   std::string head_;
   size_t taken_ = 0;
 };
@@ -81,12 +89,12 @@ std::optional<httplib::Request> as_upgrade(std::string_view head) {
 
 }  // namespace
 
-bool HttpServer::process_and_close_socket(socket_t socket) {
+bool RequestServer::process_and_close_socket(socket_t socket) {
   const auto serve = [this, socket](httplib::Stream& stream) {
     WithoutCookies request(stream);
     if (!request.read_head()) return false;
     const std::optional<httplib::Request> upgrade = as_upgrade(request.head());
-    if (upgrade && upgrade_(*upgrade, request.head(), socket)) return true;
+    if (upgrade && upgrade_ && upgrade_(*upgrade, request.head(), socket)) return true;
     bool closed = false;
     return process_request(request, true, closed, nullptr);
   };
@@ -98,4 +106,4 @@ bool HttpServer::process_and_close_socket(socket_t socket) {
   return served;
 }
 
-}  // namespace meet
+}  // namespace lanternhall::web
