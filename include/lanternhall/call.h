@@ -95,10 +95,11 @@ struct CallEvent {
     kScreenKeyframeWanted,  // packet: the request as RTCP
     kSenderReport,          // name; packet: RTCP that aligns one of its streams with the others
 
-    // A line that cannot be stored just now. One of the next two follows, with the same fields.
+    // A line that cannot be stored just now. One of the next two follows, or else kMaybeSaved,
+    // with the same fields.
     kUnsaved,     // name, text; index: the line's own number in this run, and no place in the log
     kSaved,       // its kChat is the next event of the log
-    kNeverSaved,  // its author has gone
+    kNeverSaved,  // target: why. Its author has "gone", or it was "refused" or "forgotten"
 
     kForgotten,    // index: the log goes on after this one, without the events so far. text: the
                    // first
@@ -120,6 +121,9 @@ struct CallEvent {
 
     kMeeting,        // meeting() has changed
     kMicrophoneOff,  // name: the moderator, whose order has switched this member's microphone off
+
+    kUnknown,     // request, text: it was sent, and this member cannot learn whether it took effect
+    kMaybeSaved,  // the line's fate may never be known. If it is, kSaved or kNeverSaved still comes
   };
 
   // It is one of the call's log.
@@ -260,7 +264,7 @@ class Call {
   // Readable while an event waits, for use in the application's own poll(). Do not read it.
   int event_fd() const;
 
-  // Returns the id that one kAcked or kRefused will carry.
+  // Returns the id that one kAcked, kRefused or kUnknown will carry.
   uint64_t request(Action action, std::string_view argument = {});
   // An order for the very person that members() or meeting() once listed. It is refused if someone
   // else has taken the name since.

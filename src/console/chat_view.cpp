@@ -267,15 +267,21 @@ void ChatView::show(const UnsavedLine& event) {
     ++unsaved_;
     return screen_.print(fmt::format("(not yet saved) <{}> {}", event.from, event.text));
   }
+  if (event.fate == UnsavedLine::Fate::kUnknown)
+    return notice(fmt::format("this line of {} may not be saved: {}", event.from, event.text));
   --unsaved_;
-  if (event.fate == UnsavedLine::Fate::kLost)
-    return notice(fmt::format("{} went before this was saved: {}", event.from, event.text));
+  if (event.fate == UnsavedLine::Fate::kLost) {
+    if (event.why == UnsavedLine::Loss::kAuthorGone)
+      notice(fmt::format("{} went before this was saved: {}", event.from, event.text));
+    if (event.why == UnsavedLine::Loss::kRefused)
+      notice(fmt::format("this line of {} was refused: {}", event.from, event.text));
+    return;
+  }
   next_line_is_shown_ = true;
   if (unsaved_ == 0) notice("the lines that were waiting are saved");
 }
 
 void ChatView::show(const Forgotten& event) {
-  next_line_is_shown_ = false;
   notice(fmt::format("events {} to {} are no longer kept", event.first, event.last));
 }
 
@@ -289,7 +295,8 @@ void ChatView::show(const Acked& event) {
 
 void ChatView::show(const Refused& event) {
   const auto request = open_requests_.extract(event.request);
-  if (request) notice(fmt::format("{} refused: {}", request.mapped()->name, event.why));
+  const char* fate = event.may_have_applied ? "may or may not have taken effect" : "refused";
+  if (request) notice(fmt::format("{} {}: {}", request.mapped()->name, fate, event.why));
 }
 
 void ChatView::show(const InviteReplaced& /*event*/) { show_invite("the invite was replaced: "); }

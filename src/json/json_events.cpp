@@ -79,12 +79,14 @@ Json json_of(const MicrophoneMuted& event) {
 }
 
 Json json_of(const UnsavedLine& event) {
-  constexpr std::array kFates{"waiting", "saved", "lost"};
-  return {{"event", "unsaved"},
-          {"id", event.id},
-          {"fate", kFates.at(static_cast<size_t>(event.fate))},
-          {"from", event.from},
-          {"text", event.text}};
+  constexpr std::array kFates{"waiting", "saved", "lost", "unknown"};
+  Json line{{"event", "unsaved"},
+            {"id", event.id},
+            {"fate", kFates.at(static_cast<size_t>(event.fate))},
+            {"from", event.from},
+            {"text", event.text}};
+  if (event.fate == UnsavedLine::Fate::kLost) line["why"] = word_for(event.why);
+  return line;
 }
 
 Json json_of(const UnsavedMutes& event) {
@@ -146,7 +148,9 @@ Json json_of(const Acked& event, const Json& request) {
 }
 
 Json json_of(const Refused& event, const Json& request) {
-  return {{"event", "refused"}, {"request", request}, {"why", event.why}};
+  return {{"event", event.may_have_applied ? "unknown" : "refused"},
+          {"request", request},
+          {"why", event.why}};
 }
 
 Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> figures) {

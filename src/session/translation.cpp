@@ -61,8 +61,9 @@ struct Translator {
     return {Type::kMicrophoneOff, event.by};
   }
   CallEvent operator()(const UnsavedLine& event) const {
-    constexpr std::array kTypes{Type::kUnsaved, Type::kSaved, Type::kNeverSaved};
-    return {kTypes.at(static_cast<size_t>(event.fate)), event.from, {}, event.text, event.id};
+    constexpr std::array kTypes{Type::kUnsaved, Type::kSaved, Type::kNeverSaved, Type::kMaybeSaved};
+    const std::string why(event.fate == UnsavedLine::Fate::kLost ? word_for(event.why) : "");
+    return {kTypes.at(static_cast<size_t>(event.fate)), event.from, why, event.text, event.id};
   }
   CallEvent operator()(const UnsavedMutes& event) const {
     return {.type = Type::kMembers, .since_switched_on = event.mutes_self};
@@ -77,7 +78,9 @@ struct Translator {
     return {.type = Type::kAcked, .index = event.index.value_or(0), .request = event.request};
   }
   CallEvent operator()(const Refused& event) const {
-    return {.type = Type::kRefused, .text = event.why, .request = event.request};
+    return {.type = event.may_have_applied ? Type::kUnknown : Type::kRefused,
+            .text = event.why,
+            .request = event.request};
   }
   CallEvent operator()(const JoinRefused& event) const {
     return {.type = Type::kEnded, .text = event.why};

@@ -123,6 +123,46 @@ TEST_F(Aiming, AMuteOfAFormerNameHoldsForItsNextHolder) {
   EXPECT_TRUE(is_muted(call.join(kComposed)));
 }
 
+class NamesakeInTheLobby : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.gather(1);
+    call.join("sam").leave();
+    ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kDoor, "lobby")));
+    call.add("sam").invite.code.reset();
+    pest().start();
+    ASSERT_TRUE(pest().waits());
+    call.run_for(1s);
+  }
+  void TearDown() override {
+    if (pest().running()) pest().leave();
+    call[1].start();
+    EXPECT_TRUE(call[1].connects()) << "the earlier holder of the name";
+  }
+  Device& pest() { return call[2]; }
+
+  World call;
+};
+
+TEST_F(NamesakeInTheLobby, AKickSparesTheEarlierHolder) {
+  EXPECT_THAT(call[0].refusal(call[0].request(RequestKind::kKick, "sam")), HasSubstr("not joined"));
+}
+
+TEST_F(NamesakeInTheLobby, SoDoesAKickBetweenTheAdmissionAndTheJoin) {
+  pest().offline = true;
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kAdmit, "sam")));
+  EXPECT_THAT(call[0].refusal(call[0].request(RequestKind::kKick, "sam")), HasSubstr("not joined"));
+}
+
+TEST_F(NamesakeInTheLobby, AnAdmissionCanBeTakenBackUntilTheJoin) {
+  pest().offline = true;
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kAdmit, "sam")));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kTurnAway, "sam")));
+  pest().offline = false;
+  EXPECT_TRUE(pest().stops());
+  EXPECT_THAT(pest().turned_away, HasSubstr("did not let you in"));
+}
+
 // It reaches the host while the leave of the name's new holder, who makes it void, is uncommitted.
 TEST(DelayedKick, ThatALeaveMakesValidChangesTheInvite) {
   World call{CouncilPolicy::kMembers};

@@ -121,6 +121,7 @@ void Device::notify(const Event& event) {
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     EXPECT_TRUE(answers_.emplace(acked->request, std::nullopt).second) << "answered twice";
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
+    if (refused->may_have_applied) return;
     EXPECT_TRUE(answers_.emplace(refused->request, refused->why).second) << "answered twice";
     EXPECT_TRUE(!lines_.contains(refused->request) ||
                 world_.settled_lines_.insert(lines_[refused->request]).second)
@@ -151,6 +152,12 @@ World::World(CouncilPolicy council, size_t max_calls)
       council_(council) {
   keeper_.start(now_ - 1min);
   while (keeper_.deadline() < now_) keeper_.handle_timer(std::max(keeper_.deadline(), now_ - 1min));
+}
+
+void World::empty_the_keepers_disk() {
+  keeper_.stop();
+  keeper_.roll_back_to(kLongAgo);
+  keeper_.start(now_);
 }
 
 Device& World::add(const std::string& name) {

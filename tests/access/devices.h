@@ -127,6 +127,7 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   // As its own member sees it.
   Device& host();
 
+  void empty_the_keepers_disk();
   RendezvousCounters server_counters() const { return server_.counters(); }
   Time now() const { return now_; }
   void run_for(Duration length);

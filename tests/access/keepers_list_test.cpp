@@ -25,5 +25,38 @@ TEST(KeepersList, HasAModeratorWhoWasPromotedUnseen) {
   EXPECT_THAT(call[2].applied(EventKind::kChat), IsEmpty());
 }
 
+TEST(KeepersList, LetsAFormerGuestWithTheNewInviteBeginAMeetingPastTheLobby) {
+  World call;
+  call.gather(2);
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kDoor, "lobby")));
+  call[1].leave();
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
+  call[0].leave();
+  call[1].start();
+  EXPECT_FALSE(call[1].connects()) << "with the old invite";
+  call[1].kill();
+  call[1].invite = {call.newest_invite.secret};
+  call[1].start();
+  EXPECT_TRUE(call[1].connects());
+}
+
+TEST(KeepersList, WhenRebuiltKnowsWhatAGuestFromBeforeANewInviteMayRead) {
+  World call;
+  call.gather(2);
+  call[1].leave();
+  ASSERT_TRUE(call[0].is_acked(call[0].chat("the motion is carried")));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
+  call[0].leave();
+  call[0].start();
+  ASSERT_TRUE(call[0].connects());
+  call.empty_the_keepers_disk();
+  ASSERT_TRUE(call[0].is_acked(call[0].chat("reopened")));
+  call[0].leave();
+  call[1].invite = call.newest_invite;
+  call[1].start();
+  ASSERT_TRUE(call[1].connects());
+  EXPECT_THAT(call[1].applied(EventKind::kChat), testing::SizeIs(2));
+}
+
 }  // namespace
 }  // namespace lanternhall::access

@@ -289,6 +289,7 @@ void Node::notify(const Event& event) {
     EXPECT_TRUE(told.answers.emplace(acked->request, *acked).second) << "answered twice";
     witness().acked(told.requests.at(acked->request), *acked);
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
+    if (refused->may_have_applied) return;
     EXPECT_TRUE(told.answers.emplace(refused->request, *refused).second) << "answered twice";
     witness().refused(told.requests.at(refused->request));
   } else if (const auto* history = std::get_if<HistoryBegan>(&event)) {

@@ -134,6 +134,59 @@ TEST_F(Unsaved, AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost) {
   EXPECT_THAT(call.chats("cy"), ElementsAre("ok", "from a tunnel", "back"));
 }
 
+TEST_F(Unsaved, ALeaverIsToldThatTheFateOfWhatItSentIsUnknown) {
+  call.set_rendezvous_up(false);
+  const Ticket line = call.chat("bo", "goodbye");
+  const Ticket lock = call.order("bo", RequestKind::kDoor, "locked");
+  call.run_for(7s);
+  call.leave("bo");
+  ASSERT_TRUE(call.run_until([&] { return !call.is_up("bo"); }, 30s));
+  EXPECT_EQ(call.answer(line), Answer::kUnknown);
+  EXPECT_EQ(call.answer(lock), Answer::kUnknown);
+  EXPECT_THAT(lines("bo", kUnknown), ElementsAre("goodbye"));
+}
+
+TEST_F(Unsaved, TheLineOfAnAuthorWhoIsGoneForGoodDoesNotWaitForEver) {
+  lose_servers_and_host();
+  call.chat("cy", "last words");
+  call.run_for(4s);
+  call.kill("cy");
+  call.set_rendezvous_up(true);
+  call.run_for(40s);
+  EXPECT_THAT(lines("ed", kUnknown), ElementsAre("last words"));
+}
+
+TEST_F(Unsaved, ALineThatWasDeletedBeforeItCameBackIsNotCalledSaved) {
+  for (const auto type : {control::MessageType::kAppend, control::MessageType::kNews})
+    call.lose(type).to("cy");
+  call.chat("cy", "hello");
+  call.run_for(200ms);
+  call.partition({"cy"});
+  call.run_for(6s);
+  ASSERT_THAT(lines("cy", kWaiting), ElementsAre("hello"));
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kDeleteChat, {})), Answer::kAcked);
+  call.heal();
+  call.run_for(3s);
+  EXPECT_THAT(call.chats("cy"), ElementsAre("ok"));
+  EXPECT_THAT(lines("cy", kLost), ElementsAre("hello"));
+  EXPECT_EQ(call.diary("cy").all<UnsavedLine>().back().why, UnsavedLine::Loss::kForgotten);
+}
+
+TEST_F(Unsaved, ALineThatIsRefusedIsNotBlamedOnItsAuthorsGoing) {
+  call.set_rendezvous_up(false);
+  call.order("ada", RequestKind::kWhoMayChat, "moderators");
+  call.lose(control::MessageType::kSubmit).from("cy");
+  call.lose(control::MessageType::kErrand).from("cy");
+  const Ticket line = call.chat("cy", "one more thing");
+  call.run_for(7s);
+  call.pause("cy", 4s);
+  call.set_rendezvous_up(true);
+  call.heal();
+  EXPECT_EQ(call.await(line), Answer::kRefused);
+  EXPECT_THAT(lines("cy", kLost), ElementsAre("one more thing"));
+  EXPECT_EQ(call.diary("cy").all<UnsavedLine>().back().why, UnsavedLine::Loss::kRefused);
+}
+
 TEST(UnsavedOrders, AnUnmuteFreesADeputyOfALiveHost) {
   Story call(kept_by_servers());
   call.join_all({"ada", "bo", "cy"});

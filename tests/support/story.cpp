@@ -316,7 +316,8 @@ Answer Story::answer(const Ticket& ticket) const {
     const auto* acked = std::get_if<Acked>(&event);
     const auto* refused = std::get_if<Refused>(&event);
     if (acked && acked->request == ticket.id) return Answer::kAcked;
-    if (refused && refused->request == ticket.id) return Answer::kRefused;
+    if (refused && refused->request == ticket.id)
+      return refused->may_have_applied ? Answer::kUnknown : Answer::kRefused;
   }
   return Answer::kNone;
 }

@@ -74,7 +74,7 @@ struct Ticket {
   RequestId id = 0;
 };
 
-enum class Answer : uint8_t { kNone, kAcked, kRefused };
+enum class Answer : uint8_t { kNone, kAcked, kRefused, kUnknown };
 
 class Story final : private sim::Tap {
  public:

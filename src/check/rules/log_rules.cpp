@@ -231,6 +231,7 @@ void LogRules::on_acked(Seat seat, const Acked& acked) {
 }
 
 void LogRules::on_refused(Seat seat, const Refused& refused) {
+  if (refused.may_have_applied) return;
   const auto request = seats_[seat].pending.extract(refused.request);
   if (request.empty()) return;
   Balance& balance = balances_[request.mapped().entry];

@@ -102,14 +102,22 @@ struct Applied {
 
 // A line of chat that cannot be stored just now. It is told of once as it arrives, and once more
 // when its fate is known: just before its Applied, or once its author can never save it.
+// In between comes kUnknown, as soon as this peer may never learn that.
 struct UnsavedLine {
-  enum class Fate : uint8_t { kWaiting, kSaved, kLost };
+  enum class Fate : uint8_t { kWaiting, kSaved, kLost, kUnknown };
+  enum class Loss : uint8_t { kAuthorGone, kRefused, kForgotten };
 
   uint64_t id = 0;  // within this run of this peer
   Fate fate = Fate::kWaiting;
   std::string from;
   std::string text;
+  Loss why = Loss::kAuthorGone;  // with kLost
 };
+
+constexpr std::string_view word_for(UnsavedLine::Loss why) {
+  constexpr std::array kWords{"gone", "refused", "forgotten"};
+  return kWords[static_cast<size_t>(why)];
+}
 
 // Whose media is held back by a mute or kick that is yet to be applied.
 struct UnsavedMutes {
@@ -141,10 +149,11 @@ struct Acked {
   std::optional<uint64_t> index;
 };
 
-// The request never will take effect.
+// The request will never be acknowledged. Nor does it ever take effect, unless it says so.
 struct Refused {
   RequestId request = 0;
   std::string why;
+  bool may_have_applied = false;  // or may yet: it was sent, and this peer cannot learn its fate
 };
 
 // The call will not take this peer, which has stopped: its name is taken, say, or the call is full.

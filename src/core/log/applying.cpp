@@ -27,6 +27,21 @@ const Roster& ControlLog::roster() const {
   return is_current() || role_.has_led() ? replica_.ledger().roster() : kNobodyYet;
 }
 
+// A snapshot may have taken the ledger past entries about this very run.
+void ControlLog::follow_snapshot() {
+  const Account* own = replica_.ledger().account(replica_.id());
+  if (stopped() || !own || own->boot != replica_.seat().boot) return;
+  requests_.on_passed(own->last_request);
+  if (own->presence == Presence::kKicked || own->presence == Presence::kLeft) {
+    const bool kicked = own->presence == Presence::kKicked;
+    stop(kicked ? Standing::kKicked : Standing::kLeft,
+         explain(kicked ? Verdict::kKicked : Verdict::kLeft), true);
+  } else {
+    caught_up_ = true;
+    replica_.attendance.on_joined(own->incarnation);
+  }
+}
+
 void ControlLog::apply_committed() {
   // A folder that holds nothing would pass for a newcomer's, and its next run would skip events.
   if (LogStore& store = replica_.store; store.durable() == 0 && !leader()) {
@@ -37,6 +52,7 @@ void ControlLog::apply_committed() {
     }
     return;
   }
+  follow_snapshot();
   const Ledger& ledger = replica_.ledger();
   // What is committed comes again at its index whatever this disk does, so a bad one holds up
   // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
@@ -59,7 +75,7 @@ void ControlLog::apply_committed() {
     if (!entry.is_blank) tell_of_blanks();
     if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
     if (unmutes) note_unmuted(silenced, was_held);
-    unsaved_lines_.on_applied(outcome.verdict);
+    unsaved_lines_.on_applied(entry, outcome.verdict);
     if (outcome.event && entry.is_blank) {
       blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
     } else if (outcome.event) {

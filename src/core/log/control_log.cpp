@@ -201,7 +201,8 @@ std::optional<CouncilPolicy> ControlLog::council_policy() const {
   const PeerConfig& config = replica_.context.config;
   if (replica_.store.last() == 0)
     return config.creates_call ? std::optional(config.council) : std::nullopt;
-  return caught_up_ ? replica_.ledger().policy() : replica_.store.seating().policy;
+  const Seating& seating = caught_up_ ? replica_.ledger().seating() : replica_.store.seating();
+  return seating.is_kept() ? seating.policy : CouncilPolicy::kMembers;
 }
 
 void ControlLog::note_term(Term term) {
@@ -216,8 +217,9 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   // The next meeting may go on from this folder, and must have all that was applied here.
   replica_.store.flush();
   replica_.keeper.close();
-  if (reopening_) replica_.context.driver.notify(Refused{*reopening_, std::string(why)});
+  if (reopening_) replica_.context.driver.notify(Refused{*reopening_, std::string(why), true});
   requests_.close(why, saw_departure);
+  unsaved_lines_.close();
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
   alarm_.clear();
   publish();

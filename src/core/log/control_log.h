@@ -190,6 +190,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void deliver();
   bool restore(const StoredSnapshot& snapshot);
   void apply_committed();
+  void follow_snapshot();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
   bool mutes_own_microphone(const control::Entry& entry, const control::Outcome& outcome) const;
   void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);

@@ -41,6 +41,9 @@ MeetingState Ledger::meeting() const {
 
 Verdict Ledger::judge_answer(const Entry& order) const {
   const Visitor* visitor = order.targets.empty() ? nullptr : lobby_.waiting(order.targets[0]);
+  if (!visitor && !order.targets.empty() && order.kind == EntryKind::kTurnAway &&
+      rules() >= Rules::kSecond)
+    visitor = lobby_.admitted(order.targets[0]);
   return visitor && visitor->name == order.name ? Verdict::kAccepted : Verdict::kNotWaiting;
 }
 

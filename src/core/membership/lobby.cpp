@@ -25,10 +25,17 @@ const Visitor* Lobby::find(MemberId member, Stage stage) const {
 
 const Visitor* Lobby::waiting(MemberId member) const { return find(member, Stage::kWaiting); }
 
-const Visitor* Lobby::waiting(std::string_view name) const {
+const Visitor* Lobby::waiting(std::string_view name) const { return find(name, Stage::kWaiting); }
+
+const Visitor* Lobby::expected(std::string_view name) const {
+  const Visitor* on_its_way = find(name, Stage::kAdmitted);
+  return on_its_way ? on_its_way : waiting(name);
+}
+
+const Visitor* Lobby::find(std::string_view name, Stage stage) const {
   for (const bool exactly : {true, false}) {
     for (const Visitor& visitor : visitors_) {
-      if (visitor.stage != Stage::kWaiting) continue;
+      if (visitor.stage != stage) continue;
       if (exactly ? visitor.name == name : look_alike(visitor.name, name)) return &visitor;
     }
   }

@@ -31,6 +31,8 @@ class Lobby {
   const Visitor* waiting(MemberId member) const;
   // The one who waits under that name, or else the first under one that looks alike.
   const Visitor* waiting(std::string_view name) const;
+  // The same, or before that one who was admitted and is yet to join.
+  const Visitor* expected(std::string_view name) const;
   const Visitor* admitted(MemberId member) const { return find(member, Visitor::Stage::kAdmitted); }
   bool is_admitted(MemberId member) const { return admitted(member) != nullptr; }
   bool is_turned_away(const Seat& run) const;
@@ -52,6 +54,7 @@ class Lobby {
 
  private:
   const Visitor* find(MemberId member, Visitor::Stage stage) const;
+  const Visitor* find(std::string_view name, Visitor::Stage stage) const;
 
   std::vector<Visitor> visitors_;  // each identity once
 };

@@ -12,11 +12,19 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
     return targets;
   }
   if (order.kind == RequestKind::kAdmit || order.kind == RequestKind::kTurnAway) {
-    if (const Visitor* visitor = ledger.lobby().waiting(order.target))
-      targets.push_back(visitor->run.member);
+    const Visitor* visitor = ledger.lobby().waiting(order.target);
+    if (!visitor && order.kind == RequestKind::kTurnAway)
+      visitor = ledger.lobby().expected(order.target);
+    if (visitor) targets.push_back(visitor->run.member);
     return targets;
   }
   const Member* meant = ledger.roster().find_by_sight(order.target);
+  // An unmute is of the name, whose mute the visitor would inherit.
+  if (const Visitor* visitor = ledger.lobby().expected(order.target);
+      visitor && !meant && order.kind != RequestKind::kUnmute) {
+    targets.push_back(visitor->run.member);
+    return targets;
+  }
   if (!meant && order.kind != RequestKind::kPromote) {
     if (const Account* last = ledger.last_holder(is_meant).account) meant = &last->member;
   }

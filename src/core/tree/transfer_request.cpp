@@ -118,6 +118,8 @@ void TransferRequest::shut_down() {
   name_wait_.refuse(kNoLongerInCall);
   if (pending_ && around_.call.transfer_done == pending_->ask.number) {
     answer(pending_->id, nullptr);
+  } else if (const auto pending = std::exchange(pending_, std::nullopt)) {
+    around_.context.driver.notify(Refused{pending->id, kNoLongerInCall, true});
   }
 }
 

@@ -25,7 +25,8 @@ struct EventWords {
                        event.index ? fmt::format(" as #{}", *event.index) : "");
   }
   std::string operator()(const Refused& event) const {
-    return fmt::format("request {} refused: {}", event.request, event.why);
+    return fmt::format("request {} {}: {}", event.request,
+                       event.may_have_applied ? "unknown" : "refused", event.why);
   }
   std::string operator()(const JoinRefused& event) const { return "join refused: " + event.why; }
   std::string operator()(const KeyframeWanted& /*event*/) const { return "keyframe wanted"; }

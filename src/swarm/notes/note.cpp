@@ -40,7 +40,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, Acked>) {
     code(value.request, value.index);
   } else if constexpr (std::is_same_v<Type, Refused>) {
-    code(value.request);
+    code(value.request, value.may_have_applied);
   } else if constexpr (std::is_same_v<Type, JoinRefused>) {
     code(value.why);
   } else if constexpr (std::is_same_v<Type, MeetingState>) {

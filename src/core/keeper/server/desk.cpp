@@ -59,7 +59,9 @@ Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
     const auto code = shown.code ? std::optional(shown.code->key) : std::nullopt;
     const Standing at_door = access.standing_at_door(shown.secret.key, code);
     if (at_door == Standing::kShutOut || !has_true_passes(visitor)) return Standing::kShutOut;
-    if (at_door != Standing::kAdmitted) return at_door;
+    // A former guest who has the present secret passes any door, as it does at a host.
+    if (at_door != Standing::kAdmitted && !access.reads_after(visitor.holder.member))
+      return at_door;
   }
   // A vote to reopen has ended the old history, even if nothing came of it.
   const bool has_seat =

@@ -109,8 +109,8 @@ Targets subject_of_enquiry(const Entry& order) {
 
 }  // namespace
 
-void RequestQueue::refuse(RequestId id, std::string_view why) {
-  replica_.context.driver.notify(Refused{id, std::string(why)});
+void RequestQueue::refuse(RequestId id, std::string_view why, bool may_have_applied) {
+  replica_.context.driver.notify(Refused{id, std::string(why), may_have_applied});
 }
 
 void RequestQueue::submit(const Request& request) {
@@ -177,7 +177,8 @@ void RequestQueue::number_more() {
     for (; may_number(*queue); queue->pop_front()) number(queue->front());
   }
   if (orders_.empty() && !by_name_) kicks_someone_unseen_ = false;
-  if (orders_.empty() && chats_.empty() && !by_name_ && std::exchange(leave_waits_, false)) {
+  if (orders_.empty() && chats_.empty() && !by_name_ && awaiting_keeper_.empty() &&
+      std::exchange(leave_waits_, false)) {
     enqueue(std::nullopt, {.kind = EntryKind::kLeave});
   }
 }
@@ -218,8 +219,14 @@ bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
       request.kind == RequestKind::kUnban ? Verdict::kNotBanned : Verdict::kNoSuchMember;
   const Targets targets = targets_of(request, ledger);
   const Account* target = targets.empty() ? nullptr : ledger.account(targets[0]);
-  if (!given.targets.empty() && (!target || targets[0] != given.targets[0]))
-    return give_up(target ? Verdict::kNamePassedOn : nobody);
+  if (!given.targets.empty() && (targets.empty() || targets[0] != given.targets[0]))
+    return give_up(targets.empty() ? nobody : Verdict::kNamePassedOn);
+  // It falls on a visitor only if that has joined by then.
+  if (!targets.empty() && !target) {
+    order.targets = targets;
+    order.name = ledger.lobby().expected(request.target)->name;
+    return true;
+  }
   if (target) {
     const std::string_view name = name_as_held(target->member, request.target, ledger);
     const bool former = name != target->member.name;
@@ -239,8 +246,10 @@ bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
 
 bool RequestQueue::aim_at_visitor(Entry& order, const Unnumbered& given) {
   const Lobby& lobby = replica_.ledger().lobby();
-  const Visitor* visitor =
-      given.targets.empty() ? lobby.waiting(given.request.target) : lobby.waiting(given.targets[0]);
+  const Targets targets =
+      given.targets.empty() ? targets_of(given.request, replica_.ledger()) : given.targets;
+  const MemberId meant = targets.empty() ? kNobody : targets[0];
+  const Visitor* visitor = lobby.is_admitted(meant) ? lobby.admitted(meant) : lobby.waiting(meant);
   if (visitor && look_alike(visitor->name, given.request.target)) {
     order.targets.push_back(visitor->run.member);
     order.name = visitor->name;
@@ -278,6 +287,7 @@ void RequestQueue::refuse_queued(std::string_view why) {
   for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
     for (const Unnumbered& each : std::exchange(*queue, {})) refuse(each.request.id, why);
   }
+  for (const RequestId id : std::exchange(awaiting_keeper_, {})) refuse(id, why, true);
   number_more();
 }
 
@@ -297,6 +307,8 @@ Secret RequestQueue::fresh_secret() const {
 
 void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   log_moved_at_ = replica_.now();
+  if (entry.kind == EntryKind::kCouncil || entry.kind == EntryKind::kSetCouncil)
+    answer_changes_of_council();
   if (entry.kind == EntryKind::kJoin && entry.author == replica_.seat()) return number_more();
   if (waiting_.empty() || !is_request(entry.kind) || entry.author != replica_.seat() ||
       entry.number != waiting_.front().number || outcome.verdict == Verdict::kOutOfTurn) {
@@ -307,12 +319,39 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   waiting_.pop_front();
   answered_at_ = unanswered_since_ = replica_.now();
   if (!is_order(entry.kind)) chat_moved_at_ = replica_.now();
+  const bool is_under_way =
+      entry.kind == EntryKind::kSetCouncil && outcome.verdict == Verdict::kAccepted &&
+      entry.seating.policy == CouncilPolicy::kServers && !replica_.ledger().seating().is_kept();
+  if (id && is_under_way) awaiting_keeper_.push_back(*id);
   number_more();
-  if (!id || again) return;
+  if (!id || again || is_under_way) return;
+  if (outcome.verdict == Verdict::kNoSuchMember && replica_.ledger().lobby().expected(entry.name))
+    return refuse(*id, "that visitor has not joined, and can only be admitted or turned away");
   if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));
   Acked acked{.request = *id};
   if (outcome.event) acked.index = outcome.event->index;
   replica_.context.driver.notify(acked);
+}
+
+void RequestQueue::answer_changes_of_council() {
+  const Seating& seating = replica_.ledger().seating();
+  const bool is_undone = seating.policy != CouncilPolicy::kServers;
+  if (awaiting_keeper_.empty() || !(is_undone || seating.is_kept())) return;
+  for (const RequestId id : std::exchange(awaiting_keeper_, {})) {
+    is_undone ? refuse(id, "a later order changed the council before the servers took over")
+              : replica_.context.driver.notify(Acked{.request = id});
+  }
+  number_more();
+}
+
+void RequestQueue::on_passed(uint64_t last_request) {
+  while (!waiting_.empty() && waiting_.front().number <= last_request) {
+    const std::optional<RequestId> id = waiting_.front().id;
+    if (id && !asks_again(*id, Verdict::kNoSuchMember))
+      refuse(*id, "its answer is among events that are no longer kept", true);
+    waiting_.pop_front();
+    number_more();
+  }
 }
 
 void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
@@ -324,7 +363,9 @@ void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
 
 void RequestQueue::close(std::string_view why, bool saw_departure) {
   for (const Waiting& request : waiting_) {
-    if (request.id && (saw_departure || request.number > last_offered_)) refuse(*request.id, why);
+    if (!request.id) continue;
+    const bool only_enquires = by_name_ && by_name_->id == *request.id;
+    refuse(*request.id, why, !saw_departure && request.number <= last_offered_ && !only_enquires);
   }
   waiting_.clear();
   by_name_.reset();

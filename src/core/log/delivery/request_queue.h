@@ -23,8 +23,10 @@ class RequestQueue {
   void on_applied(const Entry& entry, const Outcome& outcome);
   // The log has ended this run's requests at that number.
   void refuse_after(uint64_t last_request, std::string_view why);
-  // Refuses the requests that are sure never to take effect. Unless this peer has applied its own
-  // departure, those are only the ones that it never sent.
+  // The ledger is past this run's requests up to that number, though it may not have seen them.
+  void on_passed(uint64_t last_request);
+  // Answers every request. Unless this peer has applied its own departure, those that it has sent
+  // may still take effect.
   void close(std::string_view why, bool saw_departure);
 
   // What to offer the leader now, written to `buffer`. Empty if nothing.
@@ -86,13 +88,15 @@ class RequestQueue {
   bool asks_again(RequestId id, Verdict verdict);
   void enqueue(std::optional<RequestId> id, Entry entry);
   Secret fresh_secret() const;
-  void refuse(RequestId id, std::string_view why);
+  void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
+  void answer_changes_of_council();
 
   Replica& replica_;
   std::list<Waiting> waiting_;  // numbered
   std::list<Unnumbered> orders_;
   std::list<Unnumbered> chats_;
-  std::optional<Request> by_name_;  // a numbered order whose target this peer has not seen
+  std::optional<Request> by_name_;          // a numbered order whose target this peer has not seen
+  std::vector<RequestId> awaiting_keeper_;  // applied, and done once it is the whole council
   bool leave_waits_ = false;
   bool chat_is_held_ = false;
   bool kicks_someone_unseen_ = false;

@@ -2,9 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace lanternhall::control {
 namespace {
+
+using Fate = UnsavedLine::Fate;
+using Loss = UnsavedLine::Loss;
 
 // An ordinary change of host is over by then.
 constexpr Duration kSpreadAfter = 1s;
@@ -71,32 +75,65 @@ void UnsavedLines::keep(const Account& account, const SignedLine& line) {
   Author& author = authors_.try_emplace(account.member.id, fresh).first->second;
   author.lines.push_back({++last_id_, encoded(line)});
   author.bytes += author.lines.back().message.size();
-  replica_.context.driver.notify(
-      UnsavedLine{last_id_, UnsavedLine::Fate::kWaiting, author.name, std::string(line.text)});
+  tell(author, author.lines.back(), Fate::kWaiting);
 }
 
-void UnsavedLines::end_first(Author& author, UnsavedLine::Fate fate) {
-  const Line& line = author.lines.front();
+void UnsavedLines::tell(const Author& author, const Line& line, Fate fate, Loss why) {
   replica_.context.driver.notify(
-      UnsavedLine{line.id, fate, author.name, std::string(decoded(line.message).text)});
-  author.bytes -= line.message.size();
+      UnsavedLine{line.id, fate, author.name, std::string(decoded(line.message).text), why});
+}
+
+void UnsavedLines::end_first(Author& author, Fate fate, Loss why) {
+  tell(author, author.lines.front(), fate, why);
+  author.bytes -= author.lines.front().message.size();
   author.lines.pop_front();
   ++author.saved;
 }
 
-void UnsavedLines::on_applied(Verdict verdict) {
+void UnsavedLines::doubt(Author& author) {
+  for (Line& line : author.lines) {
+    if (!std::exchange(line.is_in_doubt, true)) tell(author, line, Fate::kUnknown);
+  }
+}
+
+void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
   log_moved_at_ = replica_.now();
+  const auto found = authors_.find(entry.author.member);
+  if (found != authors_.end() && entry.kind == EntryKind::kChat && verdict != Verdict::kOutOfTurn) {
+    Author& author = found->second;
+    const uint64_t ordinal = replica_.ledger().present(entry.author)->lines;
+    while (!author.lines.empty() && author.saved < ordinal) {
+      // A snapshot has passed over the earlier ones.
+      if (author.saved + 1 < ordinal || entry.is_blank) {
+        end_first(author, Fate::kLost, Loss::kForgotten);
+      } else if (verdict != Verdict::kAccepted) {
+        end_first(author, Fate::kLost, Loss::kRefused);
+      } else {
+        end_first(author, Fate::kSaved);
+      }
+    }
+  }
+  review();
+}
+
+void UnsavedLines::review() {
   for (auto& [id, author] : authors_) {
     const Account* account = replica_.ledger().account(id);
+    const bool is_latest = account && account->boot == author.boot;
+    while (is_latest && !author.lines.empty() && author.saved < account->lines)
+      end_first(author, Fate::kLost, Loss::kForgotten);
     // A run that was dropped rejoins by itself, and its requests still stand.
-    const bool may_save =
-        account && account->boot == author.boot &&
-        (account->presence == Presence::kPresent || account->presence == Presence::kExpired);
-    while (!author.lines.empty() && (!may_save || author.saved < account->lines))
-      end_first(author, may_save && verdict == Verdict::kAccepted ? UnsavedLine::Fate::kSaved
-                                                                  : UnsavedLine::Fate::kLost);
+    if (is_latest && account->presence == Presence::kExpired) {
+      doubt(author);
+    } else if (!is_latest || account->presence != Presence::kPresent) {
+      while (!author.lines.empty()) end_first(author, Fate::kLost, Loss::kAuthorGone);
+    }
   }
   std::erase_if(authors_, [](const auto& each) { return each.second.lines.empty(); });
+}
+
+void UnsavedLines::close() {
+  for (auto& [id, author] : authors_) doubt(author);
 }
 
 bool UnsavedLines::any_of_members() const {
@@ -156,6 +193,7 @@ void UnsavedLines::pass_on(Author& author, MemberId to, Alarm& alarm) {
 }
 
 void UnsavedLines::poll(const RequestQueue& own, Alarm& alarm) {
+  review();
   sign_own(own, alarm);
   if (authors_.empty()) return;
   std::vector<MemberId> neighbours = replica_.tree.children();

@@ -25,7 +25,9 @@ class UnsavedLines {
   bool on_line(MemberId from, const SignedLine& line);
   void on_held(MemberId from, const LinesHeld& held);
   // After each entry is applied, and before the application is told of it.
-  void on_applied(Verdict verdict);
+  void on_applied(const Entry& entry, Verdict verdict);
+  // This peer will learn no more.
+  void close();
   void poll(const RequestQueue& own, Alarm& alarm);
   // Those of authors who were dropped do not count, since they may wait for ever.
   bool any_of_members() const;
@@ -34,6 +36,7 @@ class UnsavedLines {
   struct Line {
     uint64_t id = 0;
     Bytes message;
+    bool is_in_doubt = false;
   };
   struct Neighbour {
     uint64_t holds = 0;
@@ -55,7 +58,11 @@ class UnsavedLines {
   bool has_room_for(MemberId author) const;
   void sign_own(const RequestQueue& own, Alarm& alarm);
   void keep(const Account& account, const SignedLine& line);
-  void end_first(Author& author, UnsavedLine::Fate fate);
+  void tell(const Author& author, const Line& line, UnsavedLine::Fate fate,
+            UnsavedLine::Loss why = {});
+  void end_first(Author& author, UnsavedLine::Fate fate, UnsavedLine::Loss why = {});
+  void doubt(Author& author);
+  void review();
   void pass_on(Author& author, MemberId to, Alarm& alarm);
 
   Replica& replica_;

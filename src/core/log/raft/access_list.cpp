@@ -65,6 +65,12 @@ keeper::Entry entry_for_keeper(Term term, ByteView body) {
 std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) {
   const CipherSuite& suite = *config.suite;
   std::vector<Change> list;
+  // The links below make strangers of these, who keep only their right to earlier text.
+  for (const auto& [id, account] : ledger.accounts()) {
+    if (!ledger.has_lapsed(id)) continue;
+    list.insert(list.end(),
+                {Change::meeting(account.reads_after), Change::admit(id), Change::leave(id)});
+  }
   const std::span retired(ledger.retired_secrets());
   for (const Secret& secret : retired.last(std::min(retired.size(), kMostRetiredLinks)))
     list.push_back(Change::link(suite, secret));

@@ -484,9 +484,6 @@ bool KeeperElection::skip_what_the_keeper_lacks() {
   const StoredSnapshot snapshot{given->covers.position, given->bytes};
   Ledger later(replica_.transport);
   if (!later.restore(snapshot)) return true;
-  // It would hide this run's join, or the fate of its requests.
-  const Account* own = later.account(replica_.id());
-  if (own && own->boot == replica_.seat().boot) return true;
   const Forgotten skipped{replica_.ledger().last_index() + 1, later.last_index()};
   replica_.restore(snapshot);
   if (store.term() < given->covers.term) store.set_vote(given->covers.term, kNobody);
