@@ -17,7 +17,7 @@ position alone (`Follower::take_or_keep`), so the two branches seem to match. On
 When a newcomer had, whose log begins at a snapshot, she was not: she said that nobody has the events that she missed, and waited.
 
 **The rest.** She did read the keeper's log then, and saw the conflict, but ignored it because a server that lags may hold entries that were never committed.
-A conflict is now proof if the reading ends in the newest term, and a quorum has stored the log past all that she has applied. Two branches can still draw
-the same term, once in 1,000 times. If someone on the roster is missing, the host cannot reopen, and both are told that the server has lost events instead.
+A conflict is now proof if the reading ends in the newest term, and a quorum has stored the log past all that she has applied. Two branches could still draw
+the same term, until [tags](fork-within-one-term.md) replaced the random skip. If someone on the roster is missing, the host cannot reopen, and both are told that the server has lost events instead.
 
 **Test.** `AnOldDiskThatNobodyExposes.IsToldAsAForkToWhoeverKnewMore`.

@@ -10,6 +10,6 @@ before that snapshot, and a member may not skip events.
 uploads from its earliest snapshot. It used to upload none of its own entries either.
 
 **The rest.** The member now goes on from the snapshot, and a `forgotten` event names what it skips. If others are there, it first asks each of them.
-Its disk keeps what it had. It cannot check that the snapshot descends from its own log.
+Its disk keeps what it had. It checks by [tags](fork-within-one-term.md) that the snapshot descends from its own log.
 
 **Test.** `ReopeningFromASnapshot.AMemberWhoWasAwayResumesAndIsToldWhatItLacks`.

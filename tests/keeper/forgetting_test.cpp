@@ -238,7 +238,7 @@ class TakingBack : public Forgetting {
   void expect_cy_to_take_it_back() {
     cy.is_up = true;
     ASSERT_TRUE(cy.look());
-    EXPECT_EQ(cy.client.view().standing, Standing::kForgotten);
+    EXPECT_TRUE(cy.client.view().may_take_back);
     ASSERT_TRUE(
         cy.reopen({Change::promote(ada.id()), Change::admit(cy.id()), Change::ban(bo.id())}));
     EXPECT_EQ(kept(), cy.texts());
@@ -283,6 +283,21 @@ TEST_F(TakingBack, ButNotFromAModeratorWhoReopenedInGoodFaith) {
   cy.is_up = true;
   EXPECT_FALSE(cy.win(Purpose::kReopen));
   EXPECT_TRUE(ada.say("more"));
+}
+
+TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
+  cy.is_up = ada.is_up = false;
+  bed.restart(0, kLongAgo);
+  Member& moderator = bed.add(1);
+  moderator.log = ada.log;
+  ASSERT_TRUE(moderator.reopen(list()));
+  ASSERT_TRUE(moderator.say("kick", {Change::ban(bo.id())}));
+  Member& earlier_host = next_run_of(3, cy);
+  EXPECT_FALSE(earlier_host.win(Purpose::kReopen));
+  EXPECT_EQ(earlier_host.client.view().standing, Standing::kAdmitted);
+  Member& kicked = next_run_of(2, bo);
+  ASSERT_TRUE(kicked.look());
+  EXPECT_EQ(kicked.client.view().standing, Standing::kBanned);
 }
 
 TEST_F(Forgetting, ADamagedRowSilencesTheServer) {

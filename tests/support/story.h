@@ -118,6 +118,9 @@ class Story final : private sim::Tap {
   }
   // From each server's next start.
   void set_keeper_limits(const keeper::Limits& limits) { call_.servers().set_limits(limits); }
+  keeper::ServerConfig& keeper_config(size_t server = 0) {
+    return call_.servers().keeper_config(server);
+  }
   // Ends every partition, impairment and rule.
   void heal();
 

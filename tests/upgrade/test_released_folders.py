@@ -64,6 +64,18 @@ def test_members_who_join_bring_their_call_to_a_server_that_asks_for_a_token(
     assert applied(ada)[:len(notes["events"])] == notes["events"]
 
 
+def test_a_missing_token_is_not_taken_for_a_lost_disk(call: Call, network: ImpairedNetwork) -> None:
+    unpack("4cbda33", "alone", call)
+    (call.folder / "tokens").write_text("the-operators-token\n")
+    call.rendezvous.kill()
+    call.rendezvous.options = ("--token-file", call.folder / "tokens")
+    call.rendezvous.launch()
+    ada = call.add("ada")
+    wait_until(lambda: "token" in str(ada.events("state")), "ada to hear of the token")
+
+    assert not ada.events("state", needs_reopening=True)
+
+
 def test_a_pair_goes_on_although_its_host_had_sent_more_than_it_wrote(
     call: Call, network: ImpairedNetwork
 ) -> None:

@@ -103,6 +103,11 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
                 : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
     event_push_.send_farewell(outcome.subject);
   }
+  // The keeper's next receipt shows it.
+  if (keeper::Client* client = replica_.keeper.client();
+      client && caught_up_ && !leader() &&
+      (entry.kind == EntryKind::kKick || (entry.kind == EntryKind::kPromote && about_self)))
+    client->refresh();
   if (entry.kind == EntryKind::kDeleteChat) {
     const Ledger& ledger = replica_.ledger();
     replica_.snapshots.on_meeting_began();

@@ -215,7 +215,7 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   role_.become(Role::Stopped{standing});
   replica_.revision.raise();
   // The next meeting may go on from this folder, and must have all that was applied here.
-  replica_.store.flush();
+  replica_.flush_store();
   replica_.keeper.close();
   if (reopening_) replica_.context.driver.notify(Refused{*reopening_, std::string(why), true});
   requests_.close(why, saw_departure);

@@ -31,12 +31,16 @@ void ControlLog::check_on(MemberId stranger) {
 bool ControlLog::handle(const Contact& from, const News& news) {
   if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
   adopt_term(news.commit.term);
-  // The call was reopened without events that this peer holds.
-  if (news.commit.term == replica_.store.term() &&
-      (replica_.contradicts(news.previous, news.entries) ||
-       replica_.contradicts(news.commit, {}))) {
-    stop(Standing::kRefused, explain(Verdict::kForked), false);
+  if (replica_.contradicts(news)) {
+    // Whichever of the two has the host, the call has gone on without the other's events.
+    if (news.commit.term == replica_.store.term() && news.host_age < kHostIsGoneAfter &&
+        replica_.host.age() > news.host_age + kIdlePatience)
+      stop(Standing::kRefused, explain(Verdict::kForked), false);
     return true;
+  }
+  if (!leader()) {
+    replica_.yield_to(news.commit, news.commit_tag);
+    replica_.yield_to(news.previous, news.previous_tag());
   }
   event_push_.note_commit(from.id, news.commit.position);
   if (from.id == replica_.tree.parent()) event_push_.set_sparing_above(news.sparing);

@@ -17,6 +17,10 @@ void Follower::on_append(const Seat& leader, const Append& append) {
     matched_ = announced_ = reported_stored_ = notice_ = 0;
     early_.clear();
   }
+  const TermTag tag =
+      append.previous.term == term_ ? tag_of(term_, leader.boot) : append.earlier_tag;
+  diverged_ |= !replica_.yield_to(append.previous, tag);
+  if (diverged_) return;
   asked_to_vote_ = append.close;
   replica_.leader.on_heard(from, append.close);
   if (append.begun) replica_.host.on_begun(leader, term_);

@@ -37,7 +37,8 @@ void ControlLog::follow_keeper() {
       return keeper_election_.stand_now();
     case KeeperSeat::Wish::kReopen:
       // Then no member of this meeting has been told of an event that this log lacks.
-      if (fetcher_.backfill() || !leader()->is_confirmed_by_all()) return;
+      if (!solitude_.is_meeting() || fetcher_.backfill() || !leader()->is_confirmed_by_all())
+        return;
       step_down();
       return keeper_election_.stand_now(keeper::Purpose::kReopen);
   }

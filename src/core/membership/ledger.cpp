@@ -265,6 +265,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
 void Ledger::apply_council(const Entry& entry) {
   const CouncilPolicy in_force = applied_ == 1 ? entry.seating.policy : policy();
   summary_.council_position = applied_;
+  summary_.lineage.note(applied_, entry.seating.tag);
   summary_.seating = entry.seating;
   summary_.seating.policy = in_force;
   rules_ = std::max(rules_, entry.rules);
@@ -554,7 +555,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   StoredSnapshot snapshot{
       applied_, Bytes((accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4) *
                           kRoomForEach +
-                      retired_secrets_.size() * sizeof(Secret))};
+                      retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
   Writer out(snapshot.bytes);
   Summary summary = summary_;
   summary.end = {term, applied_};

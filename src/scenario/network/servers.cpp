@@ -79,6 +79,12 @@ void Servers::set_limits(const keeper::Limits& limits) {
   }
 }
 
+keeper::ServerConfig& Servers::keeper_config(size_t server) {
+  std::optional<keeper::ModelServer>& keeper = machines_[server].keeper;
+  LANTERNHALL_REQUIRE(keeper.has_value());
+  return keeper->config();
+}
+
 bool Servers::receive(Time now, Station server, const Address& from, ByteView datagram) {
   if (static_cast<size_t>(server - kFirstRendezvous) >= size()) return false;
   Machine& machine = machines_[server - kFirstRendezvous];

@@ -25,6 +25,7 @@ class Servers {
   void set_up(Time now, size_t server, bool up, DiskFate disk);
   // From each server's next start.
   void set_limits(const keeper::Limits& limits);
+  keeper::ServerConfig& keeper_config(size_t server);
   const ServerStatus& status() const { return status_; }
 
   // False if the server is down.

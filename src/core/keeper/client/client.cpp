@@ -141,13 +141,13 @@ class Client::Parts {
     }
   }
 
-  // One of another era is kept until this client has taken part in the new one, since it may be
-  // what takes the record back from whoever began that.
+  // One that can take the record back from whoever began it again is kept, unless this client hosts
+  // there.
   void keep_receipt(const Report& report) {
     const std::optional<Receipt>& given = report.receipt;
     std::optional<Receipt>& kept = context.receipt;
     if (!given) return;
-    const bool is_newer = !kept || (given->era == kept->era && given->tip >= kept->tip) ||
+    const bool is_newer = !kept || (!report.may_take_back && given->tip >= kept->tip) ||
                           (appender && appender->reign() == given->tip.reign);
     if (!is_newer) return;
     kept = given;

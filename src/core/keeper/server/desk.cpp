@@ -24,9 +24,11 @@ bool Desk::may_take_back(const Visitor& visitor, const Record& record) {
   if (!receipt || !(receipt->host || receipt->moderator) || receipt->era == founding.era) {
     return false;
   }
-  return founding.by != visitor.holder.member &&
-         (!founding.proof ||
-          (receipt->tip > *founding.proof && receipt->bans.may_hold(founding.by)));
+  const MemberId member = visitor.holder.member;
+  if (founding.by == member) return false;
+  // With no proof, it may have been anyone who has the link.
+  if (!founding.proof && !record.access().reads_after(member)) return true;
+  return receipt->tip > founding.proof && receipt->bans.may_hold(founding.by);
 }
 
 bool Desk::has_true_passes(Visitor& visitor) const {
@@ -41,32 +43,36 @@ bool Desk::has_true_passes(Visitor& visitor) const {
   return *visitor.has_true_passes;
 }
 
+Standing Desk::standing_by_list(Visitor& visitor, const AccessList& access) const {
+  const Credentials& shown = visitor.shown;
+  const Role role = access.role_of(visitor.holder.member);
+  if (role == Role::kBanned) return Standing::kBanned;
+  if (!access.key_for(shown)) return Standing::kShutOut;
+  if (role != Role::kStranger) return Standing::kAdmitted;
+  const auto code = shown.code ? std::optional(shown.code->key) : std::nullopt;
+  const Standing at_door = access.standing_at_door(shown.secret.key, code);
+  if (at_door == Standing::kShutOut || !has_true_passes(visitor)) return Standing::kShutOut;
+  // A former guest who has the present secret passes any door, as it does at a host.
+  return access.reads_after(visitor.holder.member) ? Standing::kAdmitted : at_door;
+}
+
 Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
   if (record && record->is_removed()) return Standing::kRemoved;
   if (!record || !record->has_log()) return Standing::kNoRecord;
-  if (may_take_back(visitor, *record)) return Standing::kForgotten;
-  const AccessList& access = record->access();
-  const Credentials& shown = visitor.shown;
-  const Role role = access.role_of(visitor.holder.member);
-  const bool has_key = access.key_for(shown).has_value();
   const bool forgot = record->log().summary.founding.era != context_.era();
-  // It was admitted by a later list than this one.
-  if (forgot && has_key && shown.receipt && shown.receipt->tip > record->tip())
-    return Standing::kForgotten;
-  if (role == Role::kBanned) return Standing::kBanned;
-  if (!has_key) return Standing::kShutOut;
-  if (role == Role::kStranger) {
-    const auto code = shown.code ? std::optional(shown.code->key) : std::nullopt;
-    const Standing at_door = access.standing_at_door(shown.secret.key, code);
-    if (at_door == Standing::kShutOut || !has_true_passes(visitor)) return Standing::kShutOut;
-    // A former guest who has the present secret passes any door, as it does at a host.
-    if (at_door != Standing::kAdmitted && !access.reads_after(visitor.holder.member))
-      return at_door;
+  const Standing listed = standing_by_list(visitor, record->access());
+  if (listed == Standing::kAdmitted) {
+    // A vote to reopen has ended the old history, even if nothing came of it.
+    const bool has_seat =
+        !forgot && record->promises().promised.history == record->tip().reign.history;
+    return has_seat ? Standing::kAdmitted : Standing::kForgotten;
   }
-  // A vote to reopen has ended the old history, even if nothing came of it.
-  const bool has_seat =
-      !forgot && record->promises().promised.history == record->tip().reign.history;
-  return has_seat ? Standing::kAdmitted : Standing::kForgotten;
+  if (may_take_back(visitor, *record)) return Standing::kForgotten;
+  if (!forgot) return listed;
+  const Credentials& shown = visitor.shown;
+  const bool was_admitted_since =
+      record->access().key_for(shown) && shown.receipt && shown.receipt->tip > record->tip();
+  return was_admitted_since ? Standing::kForgotten : Standing::kInDoubt;
 }
 
 Receipt Desk::receipt_for(const Visitor& visitor, const Record& record) const {

@@ -23,6 +23,7 @@ class Desk {
 
  private:
   bool has_true_passes(Visitor& visitor) const;
+  Standing standing_by_list(Visitor& visitor, const AccessList& access) const;
   Receipt receipt_for(const Visitor& visitor, const Record& record) const;
 
   ServerContext& context_;

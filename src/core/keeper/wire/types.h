@@ -80,6 +80,7 @@ enum class Standing : uint8_t {
   kMustWait,   // not listed, and a moderator must admit it
   kBanned,
   kRemoved,    // by the operator
+  kInDoubt,    // kept out by a list that may be out of date, until the call is reopened
   kForgotten,  // it may read, but the keeper may have lost events, so the call must be reopened
   kAdmitted,
 };

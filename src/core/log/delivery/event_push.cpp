@@ -41,6 +41,7 @@ Position EventPush::send(MemberId to, Position after, News news, Priority priori
       std::max(replica_.snapshots.meeting_began(), replica_.ledger().withheld_from(to));
   after = std::max(after, std::min(withheld, news.commit.position));
   news.previous = {replica_.store.term_at(after), after};
+  news.earlier_tag = replica_.store.tag_at(after);
   after = replica_.store.pack(after, news.commit.position, entries);
   news.entries = entries.written();
   news.sparing = sparing();

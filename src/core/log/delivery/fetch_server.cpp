@@ -155,6 +155,7 @@ bool FetchServer::send_next(Job& job) {
     news.previous = {store.term_at(wanted.after), wanted.after};
     reached = store.pack(wanted.after, wanted.through, entries);
   }
+  news.earlier_tag = store.tag_at(news.previous.position);
   news.entries = entries.written();
   news.answer = advance(job, reached, available);
   // On a lossy path, a lone datagram is cheaper to copy than to ask for again.

@@ -43,10 +43,19 @@ struct News {
   // The ids of those who are muted as of `commit`, for a member that cannot get the log that far.
   std::optional<ByteView> muted;
   bool sparing = false;  // a link above is overloaded, so nothing should be sent twice
+  TermTag commit_tag{};
+  TermTag earlier_tag{};  // of `previous`, if that has another term
 
+  TermTag previous_tag() const { return previous.term == commit.term ? commit_tag : earlier_tag; }
   static void fields(auto& self, auto& codec) {
     codec(self.commit, self.host, self.host_run, self.host_term, self.host_age, self.host_root,
-          self.wants_reply, self.answer, self.previous, self.entries, self.muted, self.sparing);
+          self.wants_reply, self.answer, self.previous, self.entries, self.muted);
+    const TermTag hosts_tag = tag_of(self.host_term, BootId{self.host_run});
+    bool has_other_tag = self.commit_tag != hosts_tag;
+    codec.flags(self.sparing, has_other_tag);
+    if constexpr (std::is_same_v<decltype(codec), Decoder&>) self.commit_tag = hosts_tag;
+    if (has_other_tag) codec(self.commit_tag);
+    if (self.previous.term != self.commit.term) codec(self.earlier_tag);
   }
 };
 

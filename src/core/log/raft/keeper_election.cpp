@@ -34,9 +34,19 @@ bool is_at_door(keeper::Standing standing) {
   return standing == keeper::Standing::kLockedOut || standing == keeper::Standing::kMustWait;
 }
 
-bool is_moderator(const Replica& replica) {
-  const Account* own = replica.ledger().account(replica.id());
-  return own && own->member.appointed();
+bool has_lost_call(keeper::Standing standing) {
+  using enum keeper::Standing;
+  return standing == kNoRecord || standing == kInDoubt || standing == kForgotten;
+}
+
+bool is_moderator(const Ledger& ledger, MemberId member) {
+  const Account* account = ledger.account(member);
+  return account && account->member.appointed();
+}
+
+bool is_of_another_branch(const keeper::Snapshot& snapshot, const Replica& replica) {
+  const Position shared = std::min(snapshot.covers.position, replica.settled());
+  return replica.store.differs(shared, Summary::of(snapshot.bytes).lineage.tag_at(shared));
 }
 
 // One short of what is committed, so that a fork shows.
@@ -135,7 +145,13 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
       client && client->view().standing == keeper::Standing::kRemoved)
     return Verdict::kCallRemoved;
   // By value, since a step may change the state.
-  return std::visit([&](auto state) { return step(state, alarm); }, state_);
+  const Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
+  const auto* verdict = std::get_if<Verdict>(&outcome);
+  if (!verdict || *verdict != Verdict::kForked || !replica_.keeper.open().view().may_take_back ||
+      !is_moderator(replica_.whole_ledger(), replica_.id()))
+    return outcome;
+  wait(Obstacle::kForked, kLongestRead);
+  return {};
 }
 
 KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& alarm) {
@@ -145,7 +161,9 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
       client && client->office() != Office::kNone)
     client->resign();
   if (seats_members()) return wait_beside_members(alarm);
-  if (replica_.store.is_kept() && replica_.leader.is_close()) {
+  // A moderator's receipt is its right to reopen the call, and its view says when it must.
+  if (replica_.store.is_kept() &&
+      (replica_.leader.is_close() || is_moderator(replica_.ledger(), replica_.id()))) {
     replica_.keeper.open().stay_connected(true);
   } else if (now < turn && replica_.leader.is_heard() && replica_.attendance.has_joined()) {
     replica_.keeper.close();
@@ -211,8 +229,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     replica_.keeper.close();  // the call is yet to be created, or imported
     wait(Obstacle::kNone, kBetweenVainTries);
   } else {
-    const bool forgot = view.standing == keeper::Standing::kForgotten ||
-                        view.standing == keeper::Standing::kNoRecord;
+    const bool forgot = has_lost_call(view.standing);
     const bool shut_out = view.standing == keeper::Standing::kShutOut;
     client.stay_connected(true);
     client.refresh();
@@ -249,7 +266,7 @@ KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& al
   }
   const std::pair own(replica_.store.seating().history, replica_.settled());
   if (view.standing == keeper::Standing::kAdmitted && !seats_members() &&
-      std::pair(view.history, view.end.position) >= own) {
+      obstacle_ != Obstacle::kForked && std::pair(view.history, view.end.position) >= own) {
     reopening_failure_ = "the rendezvous has lost none of its events";
     wait(Obstacle::kNone, {});
   } else {
@@ -272,9 +289,6 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   const bool knows = view.standing >= keeper::Standing::kForgotten;
   keeper::Reign reign{knows ? view.history : store.history(),
                       std::max(view.newest.term, store.term()) + 1};
-  // The keeper may be on an old disk. Members tell its branch from theirs only if the terms differ.
-  if (purpose == Purpose::kElect && knows && view.host_silence >= kMeetingEndsAfter)
-    reign.term += replica_.context.random.below(kTermsSkipped);
   if (purpose == Purpose::kElect && wanted_term_ != 0)
     reign.term = std::max(view.newest.term + 1, wanted_term_);
   if (purpose == Purpose::kReopen || (purpose == Purpose::kCreate && store.imported())) {
@@ -344,7 +358,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     wait(Obstacle::kNone, {});
   } else if (refusal == Refusal::kHostObjects && standing.purpose == Purpose::kElect &&
              std::ranges::count(shunned_, client.view().host.member) > 0 &&
-             is_moderator(replica_)) {
+             is_moderator(replica_.ledger(), replica_.id())) {
     stand(Purpose::kOverrule, replica_.now() + 2 * kPatience);
   } else if (refusal == Refusal::kHostObjects) {
     // The host gives way to a larger part of the call, so the next ballot says how large this is.
@@ -353,8 +367,10 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     wait(Obstacle::kHostObjects, (may_prevail ? 1 : 2) * kBetweenBallots);
     // This run may have been replaced, which nobody is left to tell it.
     if (refusals > 2) catch_up();
+  } else if (refusal == Refusal::kNeedsToken) {
+    wait(Obstacle::kNeedsToken, kBetweenVainTries);
   } else if (refusal == Refusal::kMustReopen ||
-             (told == keeper::Standing::kNoRecord && !creates())) {
+             (has_lost_call(told) && standing.purpose != Purpose::kCreate)) {
     wait(Obstacle::kMustReopen, kBetweenVainTries);
   } else if (is_at_door(told)) {
     wait(Obstacle::kDoor, kBetweenVainTries);
@@ -377,7 +393,12 @@ void KeeperElection::let_rival_finish() {
 }
 
 void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
-  if (keeper::Client* client = replica_.keeper.client()) client->resign();
+  if (keeper::Client* client = replica_.keeper.client()) {
+    client->resign();
+    // The keeper has lost nothing of the other branch, so nobody is advised to replace that.
+    if (obstacle == Obstacle::kMustReopen && client->view().may_take_back)
+      obstacle = Obstacle::kForked;
+  }
   // It may have been let loose from the call's own keeper.
   if (!reopening_failure_.empty()) replica_.keeper.close();
   state_ = Waiting{};
@@ -476,7 +497,8 @@ bool KeeperElection::skip_what_the_keeper_lacks() {
   LogStore& store = replica_.store;
   const std::optional<keeper::Snapshot>& given = replica_.keeper.reading().snapshot;
   if (!given || replica_.settled() == 0 || given->covers.position <= replica_.settled() ||
-      store.holds({given->covers.term, given->covers.position})) {
+      store.holds({given->covers.term, given->covers.position}) ||
+      is_of_another_branch(*given, replica_)) {
     return true;
   }
   replica_.commit_through(replica_.settled());
@@ -574,6 +596,8 @@ bool KeeperElection::take_reading() {
     adopt(snapshot->covers.term);
     store.truncate(0);
     store.start_from(stored);
+  } else if (snapshot && is_of_another_branch(*snapshot, replica_)) {
+    return false;
   } else if (snapshot && !store.holds({snapshot->covers.term, snapshot->covers.position})) {
     return snapshot->covers.position > replica_.settled();
   }
@@ -608,10 +632,17 @@ std::string KeeperElection::why_waiting() const {
              "folder, and keep the identity";
     case Obstacle::kFull:
       return "the rendezvous has no room to store this call's events. Try later, or use another";
+    case Obstacle::kNeedsToken:
+      return "this call is from an earlier release, and the rendezvous takes it in only with its "
+             "operator's token, which was missing or wrong. Give the token, or wait for a member "
+             "who has it";
     case Obstacle::kForked:
       return std::string(explain(Verdict::kForked)) +
              ". Or `reopen` the call from this folder, in place of the other branch";
     case Obstacle::kNone:
+      if (!client || !replica_.store.is_kept() || creates()) break;
+      if (has_lost_call(client->view().standing)) return std::string(kKeeperForgot);
+      if (!client->in_touch() && client->view().other_keeper) return std::string(kKeeperReplaced);
       break;
   }
   const bool is_silent = replica_.store.is_kept() && client && !client->in_touch();

@@ -85,6 +85,7 @@ class KeeperElection {
     kOtherKeeper,
     kUnreadable,
     kFull,
+    kNeedsToken,
     kForked,
   };
   struct Waiting {};

@@ -43,8 +43,9 @@ bool KeeperSeat::is_responsive() const {
 }
 
 bool KeeperSeat::has_lost_call() const {
-  const keeper::Standing standing = client_.view().standing;
-  return standing == keeper::Standing::kForgotten || standing == keeper::Standing::kNoRecord;
+  const keeper::View& view = client_.view();
+  return view.standing == keeper::Standing::kForgotten ||
+         view.standing == keeper::Standing::kNoRecord || view.may_take_back;
 }
 
 KeeperSeat::Wish KeeperSeat::wish() const {

@@ -67,12 +67,14 @@ struct Append {
   std::optional<Absences> absences;  // for whoever may host next, where there is room
   uint64_t released = 0;    // the receiver's rest, in which the council no longer counts on it
   Duration minority_for{};  // see KnownHost::minority_since(); 0 if the leader is in none
+  TermTag earlier_tag{};    // of `previous`, if that is of an earlier term
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.close, self.majority_age, self.host_root, self.begun,
           self.take_over, self.commit, self.incarnation, self.notice, self.succession,
           self.previous, self.entries, self.regard, self.absences, self.released,
           self.minority_for);
+    if (self.previous.term != self.term) codec(self.earlier_tag);
   }
 };
 

@@ -81,7 +81,8 @@ News Replica::news() const {
           .host_run = host.run(),
           .host_term = host.term(),
           .host_age = now() - host.current_at(),
-          .host_root = host.root()};
+          .host_root = host.root(),
+          .commit_tag = store.tag_at(shareable())};
 }
 
 void Replica::trace_council(TraceKind kind, const Council& council, Position position) {
@@ -99,16 +100,32 @@ std::optional<Position> Replica::take(Position after, ByteView entries) {
 }
 
 bool Replica::take(const LogEnd& entry, ByteView body) {
-  if (store.holds(entry)) return true;
+  if (store.holds(entry) &&
+      (entry.position <= store.base() || is_same_entry(store.body_at(entry.position), body)))
+    return true;
   if (entry.position <= settled()) return false;
   store.truncate(entry.position - 1);
   store.append(entry.term, body);
   return true;
 }
 
-bool Replica::contradicts(const LogEnd& previous, ByteView entries) const {
-  LogEnd entry = previous;
-  for (Reader in(entries); entry.position <= settled(); in.blob()) {
+bool Replica::yield_to(const LogEnd& entry, TermTag tag) {
+  if (!store.holds(entry) || !store.differs(entry.position, tag)) return true;
+  if (entry.position <= settled()) return false;
+  store.truncate(entry.position - 1);
+  return true;
+}
+
+bool Replica::contradicts(const News& news) const {
+  const auto differs = [this](Position position, TermTag tag) {
+    return position <= settled() && store.differs(position, tag);
+  };
+  if (differs(news.previous.position, news.previous_tag()) ||
+      differs(news.commit.position, news.commit_tag) ||
+      (news.commit.position <= settled() && !store.holds(news.commit)))
+    return true;
+  LogEnd entry = news.previous;
+  for (Reader in(news.entries); entry.position <= settled(); in.blob()) {
     if (entry.term != 0 && !store.holds(entry)) return true;
     if (in.remaining() == 0) break;
     entry = {in.varint(), entry.position + 1};
@@ -129,6 +146,16 @@ bool Replica::restore(const StoredSnapshot& snapshot) {
   return true;
 }
 
+void Replica::note_kept() {
+  if (const keeper::Client* client = keeper.client(); client || store.is_kept())
+    store.set_kept(commit_, client ? client->receipt() : store.receipt());
+}
+
+void Replica::flush_store() {
+  note_kept();
+  store.flush();
+}
+
 void Replica::poll_store(Alarm& alarm) {
   context.holds_log = store.last() > 0;
   if (leader.is_heard()) whole_ledger_.reset();
@@ -138,8 +165,7 @@ void Replica::poll_store(Alarm& alarm) {
     // A new folder is named with its first write, so that a seat need not wait for another.
     take_tenancy();
   }
-  if (const keeper::Client* client = keeper.client(); client || store.is_kept())
-    store.set_kept(commit_, client ? client->receipt() : store.receipt());
+  note_kept();
   if (attendance.is_leaving()) store.hurry();
   store.poll(alarm);
 }

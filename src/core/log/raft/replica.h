@@ -71,8 +71,11 @@ class Replica {
   std::optional<Position> take(Position after, ByteView entries);
   // The same for one entry. False if it contradicts what is committed.
   bool take(const LogEnd& entry, ByteView body);
-  // Whether packed entries, or the one that they follow, differ from what is committed.
-  bool contradicts(const LogEnd& previous, ByteView entries) const;
+  // Whether the sender's log differs from what is committed here.
+  bool contradicts(const News& news) const;
+  // For a log that outranks this one, and has that tag there. Drops the entries that their terms
+  // alone would not show to differ. False if they are committed.
+  bool yield_to(const LogEnd& entry, TermTag tag);
   void commit_through(Position position) { commit_ = std::max(commit_, position); }
   // The entry must be the next one, and committed.
   Outcome apply(const Entry& entry);
@@ -80,6 +83,7 @@ class Replica {
   bool restore(const StoredSnapshot& snapshot);
   void take_tenancy() { store.set_tenants(store.tenants().with(seat().boot)); }
   void poll_store(Alarm& alarm);
+  void flush_store();
 
   // Readings of this peer's clock for others to echo. Never 0.
   Duration stamp() const { return now() - started + 1us; }
@@ -101,6 +105,7 @@ class Replica {
 
  private:
   void build_whole_ledger();
+  void note_kept();
 
   Ledger ledger_{transport};
   Position commit_ = 0;

@@ -179,6 +179,7 @@ void Replication::append(Entry entry) {
   LogStore& store = replica_.store;
   if (entry.kind == EntryKind::kCouncil) {
     entry.rules = Rules::kLatest;
+    entry.seating.tag = tag_of(term_, replica_.seat().boot);
   } else {
     entry.time_ms = replica_.wall_clock() / 1ms;
   }
@@ -419,6 +420,7 @@ Position Replication::send_entries(const Progress& member, Position after, Posit
   const Position position = store.pack(after, through, entries);
   Append append = heading_for(member);
   append.previous = {store.term_at(after), after};
+  append.earlier_tag = store.tag_at(after);
   append.entries = entries.written();
   const bool is_short = entries.size() < kShortEntries;
   if (member.close && is_short) append.absences = absences();

@@ -20,9 +20,11 @@ struct Summary {
   LogEnd end;
   Position council_position = 0;
   Seating seating;
+  Lineage lineage;
 
   static void fields(auto& self, auto& codec) {
     codec(self.end, self.council_position, self.seating);
+    if (self.seating.tag != TermTag::kUnknown) codec(self.lineage);
   }
   static Summary of(ByteView snapshot) {
     Reader in(snapshot);
@@ -210,6 +212,11 @@ Bytes encode(const Entry& entry);
 std::optional<Entry> decode(ByteView bytes);
 // For bytes that decode() has accepted before.
 Entry decode_trusted(ByteView bytes);
+// Either may lack its text, which comes last.
+inline bool is_same_entry(ByteView one, ByteView other) {
+  const size_t shared = std::min(one.size(), other.size());
+  return std::ranges::equal(one.first(shared), other.first(shared));
+}
 // What an order's signature covers.
 Bytes signed_part(Entry order);
 

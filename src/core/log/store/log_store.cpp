@@ -172,7 +172,9 @@ void LogStore::truncate(Position keep) {
   records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
   if (writing_) writing_->through = std::min(writing_->through, keep);
-  if (council_position_ > keep) adopt_council(last_council_through(keep));
+  if (council_position_ <= keep) return;
+  lineage_.truncate(keep);
+  adopt_council(last_council_through(keep));
 }
 
 // base() if the snapshot covers it.
@@ -191,6 +193,8 @@ void LogStore::adopt_council(Position position) {
   const bool covered = position == base();
   seating_ = covered ? base_.seating : entry_at(position).seating;
   council_position_ = covered ? base_.council_position : position;
+  if (covered) lineage_ = base_.lineage;
+  lineage_.note(position, seating_.tag);
 }
 
 void LogStore::forget_through(const Summary& summary) {

@@ -45,6 +45,11 @@ class LogStore {
   LogEnd end() const { return {term_at(last()), last()}; }
   // 0 before base().
   Term term_at(Position position) const;
+  TermTag tag_at(Position position) const { return lineage_.tag_at(position); }
+  // Whether this log has another entry there than one which has that tag there.
+  bool differs(Position position, TermTag tag) const {
+    return position <= last() && lineage_.differs(position, tag);
+  }
   // Before base(), whether it may be so.
   bool holds(const LogEnd& entry) const;
   ByteView body_at(Position position) const { return record_at(position).body; }
@@ -147,6 +152,7 @@ class LogStore {
   std::optional<StoredSnapshot> snapshot_;  // until it is written
   std::vector<Bytes> older_;                // the same; newest first
   Seating seating_;
+  Lineage lineage_;
   Position council_position_ = 0;
   Position kept_ = 0;
   Bytes receipt_;

@@ -5,6 +5,7 @@
 #include "core/base/codec.h"
 #include "core/base/log_ids.h"
 #include "core/boundary/council_policy.h"
+#include "core/log/store/lineage.h"
 
 namespace lanternhall::control {
 
@@ -34,6 +35,8 @@ inline Council with(Council council, const Seat& seat) {
 inline constexpr int kLowBitsInHistory = 20;
 inline uint64_t start_of(HistoryId history) { return history >> kLowBitsInHistory; }
 
+enum class Permit : uint64_t {};
+
 // Who must store an entry, and elects the host. A term's first entry says so, as does each change.
 struct Seating {
   Council council;
@@ -49,6 +52,13 @@ struct Seating {
   Seat third;
   // Releases up to 0.4 stored only the council and this: the third's member, or nobody.
   MemberId imported_third = kKeeperId;
+  // Releases up to 0.5.0 stored none of the rest.
+  TermTag tag{};
+  // The last entry that was known to be committed when `history` began. Those that its reopener
+  // held beyond that may have other events' indexes, and so belong to it.
+  Position history_follows = 0;
+  // With which the call was created, so that reopening it needs no token. See keeper::permit_for().
+  std::optional<Permit> permit;
 
   bool is_imported() const { return imported_third != kKeeperId; }
   bool seats_keeper() const { return council.contains(kKeepersSeat); }
@@ -73,7 +83,10 @@ struct Seating {
     codec(self.council, self.imported_third);
     if (self.is_imported())
       return codec.require(self.imported_third == kNobody || self.council.size() == 2);
-    codec(self.is_joint, self.history, self.keeper, self.policy);
+    bool is_tagged = self.tag != TermTag::kUnknown;
+    codec.flags(self.is_joint, is_tagged);
+    codec(self.history, self.keeper, self.policy);
+    if (is_tagged) codec(self.tag, self.history_follows, self.permit);
     if (self.council.size() == 2) codec(self.third);
     codec.require(self.policy <= CouncilPolicy::kServers);
   }

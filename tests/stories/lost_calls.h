@@ -1,0 +1,59 @@
+#pragma once
+
+#include <gtest/gtest-spi.h>
+
+#include "stories/kept_calls.h"
+
+// For stories in which a lone server loses a call.
+namespace lanternhall::story {
+
+inline Setting with_a_lone_server(CouncilPolicy council = CouncilPolicy::kServers) {
+  return {.video_kbps = 0, .council = council, .servers = 1};
+}
+
+enum class Loss : uint8_t { kLogs, kLogsAndKey, kRestored, kRolledBack };
+
+inline void suffer(Story& call, Loss loss) {
+  call.set_server_up(0, false, loss >= Loss::kRestored ? DiskFate::kOld : DiskFate::kEmpty);
+  if (loss == Loss::kLogsAndKey) ++call.keeper_config().secret[0];
+  call.keeper_config().restore = loss == Loss::kRestored;
+  call.set_server_up(0, true);
+  call.keeper_config().restore = false;
+}
+
+inline void leave_in_turn(Story& call, const Names& names) {
+  for (const std::string& name : names) {
+    call.leave(name);
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up(name); })) << name;
+  }
+}
+
+inline bool is_told_to_reopen(const Story& call, const std::string& who) {
+  return call.diary(who).all<StateChanged>().back().needs_reopening;
+}
+
+inline void reopen_when_told(Story& call, const std::string& who) {
+  EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, who); }, 20s)) << who;
+  EXPECT_EQ(call.await(call.submit(who, {.kind = RequestKind::kReopen}), 15s), Answer::kAcked);
+}
+
+// The checker knows one history, so it is right to object when a branch uses indexes again. This
+// sets aside what it finds during `play`. Whatever the story itself expects still counts.
+inline void play_unchecked(const Setting& setting, const std::function<void(Story&)>& play) {
+  testing::TestPartResultArray results;
+  {
+    const testing::ScopedFakeTestPartResultReporter set_aside(&results);
+    Story call(setting);
+    play(call);
+  }
+  for (int index = 0; index < results.size(); ++index) {
+    const testing::TestPartResult& result = results.GetTestPartResult(index);
+    const auto is_named = [&](std::string_view violation) {
+      return std::string_view(result.message()).starts_with("Failed\n" + std::string(violation));
+    };
+    if (std::ranges::none_of(check::kViolationNames, is_named))
+      ADD_FAILURE_AT(result.file_name(), result.line_number()) << result.message();
+  }
+}
+
+}  // namespace lanternhall::story
