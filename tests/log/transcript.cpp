@@ -11,6 +11,7 @@ namespace {
 using namespace control;
 
 struct Printer {
+  void flags(const auto&... values) { (*this)(values...); }
   void operator()(const auto&... values) { ((out << ' ', put(values)), ...); }
 
   void put(Duration value) { out << to_ms(value) << "ms"; }

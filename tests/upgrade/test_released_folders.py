@@ -4,6 +4,7 @@ Each archive has a folder for each story of record_calls.py. Their invites name 
 so these tests need a network of their own.
 """
 
+import shutil
 import sqlite3
 import time
 import zlib
@@ -74,6 +75,17 @@ def test_a_missing_token_is_not_taken_for_a_lost_disk(call: Call, network: Impai
     wait_until(lambda: "token" in str(ada.events("state")), "ada to hear of the token")
 
     assert not ada.events("state", needs_reopening=True)
+
+
+def test_a_line_that_was_deleted_since_is_no_fork(call: Call, network: ImpairedNetwork) -> None:
+    notes = unpack("4cbda33", "alone", call)
+    before = shutil.copytree(call.folder / "ada", call.folder / "before")
+    (ada,) = resume(call, notes)
+    ada.request("set_council", council="servers").acked()
+    ada.request("delete_chat").acked()
+    chat_and_leave(ada, 1)
+
+    call.add("ada", state_dir=before).chat().acked()
 
 
 def test_a_pair_goes_on_although_its_host_had_sent_more_than_it_wrote(

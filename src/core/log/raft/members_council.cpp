@@ -138,7 +138,7 @@ bool KeeperElection::would_lose_events() const {
   for (const keeper::Entry& entry : reading.entries) {
     const bool differs = position >= store.base() && position < store.last() &&
                          (store.term_at(position + 1) != entry.term ||
-                          !std::ranges::equal(store.body_at(position + 1), entry.body));
+                          !is_same_entry(store.body_at(position + 1), entry.body));
     if (differs) break;
     ++position;
   }
