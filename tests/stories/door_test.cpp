@@ -45,6 +45,36 @@ class Door : public ChairedCall {
 
 INSTANTIATE_TEST_SUITE_P(Under, Door, kBothCouncils, name_of_council);
 
+TEST_P(Door, ALongOutageCostsNoVisitorItsPlaceOrItsAdmission) {
+  set_door("lobby");
+  wait("flo");
+  wait("gus");
+  call.set_rendezvous_up(false);
+  call.count_as_cut_off("flo", true);
+  call.run_for(7s);
+  const Ticket early = call.order("ada", kAdmit, "flo");
+  call.run_for(35s);
+  const Ticket late = call.order("ada", kAdmit, "gus");
+  call.set_rendezvous_up(true);
+  call.count_as_cut_off("flo", false);
+  EXPECT_EQ(call.await(early), Answer::kAcked);
+  EXPECT_EQ(call.await(late), Answer::kAcked);
+  for (const char* name : {"flo", "gus"})
+    EXPECT_TRUE(comes_to(name, PeerState::kConnected)) << name;
+}
+
+TEST_P(Door, ALockKeepsNobodyOutWhoWasAdmittedBeforeIt) {
+  set_door("lobby");
+  const Names visitors{"flo", "gus", "hal", "ida"};
+  for (const std::string& name : visitors) wait(name);
+  call.run_for(5s);
+  call.impair(visitors, {.loss = {1}}, 1s);
+  for (const std::string& name : visitors) ask("ada", kAdmit, name);
+  ask("ada", kDoor, "locked");
+  for (const std::string& name : visitors)
+    EXPECT_TRUE(comes_to(name, PeerState::kConnected)) << name;
+}
+
 TEST_P(Door, StrangersWaitInOrderWithNothingUntilEachIsAnswered) {
   set_door("lobby");
   wait("flo", {.nat = NatKind::kCone});

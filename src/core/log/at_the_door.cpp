@@ -65,7 +65,9 @@ void ControlLog::follow_keepers_door() {
   } else if (standing == keeper::Standing::kShutOut && keeper_knew_invite_) {
     stop(Standing::kRefused, explain(Verdict::kReplacedInvite), false);
   } else if (standing == keeper::Standing::kLockedOut) {
-    if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter)
+    // Only members know whether one who waited was admitted before the lock.
+    if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter &&
+        !guests_.has_waited_within(kJoinTakesUpTo))
       on_rejected({Rejection::Why::kLocked});
   }
 }

@@ -12,8 +12,9 @@ constexpr Duration kBurstOfArrivals = kBetweenArrivals * static_cast<int>(kLobby
 }  // namespace
 
 bool WaitingList::is_being_logged(MemberId member) const {
-  return replica_.any_uncommitted(
-      [member](const Entry& entry) { return entry.author.member == member; });
+  return replica_.any_uncommitted([member](const Entry& entry) {
+    return entry.author.member == member || entry.targets.contains(member);
+  });
 }
 
 void WaitingList::on_visit(const Seat& run, const Visit& visit) {
@@ -36,6 +37,8 @@ void WaitingList::on_visit(const Seat& run, const Visit& visit) {
 }
 
 void WaitingList::drop_the_silent() {
+  // Knocks come only through the servers.
+  if (!replication_.keeper().in_touch()) heard_at_.clear();
   const Lobby& lobby = replica_.ledger().lobby();
   std::erase_if(heard_at_, [&](const auto& each) { return !lobby.waiting(each.first); });
   for (const Visitor& visitor : lobby.visitors()) {
