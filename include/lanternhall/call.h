@@ -146,6 +146,7 @@ struct CallEvent {
   // These two are for events of the log.
   uint64_t time_ms = 0;         // Unix time by the host's clock, or 0 if that was before 0.5.0
   bool begins_meeting = false;  // it is its meeting's first
+  bool after_meeting = false;   // a kLeave or kUnmute that was logged once its meeting was over
 };
 
 // A talker's picture, a screen or this member's own camera, which has stopped for want of room.

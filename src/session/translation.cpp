@@ -54,6 +54,7 @@ struct Translator {
     outer.since_switched_on = session.is_mute_since_switched_on(event);
     outer.time_ms = event.time_ms;
     outer.begins_meeting = event.begins_meeting;
+    outer.after_meeting = event.after_meeting;
     return outer;
   }
   CallEvent operator()(const MeetingState& /*event*/) const { return {Type::kMeeting}; }

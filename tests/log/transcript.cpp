@@ -38,6 +38,7 @@ struct Printer {
   void put(const std::optional<Absences>& absences) {
     for (const Absence& run : absences.value_or(Absences{})) out << "absent:" << run.incarnation;
   }
+  void put(const Rejoin& rejoin) { Rejoin::fields(rejoin, *this); }
   void put(const Tenants& /*runs*/) {}
   void require(bool /*holds*/) {}
   void put(auto value) { out << static_cast<uint64_t>(value); }

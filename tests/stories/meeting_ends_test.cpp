@@ -94,6 +94,61 @@ TEST(MeetingGoesOn, AmongMembersWhoseServersAreDown) {
   EXPECT_THAT(call.chats("di"), ElementsAre("earlier", "later"));
 }
 
+class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {
+ protected:
+  MeetingInAnOutage() {
+    call.join_all({"ada", "bo", "cy"});
+    say(call, "ada", "earlier");
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kMute, "cy")), Answer::kAcked);
+  }
+  void expect_one_meeting() {
+    say(call, "bo", "later", 20s);
+    call.join("di");
+    EXPECT_THAT(call.chats("di"), ElementsAre("earlier", "later"));
+    for (const Applied& event : call.diary("bo").all<Applied>())
+      EXPECT_NE(event.kind, EventKind::kUnmute);
+  }
+
+  Story call{{.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = GetParam()}};
+};
+
+TEST_P(MeetingInAnOutage, GoesOnThoughANewcomerReachesTheServersFirst) {
+  call.partition({"ada", "bo", "cy"}, 38s);
+  call.run_for(10s);
+  call.arrive("early");
+  call.partition({"early"}, 25s);
+  call.run_for(28s);
+  expect_one_meeting();
+  ASSERT_TRUE(call.settle());
+  EXPECT_THAT(call.chats("early"), ElementsAre("earlier", "later"));
+}
+
+TEST_P(MeetingInAnOutage, GoesOnThoughItsHostNapsAndReachesTheServersFirst) {
+  call.partition({"bo", "cy"}, 38s);
+  call.pause("ada", 35s);
+  call.run_for(38s);
+  expect_one_meeting();
+}
+
+INSTANTIATE_TEST_SUITE_P(, MeetingInAnOutage, testing::Values(1U, 3U));
+
+TEST(MeetingGoesOn, ForALatecomerWhoWaitedWithTheOthersForTheVoters) {
+  Story call(seated_members({.video_kbps = 0, .servers = 1}));
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(4s);
+  say(call, "ada", "earlier");
+  call.run_for(3s);
+  Names gone = call.voters();
+  std::erase(gone, "ada");
+  for (const std::string& name : gone) call.kill(name);
+  call.arrive("late");
+  call.run_for(40s);
+  for (const std::string& name : gone) call.restart(name);
+  say(call, "ada", "later", 30s);
+  ASSERT_TRUE(call.settle());
+  EXPECT_THAT(call.chats("late"), ElementsAre("earlier", "later"));
+}
+
 class MeetingOfVoters : public testing::TestWithParam<size_t> {
  protected:
   MeetingOfVoters() {

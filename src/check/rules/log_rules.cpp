@@ -107,9 +107,7 @@ void LogRules::on_applied(Seat seat, const Applied& applied) {
   check_sequence(seat, applied.index);
   const auto [first, is_first] = log_.try_emplace(applied.index, entry);
   if (is_first) {
-    if (applied.begins_meeting || entry.kind == EventKind::kEnd)
-      meeting_ended_at_ = std::max(meeting_ended_at_, applied.index);
-    record_first(seat, applied.index, entry);
+    record_first(seat, applied.index, entry, applied.after_meeting);
   } else if (first->second != entry) {
     call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
                    describe(entry), applied.index, describe(first->second));
@@ -150,7 +148,7 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
   state.highest_index = std::max(index, state.highest_index.value_or(0));
 }
 
-void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
+void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool after_meeting) {
   const Seat author = call_.seat_named(entry.from);
   if (entry.kind == EventKind::kJoin && author != kNoSeat) {
     seats_[author].join_index = index;
@@ -162,13 +160,7 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
     return;
   }
   const Seat target = entry.target.empty() ? kNoSeat : call_.seat_named(entry.target);
-  if (entry.kind == EventKind::kMute && target != kNoSeat && target != author)
-    seats_[target].muted_at = index;
-  // Nobody asks for a mute to end with its meeting.
-  if (entry.kind == EventKind::kUnmute && target != kNoSeat &&
-      std::exchange(seats_[target].muted_at, UINT64_MAX) < meeting_ended_at_ && target == author) {
-    return;
-  }
+  if (target != kNoSeat && follow_mute(target, entry, after_meeting)) return;
   // A machine that was lost may never have told of its peers' last requests.
   if (author != kNoSeat && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
@@ -177,6 +169,17 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
                    "has {} applied {} times, last at index {}, for {} requests", describe(entry),
                    balance.applied, index, balance.requested);
   }
+}
+
+// Nobody asks for a mute to end with its meeting, or to stand again if that had only been split.
+bool LogRules::follow_mute(Seat target, const Entry& entry, bool after_meeting) {
+  Mute& mute = seats_[target].mute;
+  const bool is_own = entry.from == entry.target;
+  if (entry.kind == EventKind::kMute)
+    return std::exchange(mute, Mute::kStands) == Mute::kEndedWithMeeting && is_own;
+  if (entry.kind != EventKind::kUnmute) return false;
+  mute = mute == Mute::kStands && is_own && after_meeting ? Mute::kEndedWithMeeting : Mute::kNone;
+  return mute == Mute::kEndedWithMeeting;
 }
 
 void LogRules::obey(Seat seat, const Entry& entry) {

@@ -61,12 +61,13 @@ class LogRules {
     uint32_t requested = 0;  // and not refused
     uint32_t applied = 0;
   };
+  enum class Mute : uint8_t { kNone, kStands, kEndedWithMeeting };
   struct SeatState {
     std::optional<uint64_t> last_index;     // in this run
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
     std::optional<uint64_t> join_index;
     uint64_t first_join_index = UINT64_MAX;
-    uint64_t muted_at = UINT64_MAX;  // the index of a mute by another that still stands
+    Mute mute = Mute::kNone;
     Time first_applied_at = kNever;  // since its disk was last emptied
     Time stopped_at;
     bool stopped_as_voter = false;
@@ -77,7 +78,9 @@ class LogRules {
 
   bool has_lost_two_disks(const Acknowledged& acked) const;
   void check_sequence(Seat seat, uint64_t index);
-  void record_first(Seat seat, uint64_t index, const Entry& entry);
+  void record_first(Seat seat, uint64_t index, const Entry& entry, bool after_meeting);
+  // True if the event needs no request.
+  bool follow_mute(Seat target, const Entry& entry, bool after_meeting);
   void obey(Seat seat, const Entry& entry);
   void report_lost(Seat seat, uint64_t index, std::string_view instead);
   static std::string describe(const Entry& entry);
@@ -88,8 +91,7 @@ class LogRules {
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
   uint64_t deleted_through_ = 0;
-  uint64_t meeting_ended_at_ = 0;  // an index
-  uint64_t lost_through_ = 0;      // by the keeper
+  uint64_t lost_through_ = 0;  // by the keeper
 };
 
 }  // namespace lanternhall::check

@@ -97,7 +97,8 @@ struct Applied {
   MemberId subject = kNobody;  // an order's target, under whatever name
   uint64_t time_ms = 0;        // Unix time by the host's clock. Releases before 0.5 logged none
   bool begins_meeting = false;
-  bool was_foretold = false;  // a mute of this peer, of which UnsavedMutes has told
+  bool was_foretold = false;   // a mute of this peer, of which UnsavedMutes has told
+  bool after_meeting = false;  // a leave or the end of a mute, logged once its meeting was over
 };
 
 // A line of chat that cannot be stored just now. It is told of once as it arrives, and once more
@@ -142,6 +143,9 @@ struct MicrophoneMuted {
   uint64_t index = 0;  // 0 while the order is not yet saved
   std::string by;
   bool came_ahead = false;  // it was told of then, and only its index is news
+
+  // No moderator asks: the meeting has ended without this member. Camera and screen go off too.
+  bool is_by_end_of_meeting() const { return by.empty(); }
 };
 
 struct Acked {

@@ -22,9 +22,21 @@ bool ControlLog::restore(const StoredSnapshot& snapshot) {
 }
 
 // What a newcomer or a restarted peer goes through on its way is not the call as it is now.
+bool ControlLog::shows_roster() const {
+  return is_current() || (role_.has_led() && replica_.ledger().account(replica_.id()));
+}
+
 const Roster& ControlLog::roster() const {
   static const Roster kNobodyYet;
-  return is_current() || role_.has_led() ? replica_.ledger().roster() : kNobodyYet;
+  return shows_roster() ? replica_.ledger().roster() : kNobodyYet;
+}
+
+// A newcomer may have to apply the end of an earlier meeting, but is not shown who was there.
+Position ControlLog::hidden_through() {
+  if (replica_.ledger().account(replica_.id())) return 0;
+  const Ledger& whole = replica_.whole_ledger();
+  if (const Account* own = whole.account(replica_.id())) return own->reads_after;
+  return whole.in_session() ? whole.meeting_began() : whole.applied();
 }
 
 // A snapshot may have taken the ledger past entries about this very run.
@@ -39,6 +51,7 @@ void ControlLog::follow_snapshot() {
   } else {
     caught_up_ = true;
     replica_.attendance.on_joined(own->incarnation);
+    follow_end_of_meeting();
   }
 }
 
@@ -58,6 +71,7 @@ void ControlLog::apply_committed() {
   // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
   const Position through = replica_.store.secure(replica_.commit(), alarm_);
   if (ledger.applied() < through) report_history();
+  const Position hidden = ledger.applied() < through ? hidden_through() : 0;
   std::optional<Forgotten> blanks;
   const auto tell_of_blanks = [&] {
     if (blanks) replica_.context.driver.notify(*blanks);
@@ -72,20 +86,25 @@ void ControlLog::apply_committed() {
     Outcome outcome = replica_.apply(entry);
     if (outcome.event) outcome.event->was_foretold = held_orders_.has_told_of(entry);
     if (entry.kind == EntryKind::kCouncil) report_history();
-    if (!entry.is_blank) tell_of_blanks();
-    if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
+    const bool is_hidden = ledger.applied() <= hidden;
+    has_shown_events_ |= outcome.event && !is_hidden;
+    if (!entry.is_blank && !is_hidden) tell_of_blanks();
+    if (ledger.in_session() && ledger.meeting_began() == ledger.applied())
+      replica_.snapshots.on_meeting_began();
     if (unmutes) note_unmuted(silenced, was_held);
     unsaved_lines_.on_applied(entry, outcome.verdict);
-    if (outcome.event && entry.is_blank) {
-      blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
-    } else if (outcome.event) {
+    if (outcome.event && !entry.is_blank && !is_hidden) {
       replica_.context.driver.notify(*outcome.event);
+    } else if (outcome.event && has_shown_events_) {
+      blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
     }
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
     requests_.on_applied(entry, outcome);
+    follow_end_of_meeting();
+    leave_if_signed_off();
     replica_.snapshots.on_applied();
   }
   tell_of_blanks();
@@ -111,15 +130,22 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   if (entry.kind == EntryKind::kDeleteChat) {
     const Ledger& ledger = replica_.ledger();
     replica_.snapshots.on_meeting_began();
-    replica_.context.driver.notify(
-        ChatDeleted{ledger.last_index(), ledger.account(entry.author.member)->member.name});
+    if (has_shown_events_) {
+      replica_.context.driver.notify(
+          ChatDeleted{ledger.last_index(), ledger.account(entry.author.member)->member.name});
+    }
   }
   if (outcome.event && mutes_own_microphone(entry, outcome)) {
     const bool came_ahead = unsaved_orders_.has_muted_microphone(entry.author, entry.number);
     replica_.context.driver.notify(
         MicrophoneMuted{outcome.event->index, outcome.event->from, came_ahead});
   }
-  if (entry.kind == EntryKind::kEnd && caught_up_) begin_leaving();
+  if (entry.kind == EntryKind::kEnd && is_current()) {
+    begin_leaving();
+    requests_.refuse_queued(explain(Verdict::kMeetingOver));
+  }
+  if (entry.kind == EntryKind::kExpire && outcome.event->after_meeting)
+    replica_.snapshots.on_signed_off(outcome.subject);
   if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {

@@ -245,7 +245,13 @@ void ControlLog::run_roles() {
   }
   alarm_.clear();
   // Before any heartbeat, which would make the keeper take the last meeting to be going on.
-  if (solitude_.outlasts_meeting() && leader()) leader()->replication().begin_meeting(alarm_);
+  if (solitude_.outlasts_meeting()) {
+    if (leader()) {
+      step_down();
+      replica_.keeper.close();
+    }
+    on_left_over();
+  }
   poll_departure();
   Alarm unused;
   replica_.keeper.poll(unused);
@@ -321,7 +327,7 @@ void ControlLog::report_changes() {
   };
   if (reported_term_ != replica_.host.term() && knows_name_of_host() && !awaits_earlier_host())
     report_host(replica_.host.id(), replica_.host.term());
-  if ((is_current() || role_.has_led()) &&
+  if (shows_roster() &&
       std::exchange(reported_revision_, replica_.revision.number()) != replica_.revision.number()) {
     if (caught_up_) report_invite();
     if (caught_up_) report_moderators();

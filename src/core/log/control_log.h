@@ -118,6 +118,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool hosting() const { return replica_.host.is_self(); }
   // The ledger shows the call as it is now, with this member in it.
   bool is_current() const { return caught_up_ || reentry_.is_granted(); }
+  bool shows_roster() const;
   Time unmuted_at() const;
   Unmute last_unmute(MemberId member) const;
   template <class Body>
@@ -149,6 +150,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   void on_told_to_wait();
   void follow_keepers_door();
   void answer_knock(const Contact& from, const control::Knock& knock);
+  void follow_end_of_meeting();
+  void on_left_over();
   void on_join_applied(const control::Seat& run);
   void on_newer_run(MemberId teller, const control::TurnedAway& news);
 
@@ -183,12 +186,14 @@ class ControlLog final : public HostRole, public HostTrouble {
   void poll_departure();
   // Ends a leave whose time is up. The others log it without this peer.
   void leave_now();
+  void leave_if_signed_off();
   bool is_signing_off() const;
   void spread_unsaved();
   void offer_requests();
   void offer(const control::Submit& submit);
   void deliver();
   bool restore(const StoredSnapshot& snapshot);
+  control::Position hidden_through();
   void apply_committed();
   void follow_snapshot();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
@@ -237,6 +242,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   Alarm alarm_;
   Intent seen_intent_ = Intent::kStaying;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
+  bool has_shown_events_ = false;
   bool may_vote_ = false;
   bool keeper_knew_invite_ = false;  // so if it no longer does, it is not just behind
   bool told_of_expiry_ = false;

@@ -57,6 +57,15 @@ void ControlLog::leave_now() {
   stop(Standing::kLeft, explain(Verdict::kLeft), false);
 }
 
+// It does not join the next meeting only to leave it.
+void ControlLog::leave_if_signed_off() {
+  const Ledger& ledger = replica_.ledger();
+  if (replica_.attendance.is_leaving() && ledger.is_left_over(replica_.seat()) &&
+      !ledger.present(replica_.seat()) && !replica_.has_seat(replica_.id())) {
+    stop(Standing::kLeft, explain(Verdict::kMeetingOver), true);
+  }
+}
+
 bool ControlLog::released() const {
   const Attendance& attendance = replica_.attendance;
   if (attendance.resting_since() == kNever) return false;
@@ -81,6 +90,7 @@ void ControlLog::poll_departure() {
     now < leave_extension_.until() ? departure.reach(OwnDeparture::Stage::kExtended, now)
                                    : leave_now();
   }
+  leave_if_signed_off();
   if (stopped()) return;
   if (std::exchange(seen_intent_, intent()) != intent()) {
     replica_.revision.raise();

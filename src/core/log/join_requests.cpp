@@ -15,6 +15,8 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
   if (!leader()) joiner_.direct(from);
   answer_knock(from, knock);
   if (!leader() && trust_in(from.id) == Trust::kStranger) check_on(from.id);
+  // It is let in only once the log has told it so.
+  if (replica_.ledger().is_left_over({from.id, from.boot})) check_on(from.id);
   return true;
 }
 
@@ -38,7 +40,12 @@ void ControlLog::answer_knock(const Contact& from, const Knock& knock) {
 
 // A leader may have restarted or been dropped, and gets in by the same rules as anyone.
 void ControlLog::knock_at_own_door() {
-  if (replica_.ledger().present(replica_.seat())) return;
+  const Attendance& attendance = replica_.attendance;
+  if (replica_.ledger().present(replica_.seat()) && replica_.ledger().in_session()) return;
+  // A run that has joined must first learn whether it was sent home.
+  if (!attendance.is_leaving() &&
+      (!attendance.has_joined() || leader()->replication().established()))
+    leader()->begin_meeting();
   const Contact& self = replica_.transport.self();
   const Knock knock = joiner_.knock();
   if (const std::optional<TurnedAway> answer = leader()->on_knock(self, knock))
@@ -100,6 +107,31 @@ void ControlLog::on_newer_run(MemberId teller, const TurnedAway& news) {
   const std::string_view why = explain(Verdict::kStaleIncarnation);
   if (news.last_request) requests_.refuse_after(*news.last_request, why);
   stop(Standing::kRefused, why, false);
+}
+
+void ControlLog::follow_end_of_meeting() {
+  const std::optional<Rejoin>& rejoin = joiner_.rejoin();
+  if (!replica_.ledger().is_left_over(replica_.seat())) {
+    if (rejoin) joiner_.set_rejoin({});
+  } else if (!rejoin || rejoin->ended != replica_.ledger().meeting_ended()) {
+    on_left_over();
+  }
+}
+
+// Nothing of this run's goes into another meeting by itself, unless its own has only been split.
+void ControlLog::on_left_over() {
+  const Ledger& ledger = replica_.ledger();
+  if (stopped() || replica_.attendance.is_leaving() || !ledger.is_left_over(replica_.seat()))
+    return;
+  Rejoin rejoin = joiner_.rejoin().value_or(
+      Rejoin{.stayed = true, .lines = ledger.account(replica_.id())->lines});
+  rejoin.ended = ledger.meeting_ended();
+  rejoin.stayed &= solitude_.is_meeting();
+  if (!rejoin.stayed) {
+    requests_.give_up_for_next_meeting(solitude_.outlasted_at(), rejoin);
+    replica_.context.driver.notify(MicrophoneMuted{});
+  }
+  joiner_.set_rejoin(rejoin);
 }
 
 void ControlLog::on_join_applied(const Seat& run) {

@@ -183,7 +183,8 @@ bool Leader::poll(Alarm& alarm) {
   const Time now = replica_.now();
   forgive_own_absence();
   review_minority();
-  if (!replica_.host.is_self() && replica_.ledger().present(replica_.seat()) &&
+  const bool must_rejoin = !replica_.ledger().in_session() && !replica_.attendance.is_leaving();
+  if (!replica_.host.is_self() && replica_.ledger().present(replica_.seat()) && !must_rejoin &&
       replication_.established() && replica_.ledger().applied() >= recorded_through_) {
     replica_.host.begin_hosting(replica_.seat(), replica_.store.term());
     replication_.announce(voter_changes_.succession());

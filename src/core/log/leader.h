@@ -20,6 +20,7 @@ class Leader {
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   bool on_submit(const Contact& from, const Submit& submit);
   void on_visit(const Seat& run, const Visit& visit);
+  void begin_meeting() { admission_.begin_meeting(); }
   void on_restart(MemberId member);
   void on_applied(const Entry& entry, const Outcome& outcome);
   // False once it has lost touch with its council, and should step down.

@@ -35,8 +35,13 @@ void ControlLog::write_view(CallView& view) const {
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();
   view.ledger = &replica_.ledger();
-  view.shows_roster = is_current() || role_.has_led();
+  view.shows_roster = shows_roster();
   view.silenced_ahead = held_orders_.silenced();
+  // They stand again with this run's join.
+  const bool has_stayed = joiner_.rejoin() && joiner_.rejoin()->stayed;
+  if (const auto* orders = has_stayed ? replica_.ledger().suspended_for(replica_.id()) : nullptr) {
+    for (const auto& mute : orders->mutes) view.silenced_ahead.push_back(mute.member);
+  }
   event_push_.add_muted_to(view.silenced_ahead);
   unsaved_orders_.add_silenced_to(view.silenced_ahead);
 }

@@ -82,7 +82,7 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
       proceedings_.only_moderators_share = on;
       return event(EventKind::kWhoMayShare, kWhoMayWords[request.setting]);
     case EntryKind::kEnd:
-      end_meeting();
+      end_meeting(Sitting::kEnded);
       return event(EventKind::kEnd);
     case EntryKind::kDoor:
       set_door(DoorState{request.setting});
@@ -107,25 +107,6 @@ void Ledger::set_door(DoorState door) {
   }
   ordered_door_ = door;
   if (door != DoorState::kLobby) lobby_.end_waiting();
-}
-
-void Ledger::end_meeting() {
-  outdated_mutes_ = bound_;
-  proceedings_.only_moderators_chat = proceedings_.only_moderators_share = false;
-  lobby_.clear();
-}
-
-Outcome Ledger::apply_end_of_mute(MemberId member) {
-  if (outdated_mutes_.erase(member) == 0 || !account(member)) return {Verdict::kOutOfTurn};
-  Account& freed = accounts_[member];
-  freed.member.muted = false;
-  publish(freed);
-  // The event would be taken for one about the name's new holder.
-  if (lost_their_names_.contains(member) || freed.presence == Presence::kKicked) return {};
-  Applied event = next_event(EventKind::kUnmute, freed);
-  event.target = freed.member.name;
-  event.subject = member;
-  return {Verdict::kAccepted, member, event};
 }
 
 }  // namespace lanternhall::control

@@ -61,6 +61,8 @@ std::string_view explain(Verdict verdict) {
       return "this server starts a call only with its operator's token, which was missing or wrong";
     case Verdict::kCallRemoved:
       return "the server's operator has removed this call, so start a new one";
+    case Verdict::kMeetingOver:
+      return "the meeting has ended";
     case Verdict::kCallFull:
       return "the call is full";
     case Verdict::kKicked:
@@ -168,6 +170,8 @@ Verdict Ledger::judge_join(const Entry& join) const {
     if (known->presence == Presence::kLeft) return Verdict::kLeft;
     if (known->presence == Presence::kPresent) return Verdict::kOutOfTurn;
   }
+  const bool knows_of_end = join.rejoin && join.rejoin->ended == meeting_ended_;
+  if (!in_session() || (is_left_over(join.author) && !knows_of_end)) return Verdict::kOutOfTurn;
   if (known && join.number != known->incarnation) return Verdict::kStaleIncarnation;
   if (join.name.empty()) return Verdict::kBadName;
   if (known && known->presence == Presence::kPresent) {
@@ -182,6 +186,7 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (entry.kind == EntryKind::kJoin) return judge_join(entry);
   const Account* author = present(entry.author);
   if (!author) return Verdict::kOutOfTurn;
+  if (!in_session() && entry.kind != EntryKind::kLeave) return Verdict::kMeetingOver;
   if (entry.kind == EntryKind::kChat && !may_chat(author->member.id))
     return Verdict::kOnlyModeratorsChat;
   if (!is_order(entry.kind)) return Verdict::kAccepted;
@@ -214,7 +219,10 @@ Verdict Ledger::judge(const Entry& entry) const {
 }
 
 Outcome Ledger::apply(const Entry& entry) {
+  const bool was_in_session = in_session();
   Outcome outcome = apply_undated(entry);
+  if (!was_in_session && has_text(entry.kind)) meeting_began_ = applied_;
+  if (outcome.event) outcome.event->after_meeting = !was_in_session;
   if (outcome.event && entry.time_ms != 0) {
     outcome.event->time_ms = entry.time_ms;
     outcome.event->begins_meeting = outcome.event->index == proceedings_.first_index;
@@ -243,6 +251,9 @@ Outcome Ledger::apply_undated(const Entry& entry) {
     return {};
   }
   if (entry.kind == EntryKind::kMuteEnded) return apply_end_of_mute(entry.author.member);
+  if (entry.kind == EntryKind::kMuteResumed)
+    return apply_resumed_mute(entry.author.member, entry.number == 1);
+  if (entry.kind == EntryKind::kNextMeeting) return apply_next_meeting();
   if (entry.kind == EntryKind::kCrowned) return apply_crown(entry);
   if (entry.kind == EntryKind::kTransferred) return apply_transfer(entry);
   if (entry.kind == EntryKind::kJoin) return apply_join(entry);
@@ -254,6 +265,9 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (!author) return {Verdict::kOutOfTurn};
   if (is_request(entry.kind)) {
     if (entry.number != author->last_request + 1) return {Verdict::kOutOfTurn};
+    // It still stands if its author turns out to have stayed with others.
+    if (sitting_ == Sitting::kLapsed && entry.kind != EntryKind::kLeave)
+      return {Verdict::kOutOfTurn};
     return apply_request(entry);
   }
   if (entry.number != author->incarnation) return {Verdict::kOutOfTurn};
@@ -268,11 +282,11 @@ void Ledger::apply_council(const Entry& entry) {
   summary_.lineage.note(applied_, entry.seating.tag);
   summary_.seating = entry.seating;
   summary_.seating.policy = in_force;
-  rules_ = std::max(rules_, entry.rules);
-  if (!entry.begins_meeting) return;
-  if (!entry.servers_are_fresh || roster_.members().empty()) end_meeting();
-  meeting_began_ = applied_;
-  proceedings_.first_index = last_index_ + 1;
+  if (entry.rules > rules_) {
+    rules_ = entry.rules;
+    end_meeting_if_empty();
+  }
+  if (entry.begins_meeting) apply_mark(entry);
 }
 
 Outcome Ledger::apply_join(const Entry& join) {
@@ -280,7 +294,10 @@ Outcome Ledger::apply_join(const Entry& join) {
   if (outcome.verdict != Verdict::kAccepted) return outcome;
   const bool creator = accounts_.empty();
   const bool restarted = roster_.find(join.author.member) != nullptr;
+  if (rules_ > Rules::kFirst && roster_.members().empty())
+    proceedings_.first_index = last_index_ + 1;
   Account& joined = accounts_[join.author.member];
+  if (join.rejoin && is_left_over(join.author)) apply_rejoin(joined, *join.rejoin);
   joined.member.id = join.author.member;
   if (joined.member.name != join.name) rename(joined, join.name);
   for (const MemberId id : join.targets) {
@@ -378,6 +395,7 @@ void Ledger::remove(Account& account, Presence why) {
   if (why != Presence::kExpired) proceedings_.set_recording(account.member.id, false);
   account.presence = why;
   publish(account);
+  end_meeting_if_empty();
 }
 
 // No moderator of this history gave the order, so applications see a leave.
@@ -552,10 +570,11 @@ void Ledger::forget_longest_gone() {
 
 StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
+  size_t items = accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4;
+  for (const SuspendedOrders& orders : suspended_) items += 1 + orders.mutes.size();
   StoredSnapshot snapshot{
-      applied_, Bytes((accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4) *
-                          kRoomForEach +
-                      retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
+      applied_,
+      Bytes(items * kRoomForEach + retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
   Writer out(snapshot.bytes);
   Summary summary = summary_;
   summary.end = {term, applied_};
@@ -602,7 +621,8 @@ void Ledger::write_additions(Writer& out) const {
   lobby_.write(out);
   if (rules_ == Rules::kFirst) return out.fixed(ordered_door_);
   out.fixed(static_cast<uint8_t>(static_cast<uint8_t>(ordered_door_) | kRulesFollow));
-  out.fixed(rules_);
+  Encoder{out}(rules_, sitting_, meeting_ended_, uint64_t{suspended_.size()});
+  for (const SuspendedOrders& orders : suspended_) orders.write(out);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -652,8 +672,10 @@ void Ledger::read_additions(Reader& in) {
   ordered_door_ = static_cast<DoorState>(door & ~kRulesFollow);
   if (ordered_door_ > DoorState::kLocked) in.fail();
   if ((door & kRulesFollow) == 0) return;
-  rules_ = in.fixed<Rules>();
-  if (rules_ == Rules::kFirst || rules_ > Rules::kLatest) in.fail();
+  Decoder{in}(rules_, sitting_, meeting_ended_);
+  if (rules_ == Rules::kFirst || rules_ > Rules::kLatest || sitting_ > Sitting::kLapsed) in.fail();
+  suspended_.resize(in.varint_up_to(SuspendedOrders::kMostMeetings));
+  for (SuspendedOrders& orders : suspended_) orders.read(in);
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

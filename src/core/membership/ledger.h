@@ -47,11 +47,19 @@ enum class Verdict : uint8_t {
   kNameWaits,
   kNeedsToken,
   kCallRemoved,
+  kMeetingOver,
 };
 
 std::string_view explain(Verdict verdict);
 
 enum class Presence : uint8_t { kPresent, kLeft, kExpired, kKicked };
+
+// Once a meeting is over its members can only leave, and nobody joins until all of them have.
+enum class Sitting : uint8_t {
+  kInSession,
+  kEnded,   // by a moderator
+  kLapsed,  // all have gone, or there has been no host for long
+};
 
 // Kept after a member has gone, so that its name, rights, mutes and kicks outlast an absence.
 struct Account {
@@ -69,6 +77,9 @@ struct Account {
           self.last_request, self.presence);
     if (self.presence == Presence::kPresent) codec(self.key);
     codec.require(self.presence <= Presence::kKicked);
+  }
+  bool may_be_running() const {
+    return presence == Presence::kPresent || presence == Presence::kExpired;
   }
   // Only a guest who says goodbye gives its name up. Anyone else may be back at any moment.
   bool keeps_name() const {
@@ -127,7 +138,15 @@ class Ledger {
   uint64_t last_index() const { return last_index_; }
   // Where an event or the fate of a request was last applied. Not in snapshots.
   Position last_answer() const { return last_answer_; }
+  Sitting sitting() const { return sitting_; }
+  bool in_session() const { return sitting_ == Sitting::kInSession; }
+  // A newcomer is given no text up to here.
   Position meeting_began() const { return meeting_began_; }
+  Position meeting_ended() const { return meeting_ended_; }
+  // The meeting that this run last joined is over.
+  bool is_left_over(const Seat& run) const;
+  // Those of the meeting that the member last joined. Null if there are none.
+  const SuspendedOrders* suspended_for(MemberId member) const;
   Position deleted_through() const { return deleted_through_; }
   // No member sends that one an entry up to here. It may be chat that it must not read, or whose
   // text this peer lacks. The keeper can send those without their text.
@@ -152,8 +171,8 @@ class Ledger {
   const RefusedRun* refused(const Seat& run) const;
   // Likewise. Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
-  // Where the member's latest run was last muted, or 0. Not in older snapshots, so no verdict rests
-  // on it.
+  // Where the member's latest run was last muted or its meeting ended, or 0. Not in older
+  // snapshots, so no verdict rests on it.
   Position last_mute(MemberId member) const;
   // The request for which the member was last crowned, until it is carried out or called off.
   std::optional<TransferTicket> crown_of(MemberId member) const;
@@ -229,9 +248,15 @@ class Ledger {
   Outcome apply_request(const Entry& request);
   void apply_muting(const Entry& order, const Account& author, Account& subject);
   Applied apply_to_meeting(const Entry& request, const Account& author);
-  Outcome apply_end_of_mute(MemberId member);
   void set_door(DoorState door);
-  void end_meeting();
+  void apply_mark(const Entry& council);
+  void end_meeting(Sitting how);
+  void end_meeting_if_empty();
+  Outcome apply_next_meeting();
+  void apply_rejoin(Account& account, const Rejoin& rejoin);
+  Outcome apply_end_of_mute(MemberId member);
+  Outcome apply_resumed_mute(MemberId member, bool binds);
+  Outcome set_muted_unasked(Account& account, bool muted);
   Applied next_event(EventKind kind, const Account& from);
   void begin_run(Account& account, BootId boot);
   void rename(Account& account, std::string_view name);
@@ -258,6 +283,8 @@ class Ledger {
   std::map<MemberId, TransferTicket> crowns_;
   Roster roster_;
   Proceedings proceedings_;
+  std::vector<SuspendedOrders> suspended_;  // oldest first
+  Sitting sitting_ = Sitting::kInSession;
   Lobby lobby_;
   DoorState ordered_door_ = DoorState::kOpen;
   Summary summary_;  // but for its end
@@ -269,6 +296,7 @@ class Ledger {
   uint64_t last_index_ = 0;
   Position last_answer_ = 0;
   Position meeting_began_ = 0;
+  Position meeting_ended_ = 0;
   Position deleted_through_ = 0;
   Position last_blank_ = 0;  // differs between members, so no verdict rests on it
 };

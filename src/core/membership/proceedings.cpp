@@ -37,4 +37,15 @@ void Proceedings::read(Reader& in) {
   }
 }
 
+void SuspendedOrders::write(Writer& out) const {
+  Encoder{out}(began, ended, only_moderators_chat, only_moderators_share, uint64_t{mutes.size()});
+  for (const Mute& mute : mutes) Encoder{out}(mute.member, mute.binds);
+}
+
+void SuspendedOrders::read(Reader& in) {
+  Decoder{in}(began, ended, only_moderators_chat, only_moderators_share);
+  mutes.resize(in.varint_up_to(in.remaining() / sizeof(MemberId)));
+  for (Mute& mute : mutes) Decoder{in}(mute.member, mute.binds);
+}
+
 }  // namespace lanternhall::control

@@ -36,7 +36,8 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, HistoryBegan>) {
     code(value.id);
   } else if constexpr (std::is_same_v<Type, Applied>) {
-    code(value.index, value.kind, value.from, value.target, value.text, value.begins_meeting);
+    code(value.index, value.kind, value.from, value.target, value.text, value.begins_meeting,
+         value.after_meeting);
   } else if constexpr (std::is_same_v<Type, Acked>) {
     code(value.request, value.index);
   } else if constexpr (std::is_same_v<Type, Refused>) {

@@ -160,8 +160,8 @@ class Client::Parts {
       if (!server->can_send() || (verdict && !verdict->vote)) continue;
       // A vote is asked for again in case it names a run that has ended.
       if (server->ballot.due <= context.now) {
-        server->send(
-            Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears, context.config.permit});
+        server->send(Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears,
+                            context.config.permit, candidacy_.is_meeting});
         server->back_off(server->ballot, true);
       }
       alarm.no_later_than(server->ballot.due);

@@ -104,9 +104,10 @@ class Client {
 
   struct Candidacy {
     Purpose purpose = Purpose::kElect;
-    Reign reign;         // to reopen, both parts must be above those of View::newest
-    Position after = 0;  // entries after this are read. One short of the commit shows a fork
-    uint32_t hears = 0;  // members
+    Reign reign;              // to reopen, both parts must be above those of View::newest
+    Position after = 0;       // entries after this are read. One short of the commit shows a fork
+    uint32_t hears = 0;       // members
+    bool is_meeting = false;  // see Ballot
   };
 
   Client(ClientConfig config, Listener& listener);

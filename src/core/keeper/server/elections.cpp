@@ -125,7 +125,10 @@ Verdict Elections::on_ballot(Visitor& visitor, const Ballot& ballot) {
         bids, [&](const Bid& other) { return other.holder.member == bid.holder.member; });
   };
   if (const auto earlier = of_its_key(); earlier == bids.end()) {
-    if (bids.size() < kMostBids) bids.push_back(bid);
+    const auto place = std::ranges::find_if(bids, [&](const Bid& other) {
+      return ballot.is_meeting && other.waits && !other.ballot.is_meeting && !contests_[id].probing;
+    });
+    if (bids.size() < kMostBids) bids.insert(place, bid);
   } else if (earlier->holder == bid.holder && earlier->ballot.reign == ballot.reign &&
              earlier->ballot.purpose == ballot.purpose) {
     earlier->connection = visitor.id;

@@ -114,10 +114,11 @@ struct Ballot {
   Purpose purpose = Purpose::kElect;
   Reign reign;
   uint32_t hears = 0;
-  uint64_t permit = 0;  // see permit_for()
+  uint64_t permit = 0;      // see permit_for()
+  bool is_meeting = false;  // the candidate has gone on meeting with others, and so goes first
 
   static void fields(auto& self, auto& codec) {
-    codec(self.purpose, self.reign, self.hears);
+    codec(self.purpose, self.reign, self.hears, self.is_meeting);
     if (opens(self.purpose)) codec.fixed(self.permit);
     codec.require(self.purpose <= Purpose::kReopen);
   }

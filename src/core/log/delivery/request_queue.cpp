@@ -136,7 +136,7 @@ void RequestQueue::submit(const Request& request) {
     targets = targets_of(request, replica_.ledger());
   }
   kicks_someone_unseen_ |= kind == EntryKind::kKick && targets.empty();
-  queue.push_back({request, targets});
+  queue.push_back({.request = request, .targets = targets, .made_at = replica_.now()});
   number_more();
 }
 
@@ -202,7 +202,7 @@ void RequestQueue::number(const Unnumbered& next) {
     return;
   }
   entry.binds = entry.kind == EntryKind::kMute;
-  enqueue(request.id, entry);
+  enqueue(request.id, entry, next.made_at);
 }
 
 // False if the order is refused. An unknown or former name may be a newcomer's. A first entry
@@ -291,13 +291,34 @@ void RequestQueue::refuse_queued(std::string_view why) {
   number_more();
 }
 
-void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry) {
+void RequestQueue::give_up_for_next_meeting(Time since, Rejoin& rejoin) {
+  const std::string_view why = explain(Verdict::kMeetingOver);
+  rejoin.last_request = last_number_;
+  by_name_.reset();
+  for (const Waiting& request : std::exchange(waiting_, {})) {
+    const Entry entry = decode_trusted(request.body);
+    if (request.id && (request.order || request.made_at < since)) {
+      refuse(*request.id, why);
+      rejoin.lines += entry.kind == EntryKind::kChat;
+    } else {
+      enqueue(request.id, entry, request.made_at);
+    }
+  }
+  for (const Unnumbered& order : std::exchange(orders_, {})) refuse(order.request.id, why);
+  for (; !chats_.empty() && chats_.front().made_at < since; chats_.pop_front()) {
+    refuse(chats_.front().request.id, why);
+    rejoin.lines += chats_.front().request.kind == RequestKind::kChat;
+  }
+  number_more();
+}
+
+void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry, Time made_at) {
   entry.author = replica_.seat();
   entry.number = ++last_number_;
   endorse_order(entry, replica_.context.config);
   if (is_order(entry.kind)) entry.signature = replica_.transport.sign(signed_part(entry));
   if (waiting_.empty()) unanswered_since_ = replica_.now();
-  waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind)});
+  waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind), made_at});
 }
 
 Secret RequestQueue::fresh_secret() const {

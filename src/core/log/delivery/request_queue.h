@@ -20,6 +20,9 @@ class RequestQueue {
   void submit_leave();
   // Refuses the requests that have no number yet, so that a leave need not wait for them.
   void refuse_queued(std::string_view why);
+  // Refuses all that waits, but for chat that was written `since` then, and notes the numbers that
+  // it has given up. What stays gets new ones, so that no late copy of the rest can take effect.
+  void give_up_for_next_meeting(Time since, Rejoin& rejoin);
   void on_applied(const Entry& entry, const Outcome& outcome);
   // The log has ended this run's requests at that number.
   void refuse_after(uint64_t last_request, std::string_view why);
@@ -64,6 +67,7 @@ class RequestQueue {
     uint64_t number = 0;
     Bytes body;
     bool order = false;
+    Time made_at;
   };
 
   struct Unnumbered {
@@ -71,6 +75,7 @@ class RequestQueue {
     Targets targets;  // of an order, as this peer knew the call when it was given
     // The ledger will have all that was committed when it was given, by the time it is numbered.
     bool is_informed = false;
+    Time made_at;
   };
 
   bool chat_waits() const;
@@ -86,7 +91,7 @@ class RequestQueue {
   bool aim_at_visitor(Entry& order, const Unnumbered& given);
   void await_verdict_on(const Request& order);
   bool asks_again(RequestId id, Verdict verdict);
-  void enqueue(std::optional<RequestId> id, Entry entry);
+  void enqueue(std::optional<RequestId> id, Entry entry, Time made_at = {});
   Secret fresh_secret() const;
   void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
   void answer_changes_of_council();

@@ -113,6 +113,10 @@ void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
       }
     }
   }
+  if (found != authors_.end() && entry.rejoin && verdict == Verdict::kAccepted) {
+    while (!found->second.lines.empty() && found->second.saved < entry.rejoin->lines)
+      end_first(found->second, Fate::kLost, Loss::kRefused);
+  }
   review();
 }
 

@@ -32,15 +32,10 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
   }
 }
 
-}  // namespace
-
-std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
-  const Outcome outcome = ledger.apply(entry);
+std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const Ledger& ledger,
+                               const CipherSuite& suite) {
   if (outcome.verdict != Verdict::kAccepted) return {};
   if (entry.kind == EntryKind::kJoin) return {Change::admit(outcome.subject)};
-  if (entry.begins_meeting) return {Change::meeting()};
-  if (entry.kind == EntryKind::kLeave && ledger.roster().members().empty())
-    return {Change::leave(outcome.subject), Change::meeting()};
   if (entry.kind == EntryKind::kLeave) return {Change::leave(outcome.subject)};
   if (entry.kind == EntryKind::kInviteCode && entry.secret != kDoorShut)
     return {Change::code(suite, entry.secret)};
@@ -54,6 +49,15 @@ std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const C
   if (entry.kind == EntryKind::kUnban && ledger.may_read(outcome.subject))
     return {*change, Change::admit(outcome.subject), Change::leave(outcome.subject)};
   return {*change};
+}
+
+}  // namespace
+
+std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
+  const Outcome outcome = ledger.apply(entry);
+  std::vector<Change> changes = changes_by(entry, outcome, ledger, suite);
+  if (ledger.meeting_began() == ledger.applied()) changes.push_back(Change::meeting());
+  return changes;
 }
 
 keeper::Entry entry_for_keeper(Term term, ByteView body) {

@@ -279,8 +279,8 @@ std::optional<Mandate> Election::count_votes() const {
   }
   if (!tally.elects()) return std::nullopt;
   Mandate mandate{store.seating(), candidacy_->backers};
-  mandate.begins_meeting = replica_.attendance.has_joined() && !solitude_.is_meeting() &&
-                           std::ranges::none_of(mandate.backers, &Backer::is_meeting);
+  mandate.begins_meeting =
+      !solitude_.is_meeting() && std::ranges::none_of(mandate.backers, &Backer::is_meeting);
   Council& council = mandate.seating.council;
   std::erase_if(mandate.backers, [&](const Backer& backer) {
     const bool counted = !tally.seated_majority() && stands_in(backer.run);

@@ -22,6 +22,9 @@ constexpr int kQuickBallots = 12;
 constexpr Duration kBetweenVainTries = 3s;
 constexpr Duration kBetweenReads = 2s;
 constexpr Duration kLongestRead = 30s;
+// After an outage, those who have gone on meeting reach the keeper by then. With more,
+// recovery could pass its 6 s.
+constexpr Duration kMembersReturnWithin = 4500ms;
 constexpr Duration kReopenWithin = 10s;
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
@@ -141,6 +144,7 @@ uint32_t KeeperElection::supporters() const {
 
 KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
   note_leader();
+  note_outage();
   if (const keeper::Client* client = replica_.keeper.client();
       client && client->view().standing == keeper::Standing::kRemoved)
     return Verdict::kCallRemoved;
@@ -304,7 +308,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   }
   replica_.keeper.take_reading();
   if (reads_whole_log_) client.read_whole_log();
-  client.stand({purpose, reign, read_after(replica_), supporters()});
+  client.stand({purpose, reign, read_after(replica_), supporters(), solitude_.is_meeting()});
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   state_ = Standing{purpose, reign, out_of_turn_until};
 }
@@ -423,7 +427,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
     stand(standing.purpose, replica_.now() + 2 * kPatience);
     return {};
   }
-  if (waits_as_stranger()) return {};
+  if (waits_as_stranger() || (!opens && lets_members_go_first())) return {};
   const bool loses_events = would_lose_events();
   if (!opens && !loses_events && !skip_what_the_keeper_lacks()) {
     wait(Obstacle::kNone, kBetweenBallots);
@@ -460,12 +464,8 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
   const Ledger& ledger = replica_.whole_ledger();
-  const bool has_ended =
-      replica_.attendance.has_joined()
-          ? solitude_.may_have_missed_the_end() && client.vacancy() >= kMeetingEndsAfter
-          : silence >= kMeetingEndsAfter;
   const bool begins_meeting =
-      !ledger.accounts().empty() && (has_ended || ledger.roster().members().empty());
+      !ledger.accounts().empty() && (finds_meeting_over() || !ledger.in_session());
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
   const Mandate mandate{
@@ -480,6 +480,59 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   obstacle_ = Obstacle::kNone;
   refusals_ = 0;
   return mandate;
+}
+
+void KeeperElection::note_outage() {
+  const keeper::Client* client = replica_.keeper.client();
+  const Time now = replica_.now();
+  if (unanswered_since_ < now - kOwnKeeperWithin) outage_ended_at_ = now;
+  unanswered_since_ = client && !client->in_touch() ? std::min(unanswered_since_, now) : kNever;
+}
+
+bool KeeperElection::finds_meeting_over() const {
+  const keeper::Client& client = *replica_.keeper.client();
+  return solitude_.finds_meeting_over(
+      replica_.attendance.has_joined() ? client.vacancy() : client.view().host_silence,
+      client.view().uptime);
+}
+
+// Members who meet out of the keeper's reach look like members who have gone. So a winner who would
+// end their meeting gives them time, if an outage has just ended or it may have slept through one.
+bool KeeperElection::lets_members_go_first() {
+  if (seats_members() || !finds_meeting_over()) return false;
+  const Time now = replica_.now();
+  const keeper::View& view = replica_.keeper.client()->view();
+  const Ledger ledger =
+      replica_.store.last() == 0 ? replica_.ledger_of_reading() : replica_.whole_ledger();
+  const auto is_other = [this](const Member& member) { return member.id != replica_.id(); };
+  if (ledger.applied() >= view.end.position &&
+      (!ledger.in_session() || std::ranges::none_of(ledger.roster().members(), is_other))) {
+    return false;
+  }
+  const bool has_restarted = view.uptime < 2 * kMembersReturnWithin;
+  // A lone server holds all ballots for a while after its start, and takes those members' first.
+  if (has_restarted && view.servers == 1) return false;
+  const Time back =
+      std::max(has_restarted ? now - view.uptime : outage_ended_at_, solitude_.woke_at());
+  if (now >= back + kMembersReturnWithin) return false;
+  replica_.keeper.take_reading();
+  replica_.keeper.open().stay_connected(true);
+  wait(Obstacle::kNone, back + kMembersReturnWithin - now);
+  return true;
+}
+
+// The keeper withholds all text from a stranger while there is no host, and the meeting may yet go
+// on.
+bool KeeperElection::reads_as_latecomer() {
+  const KeeperLink::Reading& reading = replica_.keeper.reading();
+  const auto is_own_join = [this](const keeper::Entry& read) {
+    const std::optional<Entry> entry = decode(read.body);
+    return entry && entry->kind == EntryKind::kJoin && entry->author.member == replica_.id();
+  };
+  return replica_.keeper.client()->view().host_silence >= kMeetingEndsAfter &&
+         !replica_.whole_ledger().account(replica_.id()) &&
+         !(reading.snapshot && replica_.ledger_of_reading().account(replica_.id())) &&
+         std::ranges::none_of(reading.entries, is_own_join);
 }
 
 // A newcomer needs the roster that earlier meetings left, but neither shows nor stores their chat.
@@ -537,6 +590,11 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
   next_read_ = now + kBetweenReads;
   state_ = Waiting{};
   alarm.no_later_than(now);
+  if (reads_as_latecomer()) {
+    replica_.keeper.take_reading();
+    read_through_ = {client.view().history, client.view().end};
+    return {};
+  }
   if (seats_members()) return client.is_reading() ? Outcome{} : take_news(reading.may_skip);
   const keeper::View& view = client.view();
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;

@@ -136,6 +136,10 @@ class KeeperElection {
   void stand(keeper::Purpose purpose, Time out_of_turn_until);
   Outcome on_refusal(const Standing& standing);
   Outcome take_office(const Standing& standing);
+  void note_outage();
+  bool finds_meeting_over() const;
+  bool lets_members_go_first();
+  bool reads_as_latecomer();
   void skip_earlier_meetings(Position committed);
   // False if this peer must first apply the events that it has.
   bool skip_what_the_keeper_lacks();
@@ -168,6 +172,8 @@ class KeeperElection {
   std::pair<HistoryId, keeper::LogEnd>
       read_through_;  // the keeper's log, when it was last of no use
   bool meeting_is_over_ = false;
+  Time unanswered_since_ = kNever;  // by the keeper
+  Time outage_ended_at_ = kLongAgo;
   std::unique_ptr<Ledger> keepers_ledger_;  // while this peer waits as a stranger
 };
 

@@ -50,7 +50,9 @@ bool KeeperElection::lets_folders_vote() const {
 void KeeperElection::on_elected_by_members(Mandate& mandate) {
   const auto* claiming = std::get_if<Claiming>(&state_);
   if (!claiming || claiming->term != replica_.store.term()) replica_.keeper.open().resign();
-  mandate.begins_meeting |= std::exchange(meeting_is_over_, false);
+  // No voter vouches for the meeting. A new run knows only from the keeper how long that has been.
+  mandate.begins_meeting &=
+      std::exchange(meeting_is_over_, false) || replica_.attendance.has_joined();
   state_ = Waiting{};
   obstacle_ = Obstacle::kNone;
   wanted_term_ = 0;

@@ -118,12 +118,14 @@ struct Knock {
   std::optional<Secret> pass;          // the same for the invite's code
   std::optional<MemberId> via;         // who first passed it on, and will pass a refusal back
   std::optional<Secret> folders_pass;  // for its folder's secret, if it was given another
+  std::optional<Rejoin> rejoin;
 
   bool shows(const Secret& its_secret_pass) const {
     return secret_pass == its_secret_pass || folders_pass == its_secret_pass;
   }
   static void fields(auto& self, auto& codec) {
-    codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.folders_pass);
+    codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.folders_pass,
+          self.rejoin);
   }
 };
 

@@ -197,15 +197,6 @@ void Replication::append(Entry entry) {
   if (store.is_kept()) forewarn_deputies();
 }
 
-void Replication::begin_meeting(Alarm& alarm) {
-  const LogStore& store = replica_.store;
-  const bool is_marked =
-      store.last() > replica_.commit() && store.entry_at(store.last()).begins_meeting;
-  if (is_marked) return;
-  append(Entry{.kind = EntryKind::kCouncil, .seating = store.seating(), .begins_meeting = true});
-  keeper_.poll(sendable_to_keeper(), alarm);
-}
-
 // The heir becomes the root before it has read the keeper's log, and must obey this order then.
 void Replication::forewarn_deputies() {
   const Position last = replica_.store.last();

@@ -82,8 +82,6 @@ class Replication {
 
   // It is given the time.
   void append(Entry entry);
-  // For a host that has been away. Its council stores the mark only if nobody has hosted since.
-  void begin_meeting(Alarm& alarm);
   void on_reply(const Contact& from, const AppendReply& reply);
   // Counts stored copies.
   void advance_commit();

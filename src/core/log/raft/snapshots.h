@@ -35,6 +35,8 @@ class Snapshots {
   // A member that `arrives` has entered the roster. It is owed every event from there on, in
   // however many runs and however far the log moves on before it asks.
   void on_join(MemberId member, bool arrives);
+  // It was dropped only as the next meeting began, and may be on its way there with no folder.
+  void on_signed_off(MemberId member);
   // Null if that member has to start from the first entry.
   Snapshot offer_for(MemberId member) const;
   // The newest at hand that covers no more than that. Null for the empty ledger.
@@ -58,6 +60,7 @@ class Snapshots {
   Snapshot start_of_meeting_;
   std::deque<Due> due_;
   std::map<MemberId, Snapshot> from_before_;  // each member arrived
+  std::map<MemberId, Snapshot> signed_off_;   // the same, early in the next meeting
 };
 
 }  // namespace lanternhall::control

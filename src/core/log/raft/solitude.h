@@ -9,11 +9,13 @@ namespace lanternhall::control {
 // hears no host while it is down itself, and the meeting then goes on without it.
 class Solitude {
  public:
-  explicit Solitude(const Replica& replica) : replica_(replica), since_(replica.now()) {}
+  explicit Solitude(const Replica& replica)
+      : replica_(replica), since_(replica.now()), polled_at_(since_) {}
 
   // True each time that so long has passed. What a sleeper hears as it wakes comes too late.
   bool outlasts_meeting() {
     const Time now = replica_.now();
+    if (now - std::exchange(polled_at_, now) >= keeper::kMeetingEndsAfter) woke_at_ = now;
     if (now - since_ >= keeper::kMeetingEndsAfter) {
       since_ = outlasted_at_ = now;
       return true;
@@ -27,15 +29,31 @@ class Solitude {
     return false;
   }
 
-  // Until it has had a host for a while again. The first word of one may have lain in its socket.
-  bool may_have_missed_the_end() const {
-    return replica_.host.able_at() < outlasted_at_ + kHostIsGoneAfter;
+  Time woke_at() const { return woke_at_; }
+  Time outlasted_at() const { return outlasted_at_; }
+  // It can vouch that its meeting has gone on.
+  bool is_meeting() const {
+    return replica_.attendance.has_joined() && has_had_host_since(outlasted_at_);
   }
-  bool is_meeting() const { return replica_.attendance.has_joined() && !may_have_missed_the_end(); }
+  // For the winner of an election, at a keeper that has heard no host for `vacancy`. A member who
+  // was there all along is not to blame for servers that were not.
+  bool finds_meeting_over(Duration vacancy, Duration uptime) const {
+    const bool sat_through_outage = replica_.attendance.has_joined() &&
+                                    has_had_host_since(woke_at_) &&
+                                    uptime < keeper::kMeetingEndsAfter && vacancy < 24h;
+    return !is_meeting() && !sat_through_outage && vacancy >= keeper::kMeetingEndsAfter;
+  }
 
  private:
+  // The first word of one may have lain in its socket.
+  bool has_had_host_since(Time time) const {
+    return time == kLongAgo || replica_.host.current_at() >= time + kHostIsGoneAfter;
+  }
+
   const Replica& replica_;
   Time since_;
+  Time polled_at_;
+  Time woke_at_ = kLongAgo;
   Time outlasted_at_ = kLongAgo;
 };
 

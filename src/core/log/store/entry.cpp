@@ -14,6 +14,7 @@ constexpr uint8_t kHasFirstSecret = 8;
 constexpr uint8_t kHasUnseen = 16;
 constexpr uint8_t kBinds = 32;
 constexpr uint8_t kHasConsent = 64;
+constexpr uint8_t kHasRejoin = 128;
 
 Entry read_entry(Reader& in) {
   auto entry = read_as<Entry>(in);
@@ -32,6 +33,7 @@ Entry read_entry(Reader& in) {
   if ((flags & kHasFirstSecret) != 0) entry.first_secret = in.fixed<Secret>();
   if ((flags & kHasUnseen) != 0) entry.unseen = read_as<Targets>(in);
   if ((flags & kHasConsent) != 0) entry.consent = read_as<Consent>(in);
+  if ((flags & kHasRejoin) != 0) entry.rejoin = read_as<Rejoin>(in);
   return entry;
 }
 
@@ -40,12 +42,13 @@ void write_additions(Writer& out, const Entry& entry) {
       (entry.follows_name ? kFollowsName : 0) | (entry.beyond_limit ? kBeyondLimit : 0) |
       (entry.targets.empty() ? 0 : kHasTargets) | (entry.first_secret ? kHasFirstSecret : 0) |
       (entry.unseen.empty() ? 0 : kHasUnseen) | (entry.consent ? kHasConsent : 0) |
-      (entry.binds ? kBinds : 0);
+      (entry.binds ? kBinds : 0) | (entry.rejoin ? kHasRejoin : 0);
   if (flags != 0) out.fixed(flags);
   if (!entry.targets.empty()) Encoder{out}(entry.targets);
   if (entry.first_secret) out.fixed(*entry.first_secret);
   if (!entry.unseen.empty()) Encoder{out}(entry.unseen);
   if (entry.consent) Encoder{out}(*entry.consent);
+  if (entry.rejoin) Encoder{out}(*entry.rejoin);
 }
 
 }  // namespace
@@ -70,7 +73,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kStoppedWaiting &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kMuteResumed &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.seating.council.empty()) &&
                      entry.seating.policy <= CouncilPolicy::kServers &&

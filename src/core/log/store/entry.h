@@ -77,6 +77,8 @@ enum class EntryKind : uint8_t {
   kMuteEnded,       // its subject's mute is from an earlier meeting
   kWaiting,         // its subject's run is in the lobby
   kStoppedWaiting,  // and has gone from there
+  kNextMeeting,     // all of the last one are signed off, so the next may begin
+  kMuteResumed,     // its subject's mute stands again, and binds it if the number is 1
 };
 
 constexpr bool is_order(EntryKind kind) {
@@ -127,6 +129,20 @@ struct Consent {
   static void fields(auto& self, auto& codec) { codec.fixed(self.nonce, self.signature); }
 };
 
+// What a run says as it comes back from a meeting that has ended.
+struct Rejoin {
+  Position ended = 0;  // the last end of a meeting that it has applied
+  // It has heard other members all along, so for them that meeting has gone on.
+  bool stayed = false;
+  // Otherwise it has given up its requests, and its lines of chat, as far as these numbers.
+  uint64_t last_request = 0;
+  uint64_t lines = 0;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.ended, self.stayed, self.last_request, self.lines);
+  }
+};
+
 // One log entry without its term. Its views point into the bytes that it was decoded from.
 struct Entry {
   EntryKind kind = EntryKind::kCouncil;
@@ -139,7 +155,7 @@ struct Entry {
   PublicKey key{};        // the newcomer's
   Secret secret{};
   Signature signature{};
-  // In a council entry: the call's last meeting had ended. Newcomers start from here.
+  // In a council entry: the call had gone without a host for as long as ends a meeting.
   bool begins_meeting = false;
   // They have only just started, so that may have been a short power cut, which ends no mute.
   bool servers_are_fresh = false;
@@ -166,6 +182,7 @@ struct Entry {
   // signature leaves them out.
   Targets unseen;
   std::optional<Consent> consent;
+  std::optional<Rejoin> rejoin;
 
   static constexpr uint8_t kTimeFollows = 128;  // in the byte of the kind
 

@@ -96,7 +96,12 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
 bool Admission::clear_the_way(const Entry& request) {
   if (request.kind == EntryKind::kLeave) {
     if (request.author.member != replica_.id()) return voter_changes_.vacate(request.author.member);
-    return !voter_changes_.anyone_stays() && replica_.store.is_kept();
+    return !voter_changes_.anyone_stays() && replica_.store.is_kept() && see_off_leavers();
+  }
+  // Only a host that leaves too logs requests to have them refused. Any other begins the next
+  // meeting, whose newcomers would be sent their text.
+  if (!replica_.ledger().in_session()) {
+    return replica_.attendance.is_leaving() && replica_.whole_ledger().sitting() == Sitting::kEnded;
   }
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // The roster must be final here: the kicked must get no new secret, and keep no seat.
@@ -105,6 +110,16 @@ bool Admission::clear_the_way(const Entry& request) {
     return true;
   }
   return clear_for_kick(replica_.ledger().target_of(request)->member.id);
+}
+
+// The last host goes last, since nobody would be there to log the others' leaves.
+bool Admission::see_off_leavers() {
+  const auto is_awaited = [this](const Progress& member) {
+    return member.fitness == Fitness::kLeaving && replica_.whole_ledger().present(member.run);
+  };
+  if (replica_.now() >= replica_.context.departure.end_of(leave_budget::kHandOver))
+    join_policy_.drop_leavers();
+  return std::ranges::none_of(replication_.members(), is_awaited);
 }
 
 bool Admission::clear_for_kick(MemberId target) {

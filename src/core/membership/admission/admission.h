@@ -28,6 +28,7 @@ class Admission {
     return join_policy_.on_knock(from, knock);
   }
   void on_visit(const Seat& run, const Visit& visit) { join_policy_.on_visit(run, visit); }
+  void begin_meeting() { join_policy_.begin_meeting(); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
   // How far that member says that the log has reached it.
@@ -37,6 +38,7 @@ class Admission {
  private:
   uint64_t next_request(const Account& author) const;
   bool clear_the_way(const Entry& request);
+  bool see_off_leavers();
   bool clear_for_kick(MemberId target);
   bool relieve(MemberId member);
   double bytes_per_second() const;

@@ -46,15 +46,17 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
              .author = run,
              .number = same_run ? account->incarnation : knock.replaces,
              .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
-             .key = from.key};
+             .key = from.key,
+             .rejoin = knock.rejoin};
   join.beyond_limit = account && account->member.appointed();
   if (must_wait(join)) return std::nullopt;
   Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
     note_last_holder(join);
-    if (has_room() && (!takes_place_of_live_run(join) || relieve_(from.id)))
-      replication_.append(join);
+    if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
+    if (same_run && join.rejoin && join.rejoin->stayed) resume_mutes_for(from.id);
+    replication_.append(join);
     return std::nullopt;
   }
   // Nor does a hint wait, but a refusal is final.
@@ -98,6 +100,7 @@ bool JoinPolicy::must_wait(const Entry& join) const {
   const Account* account = replica_.ledger().account(join.author.member);
   const bool has_its_name = account && account->keeps_name() && account->member.name == join.name;
   const auto bears_on_it = [&](const Entry& entry) {
+    if (entry.begins_meeting || entry.kind == EntryKind::kNextMeeting) return true;
     if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kDoor)
       return account == nullptr;
     if (entry.kind == EntryKind::kReplaceInvite) return !account || !account->keeps_name();
@@ -204,12 +207,34 @@ void JoinPolicy::append_new_code() {
 }
 
 // Each gets an entry of its own, so that applications see an `unmute` for every `mute`.
-void JoinPolicy::end_outdated_mutes() {
-  const Ledger& ledger = replica_.ledger();
-  if (ledger.outdated_mutes().empty() || any_uncommitted(EntryKind::kMuteEnded)) return;
-  for (const MemberId member : ledger.outdated_mutes()) {
-    if (has_room()) replication_.append({.kind = EntryKind::kMuteEnded, .author = {member}});
+void JoinPolicy::end_mutes(const std::set<MemberId>& members) {
+  for (const MemberId member : members)
+    replication_.append({.kind = EntryKind::kMuteEnded, .author = {member}});
+}
+
+void JoinPolicy::resume_mutes_for(MemberId member) {
+  const SuspendedOrders* orders = replica_.ledger().suspended_for(member);
+  if (!orders || any_uncommitted(EntryKind::kMuteResumed)) return;
+  for (const auto& [muted, binds] : orders->mutes)
+    replication_.append({.kind = EntryKind::kMuteResumed, .author = {muted}, .number = binds});
+}
+
+// A voter may be among them. It goes on voting, as no run stops for being dropped.
+void JoinPolicy::begin_meeting() {
+  if (replica_.whole_ledger().in_session()) return;
+  const Ledger last = replica_.whole_ledger();
+  for (const Member& member : last.roster().members()) append_expiry(*last.account(member.id));
+  end_mutes(last.outdated_mutes());
+  replication_.append({.kind = EntryKind::kNextMeeting});
+}
+
+void JoinPolicy::drop_leavers() {
+  std::vector<Account> leavers;
+  for (const Progress& member : replication_.members()) {
+    const Account* account = replica_.whole_ledger().present(member.run);
+    if (account && member.fitness == Fitness::kLeaving) leavers.push_back(*account);
   }
+  for (const Account& account : leavers) append_expiry(account);
 }
 
 void JoinPolicy::expire(const Progress& member) {
@@ -232,8 +257,10 @@ void JoinPolicy::poll(Alarm& alarm) {
   if (!replication_.established() || !has_room()) return;
   if (ledger.invite_code() == kDoorShut && !any_uncommitted(EntryKind::kInviteCode))
     append_new_code();
-  end_outdated_mutes();
-  if (now >= next_sweep_ || !ledger.roster().has_moderator()) acting_moderator_.review();
+  if (!ledger.outdated_mutes().empty() && !any_uncommitted(EntryKind::kMuteEnded))
+    end_mutes(ledger.outdated_mutes());
+  if (ledger.in_session() && (now >= next_sweep_ || !ledger.roster().has_moderator()))
+    acting_moderator_.review();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
     waiting_list_.drop_the_silent();

@@ -32,6 +32,10 @@ class JoinPolicy {
   bool has_room() const;
   // From any run of any member, the leader's own included. Gives the answer, if there is one.
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
+  // If the last meeting is over: signs off whoever is left of it, so that anyone may join again.
+  void begin_meeting();
+  // Drops those who are leaving, and whose leaves have not come.
+  void drop_leavers();
   // Also changes the invite's code, so that the target cannot come back as a stranger.
   void append_kick(const Entry& kick);
   // Likewise, if it closes an open door.
@@ -48,7 +52,8 @@ class JoinPolicy {
   void note_last_holder(Entry& join) const;
   bool any_uncommitted(EntryKind kind) const;
   void append_new_code();
-  void end_outdated_mutes();
+  void end_mutes(const std::set<MemberId>& members);
+  void resume_mutes_for(MemberId member);
   void expire(const Progress& member);
   void append_expiry(const Account& account);
 

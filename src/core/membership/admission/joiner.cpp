@@ -43,6 +43,7 @@ Knock Joiner::knock() const {
   if (config.invite_code) knock.pass = pass_for(*config.suite, *config.invite_code, key);
   if (const auto likely = guests_.other_secrets(replica_.attendance.has_joined()).likely)
     knock.folders_pass = pass_for(*config.suite, *likely, key);
+  if (!replica_.attendance.is_leaving()) knock.rejoin = rejoin_;
   return knock;
 }
 
@@ -104,13 +105,19 @@ void Joiner::note_term(Term term) {
   noted_at_ = replica_.now();
 }
 
+void Joiner::set_rejoin(const std::optional<Rejoin>& rejoin) {
+  rejoin_ = rejoin;
+  left_over_at_ = rejoin ? replica_.now() : kNever;
+  next_knock_ = news_at_ = replica_.now();
+}
+
 Time Joiner::lost_since() const {
   if (!replica_.attendance.has_joined()) return replica_.started;
   if (replica_.now() - woken_at_ < kKnockAfterSleepFor) return woken_at_;
   if (replica_.now() - replica_.leader.unheard_at() < kKnockAfterSleepFor)
     return replica_.leader.unheard_at() - kDetourAfter;
   const Time missed = noted_term_ > replica_.host.term() ? noted_at_ + kAnnouncementTime : kNever;
-  return std::min(missed, replica_.leader.suspect_at() + kElectionTime);
+  return std::min({missed, left_over_at_, replica_.leader.suspect_at() + kElectionTime});
 }
 
 void Joiner::poll(Alarm& alarm) {

@@ -32,6 +32,10 @@ class Joiner {
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message);
   bool has_knocked_ahead() const { return has_knocked_ahead_; }
 
+  // While this run is left over from a meeting, and knows it.
+  const std::optional<Rejoin>& rejoin() const { return rejoin_; }
+  void set_rejoin(const std::optional<Rejoin>& rejoin);
+
  private:
   bool has_turned_back() const;
   Time lost_since() const;
@@ -39,6 +43,8 @@ class Joiner {
 
   Replica& replica_;
   GuestList& guests_;
+  std::optional<Rejoin> rejoin_;
+  Time left_over_at_ = kNever;
   MemberId pointed_to_ = kNobody;
   Term pointed_term_ = 0;
   bool pointed_to_elected_ = false;

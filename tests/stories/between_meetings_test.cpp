@@ -1,0 +1,224 @@
+#include "stories/kept_calls.h"
+
+// What may pass from one meeting into the next, and what may not.
+namespace lanternhall::story {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using enum RequestKind;
+
+class BetweenMeetings : public testing::TestWithParam<std::tuple<CouncilPolicy, uint32_t>> {
+ protected:
+  void meet(const Names& names, const Person& person = {}) {
+    call.join_all(names, person);
+    call.run_for(3s);
+    say(call, names[0], "in confidence");
+  }
+  void ask(const std::string& who, RequestKind kind, const std::string& target = {}) {
+    EXPECT_EQ(call.await(call.order(who, kind, target)), Answer::kAcked) << who << " " << target;
+  }
+  void await_exits(const Names& names) {
+    for (const std::string& name : names)
+      EXPECT_TRUE(call.run_until([&] { return !call.is_up(name); }, 25s)) << name;
+  }
+  void leave_in_turn(const Names& names) {
+    for (const std::string& name : names) {
+      call.leave(name);
+      await_exits({name});
+    }
+  }
+  void come_back(const std::string& name) {
+    call.restart(name);
+    EXPECT_TRUE(call.run_until([&] { return call.state(name) == PeerState::kConnected; })) << name;
+  }
+  std::vector<Applied> applied(const std::string& at) const {
+    return call.diary(at).all<Applied>();
+  }
+  Names authors_seen_by(const std::string& name) const {
+    Names authors;
+    for (const Applied& event : applied(name)) authors.push_back(event.from);
+    return authors;
+  }
+  bool is_muted(const std::string& name, const std::string& at) const {
+    return std::ranges::any_of(call.stats(at).members, [&](const MemberSummary& member) {
+      return member.name == name && member.muted;
+    });
+  }
+  // Seats are numbered in the order of arrival.
+  bool has_heard(const std::string& listener, sim::Seat speaker) const {
+    return std::ranges::any_of(call.diary(listener).arrivals,
+                               [&](const Arrival& one) { return one.stamp.speaker == speaker; });
+  }
+  void expect_a_stranger_to_learn_nothing() {
+    call.join("stranger");
+    say(call, "stranger", "hello");
+    call.run_for(35s);
+    EXPECT_THAT(call.chats("stranger"), ElementsAre("hello"));
+    EXPECT_THAT(authors_seen_by("stranger"), Each("stranger"));
+    EXPECT_TRUE(applied("stranger").front().begins_meeting);
+    for (const MeetingState& state : call.diary("stranger").all<MeetingState>())
+      EXPECT_THAT(state.hands, IsEmpty());
+  }
+
+  Story call{
+      {.video_kbps = 0, .council = std::get<0>(GetParam()), .servers = std::get<1>(GetParam())}};
+};
+
+TEST_P(BetweenMeetings, AnEndHidesTheChatThoughSomeoneSleptThroughIt) {
+  meet({"ada", "bo", "cy"});
+  call.pause("cy");
+  ask("ada", kEnd);
+  await_exits({"ada", "bo"});
+  expect_a_stranger_to_learn_nothing();
+}
+
+TEST_P(BetweenMeetings, SomeoneWhoRestartsAtTheEndIsInTheNextMeeting) {
+  meet({"ada", "bo", "cy"});
+  call.kill("cy");
+  ask("ada", kEnd);
+  await_exits({"ada", "bo"});
+  come_back("cy");
+  say(call, "cy", "anyone here?");
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), ElementsAre("anyone here?"));
+}
+
+TEST_P(BetweenMeetings, AStrangerWhoComesAsItEndsBeginsTheNext) {
+  meet({"ada", "bo", "cy"}, {.link = kPhone});
+  ask("ada", kEnd);
+  expect_a_stranger_to_learn_nothing();
+}
+
+TEST_P(BetweenMeetings, ALineThatComesAfterTheEndIsRefused) {
+  meet({"ada", "bo", "cy"}, {.link = kPhone});
+  call.order("ada", kEnd, "");
+  EXPECT_EQ(call.await(call.chat("bo", "one more thing")), Answer::kRefused);
+}
+
+TEST_P(BetweenMeetings, AllWhoSayGoodbyeAtOnceAreSignedOff) {
+  const Names all{"ada", "bo", "cy", "di"};
+  meet(all, {.link = kPhone});
+  for (const std::string& name : all) {
+    call.chat(name, "goodbye");
+    call.leave(name);
+  }
+  await_exits(all);
+  expect_a_stranger_to_learn_nothing();
+}
+
+TEST_P(BetweenMeetings, AStrangerIsNotShownWhoVanishedFromTheLast) {
+  meet({"ada", "bo"});
+  ask("ada", kMute, "bo");
+  ask("bo", kRaiseHand);
+  leave_in_turn({"ada"});
+  call.run_for(3s);
+  call.kill("bo");
+  call.run_for(60s);
+  expect_a_stranger_to_learn_nothing();
+}
+
+TEST_P(BetweenMeetings, TheLastToVanishLeavesAndJoinsAndHasNoHandUp) {
+  meet({"ada"});
+  ask("ada", kRaiseHand);
+  call.kill("ada");
+  call.run_for(45s);
+  come_back("ada");
+  const std::vector<Applied> events = applied("ada");
+  EXPECT_EQ(events.end()[-2].kind, EventKind::kLeave);
+  EXPECT_EQ(events.back().kind, EventKind::kJoin);
+  EXPECT_TRUE(events.back().begins_meeting);
+  EXPECT_THAT(call.peer("ada").meeting().hands, IsEmpty());
+}
+
+TEST_P(BetweenMeetings, AModeratorsOwnMuteEndsToo) {
+  meet({"ada"});
+  ask("ada", kMute, "ada");
+  ask("ada", kEnd);
+  await_exits({"ada"});
+  come_back("ada");
+  call.run_for(1s);
+  EXPECT_FALSE(is_muted("ada", "ada"));
+}
+
+TEST_P(BetweenMeetings, RequestsThatWaitedUnderAShutLidAreRefused) {
+  meet({"ada", "bo", "cy"});
+  call.partition({"ada"}, 4s);
+  const std::array stale{call.order("ada", kDeleteChat, ""), call.order("ada", kEnd, ""),
+                         call.chat("ada", "between ourselves")};
+  call.run_for(3s);
+  call.pause("ada");
+  call.run_for(35s);
+  leave_in_turn({"bo", "cy"});
+  come_back("bo");
+  say(call, "bo", "this week's decision");
+  call.wake("ada");
+  for (const Ticket& request : stale) EXPECT_EQ(call.await(request), Answer::kRefused);
+  say(call, "ada", "I am back");
+  ASSERT_TRUE(call.is_active("bo"));
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), ElementsAre("this week's decision", "I am back"));
+  EXPECT_EQ(call.diary("ada").all<MicrophoneMuted>().size(), 1U);
+}
+
+TEST_P(BetweenMeetings, ALoneHostsUnsentLineStaysOutOfTheMeetingThatItBegins) {
+  meet({"ada"});
+  call.partition({"ada"}, 4s);
+  const Ticket stale = call.chat("ada", "between ourselves");
+  call.run_for(3s);
+  call.pause("ada", 60s);
+  EXPECT_EQ(call.await(stale, 75s), Answer::kRefused);
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
+TEST_P(BetweenMeetings, SomeoneWhoSleptThroughTheEndIsNeitherSeenNorHeardInTheNext) {
+  meet({"ada", "bo", "ed"});
+  call.give_floor("ed");
+  call.run_for(1s);
+  call.pause("ed");
+  call.run_for(5s);
+  ask("ada", kEnd);
+  await_exits({"ada", "bo"});
+  call.run_for(35s);
+  come_back("ada");
+  call.join("stranger");
+  call.wake("ed");
+  call.give_floor("ed");
+  await_exits({"ed"});
+  EXPECT_THAT(authors_seen_by("stranger"), Not(Contains("ed")));
+  EXPECT_FALSE(has_heard("stranger", 2));
+}
+
+TEST_P(BetweenMeetings, OrdersStandAmongThoseWhoStayedTogetherWhoeverCameMeanwhile) {
+  const Names office{"ada", "bo", "cy", "pest"};
+  meet(office);
+  ask("ada", kMute, "pest");
+  ask("ada", kWhoMayChat, "moderators");
+  call.partition(office, 60s);
+  call.run_for(34s);
+  call.arrive("outsider");
+  call.run_for(25s);
+  const Ticket spam = call.chat("pest", "me again");
+  for (int packet = 0; packet < 500; ++packet) {
+    call.give_floor("pest");
+    call.run_for(20ms);
+  }
+  EXPECT_FALSE(has_heard("ada", 3));
+  say(call, "ada", "we are back", 20s);
+  EXPECT_EQ(call.await(spam), Answer::kRefused);
+  ASSERT_TRUE(call.settle(20s));
+  for (const char* name : {"ada", "pest", "outsider"}) EXPECT_TRUE(is_muted("pest", name)) << name;
+  EXPECT_THAT(call.diary("bo").all<MicrophoneMuted>(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, BetweenMeetings,
+                         testing::Combine(testing::Values(CouncilPolicy::kServers,
+                                                          CouncilPolicy::kMembers),
+                                          testing::Values(1U, 3U)));
+
+}  // namespace
+}  // namespace lanternhall::story
