@@ -33,6 +33,9 @@ class KeeperProgram {
   void handle(const ServerThread::Arrival& arrival) {
     if (keeper::Service* service = opened_) service->handle(arrival);
   }
+  void retire() {
+    if (service_) service_->retire();
+  }
   std::string folder() const { return path_; }
   // Among --servers, from 0.
   size_t place() const { return options_.server; }

@@ -138,6 +138,7 @@ class RendezvousProgram {
                            }});
     sweep();
     loop_.run();
+    keeper_.retire();
   }
 
  private:

@@ -94,10 +94,7 @@ class Trial {
     if (random_.chance(0.5)) {
       return bed_.restart(server, random_.chance(0.5) ? kLongAgo : backups_[server]);
     }
-    // Vouching cannot tell so young a disk, so its server must reach both others.
     bed_.restart(server, bed_.now - random_.between({}, 3s));
-    mend_servers();
-    EXPECT_TRUE(bed_.run_until([this] { return attend(), !bad_; }, 60s));
   }
 
   void mend_servers() {

@@ -1,45 +1,11 @@
-#include <gmock/gmock.h>
+#include "keeper/three_servers.h"
 
 #include <utility>
-
-#include "keeper/bed.h"
 
 namespace lanternhall::keeper::testing {
 namespace {
 
 using ::testing::ElementsAre;
-
-class ThreeServers : public ::testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(ada.create());
-    bed.run_for(2s);
-    backup = bed.now;
-  }
-  void cut_between(size_t a, size_t b) { bed.set_cut(Bed::address_of(a), Bed::address_of(b)); }
-  void cut(const Member& member, size_t server) {
-    bed.set_cut(member.address, Bed::address_of(server));
-  }
-  void cut_off(size_t server) {
-    cut_between(server, (server + 1) % 3);
-    cut_between(server, (server + 2) % 3);
-  }
-  bool comes_to_serve(size_t server, Duration within = 10s) {
-    return bed.run_until([&] { return bed.serves(server); }, within);
-  }
-  // By a newcomer who cannot reach that server.
-  Texts inherited_without(size_t server) {
-    ada.is_up = false;
-    Member& heir = bed.add(9);
-    cut(heir, server);
-    EXPECT_TRUE(heir.host());
-    return heir.texts();
-  }
-
-  Bed bed{3};
-  Member& ada = bed.add(1);
-  Time backup;
-};
 
 TEST_F(ThreeServers, TwoAreEnoughAndOneIsNot) {
   bed.server(0).stop();
@@ -111,15 +77,6 @@ TEST_F(ThreeServers, OneThatTheHostCannotReachCopiesFromTheOthers) {
   bed.heal();
   bed.server(0).stop();
   EXPECT_TRUE(ada.say("with the one that lagged"));
-}
-
-TEST_F(ThreeServers, ARestartBesideADeadServerIsVouchedFor) {
-  bed.server(2).stop();
-  ASSERT_TRUE(ada.say("one"));
-  bed.restart(0);
-  const Time began = bed.now;
-  EXPECT_TRUE(ada.say("two"));
-  EXPECT_LE(bed.now - began, 3500ms);
 }
 
 TEST_F(ThreeServers, ABadDiskBesideADeadServerWaitsForIt) {

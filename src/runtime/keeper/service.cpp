@@ -15,6 +15,7 @@ constexpr Duration kReadDateEvery = 1s;
 constexpr Duration kReviewStallsEvery = 1s;
 constexpr int kLongestStall = 10;  // of those
 constexpr Duration kRemovedWithin = 20s;
+constexpr Duration kRetiredWithin = 2s;
 // Whoever starts three servers in turn may wait for each to be healthy, and none serves alone.
 constexpr Duration kCaughtUpWithin = 30s;
 constexpr Duration kPurgeEvery = 5s;
@@ -142,8 +143,8 @@ void Service::handle(const ServerThread::Arrival& arrival) {
                                  arrival.pace);
 }
 
-bool Service::await_shards(const std::function<bool(size_t)>& is_ready) {
-  for (const Time patience = boot_time() + kRemovedWithin;; std::this_thread::sleep_for(2ms)) {
+bool Service::await_shards(Duration within, const std::function<bool(size_t)>& is_ready) {
+  for (const Time patience = boot_time() + within;; std::this_thread::sleep_for(2ms)) {
     std::atomic<bool> all_are = true;
     threads_.for_each_shard([&](size_t shard) {
       if (!is_ready(shard)) all_are = false;
@@ -152,12 +153,20 @@ bool Service::await_shards(const std::function<bool(size_t)>& is_ready) {
   }
 }
 
+void Service::retire() {
+  threads_.for_each_shard(
+      [this](size_t shard) { shards_[shard]->server().retire(shards_[shard]->now()); });
+  await_shards(kRetiredWithin,
+               [this](size_t shard) { return shards_[shard]->server().has_retired(); });
+}
+
 void Service::try_disk() {
   std::array<uint64_t, kShards> batches{};
   threads_.for_each_shard(
       [&](size_t shard) { batches[shard] = shards_[shard]->server().try_disk(); });
-  if (!await_shards(
-          [&](size_t shard) { return shards_[shard]->server().has_synced(batches[shard]); }))
+  if (!await_shards(kRemovedWithin, [&](size_t shard) {
+        return shards_[shard]->server().has_synced(batches[shard]);
+      }))
     throw std::runtime_error("the server cannot write, so nothing was removed");
 }
 
@@ -166,7 +175,8 @@ std::string_view Service::finish_removal(std::array<std::vector<Listing>, kShard
     Shard& shard = *shards_[shard_of(one.record)];
     return shard.server().is_removed_by_quorum(shard.now(), one.record);
   };
-  if (await_shards([&](size_t index) { return std::ranges::all_of(found[index], is_done); }))
+  if (await_shards(kRemovedWithin,
+                   [&](size_t index) { return std::ranges::all_of(found[index], is_done); }))
     return {};
   std::atomic<bool> is_undone = true;
   threads_.for_each_shard([&](size_t index) {
@@ -318,6 +328,12 @@ void Service::review_condition() {
     throw std::runtime_error(
         "it is that of one of three servers. Give the same --servers as before, with this server "
         "in the same place. To go on alone, run once with --restore");
+  }
+  if (condition == Condition::kForeign) {
+    throw std::runtime_error(fmt::format(
+        "{} was begun without --servers, and the other servers have stores of their own. Delete "
+        "keeper.db and keeper.db-wal here if the others hold the calls, or there if this one does",
+        folder_.database().native()));
   }
   if (condition == Condition::kServing) patience_.set(kNever);
   const Condition before = std::exchange(condition_, condition);

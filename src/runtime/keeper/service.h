@@ -57,6 +57,9 @@ class Service {
   // serving.
   void list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell);
 
+  // Before a stop, while the threads still hand it datagrams. See Server::retire().
+  void retire();
+
   // Of all shards together.
   Status status() const;
   bool is_short_of_room() const { return short_of_room_; }
@@ -69,7 +72,7 @@ class Service {
   ServerConfig config_for(const ServiceOptions& options);
   void stop();
   // False if the disk fails first, or it takes too long.
-  bool await_shards(const std::function<bool(size_t shard)>& is_ready);
+  bool await_shards(Duration within, const std::function<bool(size_t shard)>& is_ready);
   void try_disk();
   // Leaves those that a quorum has removed, and gives what became of the others.
   std::string_view finish_removal(std::array<std::vector<Listing>, kShards>& found);

@@ -189,12 +189,14 @@ void Connections::send_after(BatchId batch, ConnectionId to, const Reply& reply)
   batch = std::max(batch, context_.journal.meta_batch());
   const bool overtakes = !held_.empty() && held_.begin()->first <= batch;
   if (batch <= context_.journal.durable_batch() && !overtakes) return send(to, reply);
-  held_.emplace(batch, Held{to, encode(reply)});
+  held_.emplace(batch, Held{to, encode(reply), context_.runs});
 }
 
 void Connections::poll(Alarm& alarm) {
   while (!held_.empty() && held_.begin()->first <= context_.journal.durable_batch()) {
-    send_text(held_.begin()->second.to, held_.begin()->second.text);
+    const Held& held = held_.begin()->second;
+    // Partners have been told of all that is confirmed in the name of a run which counts no more.
+    if (held.runs.of == context_.runs.of) send_text(held.to, held.text);
     held_.erase(held_.begin());
   }
   for (const Order& order : orders_) {

@@ -63,6 +63,7 @@ class Connections {
   struct Held {
     ConnectionId to{};
     Bytes text;
+    Runs runs;
   };
 
   uint64_t cookie_for(const Address& from, const PublicKey& exchange, Time at) const;

@@ -28,7 +28,8 @@ struct ServerContext {
   const size_t shard = config.shard.value_or(0);
   const uint64_t seed = suite.short_hash(config.entropy, {});  // of its hash tables
   Time now;
-  bool is_behind = false;  // see Pace
+  bool is_behind = false;       // see Pace
+  bool is_trusted = is_lone();  // see Trust
   const Time started = now;
   Journal journal;
   Records records{suite, journal, now, seed};

@@ -76,6 +76,10 @@ struct Meta {
   Run unlisted_before = 0;  // store 2 kept no note of runs before this one
   Run outlived = 0;         // eras up to this one, but for the present, came before the present
   RowId backdated = 0;      // the last row whose text is older than that of rows before it
+  std::array<bool, kMaxServers> pledges{};  // those of partners that it holds
+  // Until it has served beside a partner.
+  bool is_restored = false;
+  bool began_alone = false;  // so its era is no sign of a loss
   bool is_of_store_2 = false;
 
   static void fields(auto& self, auto& codec) {
@@ -85,7 +89,8 @@ struct Meta {
           self.minute, self.expired);
     for (auto& partner : self.partners) codec(partner);
     const bool is_whole = added(codec, self.calendar, self.earlier_runs, self.unlisted_before,
-                                self.outlived, self.backdated);
+                                self.outlived, self.backdated, self.pledges[0], self.pledges[1],
+                                self.pledges[2], self.is_restored, self.began_alone);
     if constexpr (requires { self.is_of_store_2 = true; }) self.is_of_store_2 = !is_whole;
   }
 };

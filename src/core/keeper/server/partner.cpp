@@ -1,10 +1,12 @@
 #include "core/keeper/server/partner.h"
 
 #include <set>
+#include <utility>
 
 namespace lanternhall::keeper {
 namespace {
 
+constexpr Duration kSilentAfter = 2s;
 constexpr Duration kFollowEvery = 500ms;
 constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up
 // By then the host's own copy has usually arrived, and nothing need be fetched.
@@ -15,45 +17,98 @@ constexpr RowId kMostRowsAtOnce = 2048;
 
 }  // namespace
 
-Partner::Partner(ServerContext& context, size_t index)
-    : context_(context), link_(context, index), taken_(stored().copied) {}
+Partner::Partner(ServerContext& context, size_t index, std::deque<Partner>& all)
+    : context_(context), all_(all), link_(context, index), taken_(stored().copied) {}
+
+Time Partner::silent_at() const { return heard_at() + kSilentAfter; }
+
+bool Partner::refuses_this_disk() const {
+  return run() != 0 && context_.journal.meta().began_alone && !posture().is_distrusted &&
+         era_ < context_.era();
+}
+
+void Partner::set_own_posture(const Posture& posture) {
+  if (std::exchange(link_.posture, posture) != posture) hurry();
+  if (std::exchange(told_pledge_, pledge().number()) != pledge().number()) hurry();
+}
+
+void Partner::release() {
+  pledged_through_.reset();
+  if (!holds_pledge()) return;
+  context_.journal.commit_meta().pledges[index()] = false;
+  hurry();
+}
+
+void Partner::ask_on_behalf_of(Run third) {
+  if (std::exchange(third_, third) == third) return;
+  third_through_.reset();
+  hurry();
+}
+
+void Partner::end_runs_other_than(Run present) {
+  release();
+  if (run() != present) link_.close();
+}
+
+bool Partner::has_copied(const std::optional<RowId>& through) const {
+  const Cursor& copied = context_.journal.meta().partners[index()].copied;
+  return through && copied.run == run() && copied.row >= *through;
+}
 
 void Partner::on_datagram(const Header& header, ByteView datagram) {
   const ConnectionId before = link_.their_salt();
+  const Pledge::Number pledged = link_.their_pledge();
   const std::optional<PartnerMessage> heard = link_.open(header, datagram);
   if (!heard) return;
   const PartnerMessage& message = *heard;
   if (link_.their_salt() != before) {
     copier_.clear();
     taken_ = stored().copied;
-    catch_up_through_.reset();
-    told_.reset();
-    follow_at_ = kLongAgo;
+    catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
+    vouches_ = false;
+    era_ = 0;
+    hurry();
   }
+  if (link_.their_pledge() != pledged) {
+    pledged_through_.reset();
+    hurry();
+  }
+  if (Pledge::withdraws(link_.their_pledge())) release();
+  if (message.your_run == context_.journal.run())
+    pledge().on_answer(message.your_pledge, message.holds_your_pledge);
+  era_ = std::max(era_, message.era);
   if (message.era > context_.era()) {
+    if (message.posture.began_alone && !context_.journal.meta().distrusted) return;
     context_.journal.commit_meta().era = message.era;
     ++context_.counters.times_forgotten;
   }
-  serves_ = message.serves && message.era == context_.era();
-  is_restored_ = message.is_restored;
+  const auto* notices = std::get_if<Notices>(&message.body);
+  if (notices && !pledged_through_ && Pledge::gives(message.pledge) &&
+      message.pledge == link_.their_pledge())
+    pledged_through_ = notices->synced;
   std::visit([this](const auto& body) { this->on(body); }, message.body);
 }
 
 void Partner::on(const Follow& follow) {
   Journal& journal = context_.journal;
-  if (!examined_ && !journal.covers(follow.seen) && !context_.config.restore) {
+  const bool is_restored = context_.config.restore || journal.meta().is_restored;
+  if (!examined_ && !journal.covers(follow.seen) && !is_restored) {
     journal.commit_meta().distrusted = true;
   }
   examined_ = true;
-  tell(follow.after);
+  if (follow.third != 0) third().end_runs_other_than(follow.third);
+  tell(follow.after, follow.third);
 }
 
-void Partner::tell(const Cursor& asked) {
+void Partner::tell(const Cursor& asked, Run third) {
   Journal& journal = context_.journal;
   const RowId synced = journal.durable_row();
   const RowId after = std::min(journal.common_with(asked), synced);
   const RowId through = std::min(synced, after + kMostRowsAtOnce);
-  Notices notices{asked, after, after, synced, journal.meta().last, true};
+  // If each holds the other's pledge, then one of the two disks is right.
+  const bool is_sound = context_.is_trusted || pledge().is_held();
+  const bool vouches = vouches_ || (holds_pledge() && is_sound);
+  Notices notices{asked, after, after, synced, journal.meta().last, true, vouches, third};
   std::set<RecordId> named;
   for (size_t sent = 1; notices.through < through;) {
     const std::optional<RecordId> known = journal.record_of(notices.through + 1);
@@ -66,7 +121,11 @@ void Partner::tell(const Cursor& asked) {
       notices.after = notices.through;
       notices.records.clear();
     }
-    if (record) notices.records.push_back({id, record->promises().promised, record->own_copy()});
+    if (record) {
+      const Promises& promises = record->promises();
+      notices.records.push_back(
+          {id, std::max(promises.promised, promises.heard), record->own_copy()});
+    }
     named.insert(id);
     ++notices.through;
   }
@@ -77,8 +136,11 @@ void Partner::tell(const Cursor& asked) {
 }
 
 void Partner::on(const Notices& notices) {
-  const Run run = context_.runs.of[link_.partner()];
-  if (!catch_up_through_) catch_up_through_ = notices.last;
+  const Run run = this->run();
+  // Later rows will never be confirmed in the name of an earlier run. See Connections::poll().
+  if (!catch_up_through_) catch_up_through_ = notices.synced;
+  if (!third_through_ && third_ != 0 && notices.third == third_) third_through_ = notices.synced;
+  if (!vouched_through_ && notices.vouches) vouched_through_ = notices.last;
   Cursor& seen = stored().seen;
   if (seen.run != run || seen.row < notices.synced) {
     seen = {run, notices.synced};
@@ -99,19 +161,34 @@ void Partner::take(const Notices::Notice& notice) {
   Promises promises = record.promises();
   // A server that took up every term at once would pass one server's vote on to the others, and so
   // past the host's objection.
-  if (notice.promised > std::max(promises.promised, caught_up_ ? promises.heard : Reign{})) {
+  const bool answers = caught_up_ && context_.is_trusted;
+  if (notice.promised > std::max(promises.promised, answers ? promises.heard : Reign{})) {
     promises.heard = std::max(promises.heard, notice.promised);
-    if (!caught_up_) promises.raise_to(notice.promised);
+    if (!answers) promises.raise_to(notice.promised);
     record.set_promises(promises);
   }
   if (!notice.copy.is_removed) copier_.want(notice.record, notice.copy.tip, taken_.row);
 }
 
 void Partner::move_cursor() {
-  if (!catch_up_through_ || taken_.run != context_.runs.of[link_.partner()]) return;
+  if (!catch_up_through_ || taken_.run != run()) return;
   const Cursor copied{taken_.run, copier_.first_owed().value_or(taken_.row)};
   stored().copied = copied;
   if (copied.row >= *catch_up_through_) caught_up_ = true;
+  if (holds_pledge() || third().pledge().binds() || !has_copied(pledged_through_)) return;
+  context_.journal.commit_meta().pledges[index()] = true;
+  hurry();
+}
+
+void Partner::follow(Alarm& alarm) {
+  if (!context_.journal.meta_is_durable() || copier_.is_busy()) return;
+  if (follow_at_ <= context_.now) {
+    asked_ = taken_;
+    link_.send(Follow{taken_, stored().seen, third_});
+    const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
+    follow_at_ = context_.now + (is_behind ? kFollowAgainAfter : kFollowEvery);
+  }
+  alarm.no_later_than(follow_at_);
 }
 
 void Partner::poll(Alarm& alarm) {
@@ -120,13 +197,6 @@ void Partner::poll(Alarm& alarm) {
   copier_.poll(alarm);
   move_cursor();
   if (!journal.meta_is_durable()) return;
-  if (follow_at_ <= now && !copier_.is_busy()) {
-    asked_ = taken_;
-    link_.send(Follow{taken_, stored().seen});
-    const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
-    follow_at_ = now + (is_behind ? kFollowAgainAfter : kFollowEvery);
-  }
-  if (!copier_.is_busy()) alarm.no_later_than(follow_at_);
   if (told_ && *told_ < journal.durable_row()) {
     tell_at_ = std::min(tell_at_, now + kTellAfter);
     if (tell_at_ <= now) tell({journal.run(), *told_});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/keeper/server/copier.h"
 
 namespace lanternhall::keeper {
@@ -9,17 +11,44 @@ namespace lanternhall::keeper {
 // old disk has an old cursor, and reads again whatever it may have lost.
 class Partner {
  public:
-  Partner(ServerContext& context, size_t index);
+  // `all` will hold the third server too.
+  Partner(ServerContext& context, size_t index, std::deque<Partner>& all);
 
-  PartnerLink& link() { return link_; }
+  size_t index() const { return link_.partner(); }
+  Run run() const { return link_.their_run(); }
+  Partner& third() const { return all_[this == &all_[0] ? 1 : 0]; }
   Copier& copier() { return copier_; }
 
-  // This run has all that the partner had when it first heard of this run.
+  Time heard_at() const { return link_.heard_at(); }
+  Time silent_at() const;
+  // Just after a start it is neither.
+  bool is_silent() const { return context_.now >= silent_at(); }
+  bool is_heard() const { return run() != 0 && !is_silent(); }
+  const Posture& posture() const { return link_.their_posture(); }
+  bool serves() const { return posture().serves && era_ == context_.era(); }
+  // It has calls of its own, which this server's era would cost their seats.
+  bool refuses_this_disk() const;
+  void set_own_posture(const Posture& posture);
+  void hurry() { follow_at_ = kLongAgo; }
+  // After anything that may have hurried it.
+  void follow(Alarm& alarm);
+
+  // This run has all that the partner had confirmed when it first heard of this run.
   bool is_caught_up() const { return caught_up_; }
-  // It has told how far it has ever seen this disk.
-  bool has_examined_disk() const { return examined_; }
-  bool serves() const { return serves_; }
-  bool is_restored() const { return is_restored_; }
+  // And all that makes up for the third server.
+  bool has_vouched() const { return examined_ && has_copied(vouched_through_); }
+  // For the partner's present run.
+  void vouch() { vouches_ = true; }
+
+  // This server's, to the partner.
+  Pledge& pledge() { return link_.pledge; }
+  const Pledge& pledge() const { return link_.pledge; }
+  // Frees the partner of its pledge to this server.
+  void release();
+
+  // See Follow::third.
+  void ask_on_behalf_of(Run third);
+  bool has_answered_for_third() const { return has_copied(third_through_); }
 
   void on_datagram(const Header& header, ByteView datagram);
   void poll(Alarm& alarm);
@@ -31,25 +60,36 @@ class Partner {
   void on(const Notices& notices);
   void on(const auto& message) { copier_.on(message); }
   void take(const Notices::Notice& notice);
-  void tell(const Cursor& asked);
+  void tell(const Cursor& asked, Run third = 0);
+  void end_runs_other_than(Run present);
+  bool holds_pledge() const { return context_.journal.meta().pledges[index()]; }
+  bool has_copied(const std::optional<RowId>& through) const;
   void move_cursor();
 
   ServerContext& context_;
+  std::deque<Partner>& all_;
   PartnerLink link_;
   Copier copier_{context_, link_};
-  bool serves_ = false;
-  bool is_restored_ = false;
+  Run era_ = 0;
+  Pledge::Number told_pledge_ = 0;
 
   // Of the partner's journal.
   Cursor taken_;  // its notices so far are acted on, or being
   Cursor asked_;
   std::optional<RowId> catch_up_through_;
+  // How far it must be copied to have what the partner vouched with, what it had confirmed when it
+  // gave its pledge, and what it had confirmed when it heard of `third_`.
+  std::optional<RowId> vouched_through_;
+  std::optional<RowId> pledged_through_;
+  std::optional<RowId> third_through_;
+  Run third_ = 0;
   bool caught_up_ = false;
   Time follow_at_ = kLongAgo;
   Time save_at_ = kNever;
 
   // Of this server's.
-  bool examined_ = false;
+  bool examined_ = false;  // the partner has told how far it has ever seen it
+  bool vouches_ = false;
   std::optional<RowId> told_;  // while the partner is at its end, and is told of new rows unasked
   Time tell_at_ = kNever;
 };

@@ -32,6 +32,13 @@ void PartnerLink::renew_challenge() {
   challenge_ = context_.suite.short_hash(context_.config.entropy, encode(challenge_));
 }
 
+void PartnerLink::close() {
+  renew_challenge();
+  opener_.reset();
+  their_salt_ = {};
+  their_run_ = their_pledge_ = newest_ = 0;
+}
+
 std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView datagram) {
   const bool is_known = opener_ && header.connection == their_salt_;
   Opener fresh(
@@ -47,10 +54,15 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
       if (!is_greeting) send(Greeting{}, message->challenge);
       return std::nullopt;
     }
-    renew_challenge();
+    close();
     their_salt_ = header.connection;
     opener_ = fresh;
-    context_.runs.of[partner_] = message->run;
+    their_run_ = message->run;
+  }
+  if (opened->number >= newest_) {
+    newest_ = opened->number;
+    their_pledge_ = message->pledge;
+    their_posture_ = message->posture;
   }
   their_challenge_ = message->challenge;
   heard_at_ = context_.now;
@@ -65,12 +77,14 @@ void PartnerLink::send(PartnerMessage::Body body, uint64_t echo) {
   // Nobody may learn of a run, or lose what shows this disk to be old, before the disk has that.
   if (!context_.journal.meta_is_durable()) return;
   const PartnerMessage message{context_.journal.run(),
-                               context_.runs.of[partner_],
+                               their_run_,
                                challenge_,
                                echo,
                                context_.era(),
-                               serves,
-                               is_restored,
+                               posture,
+                               pledge.number(),
+                               their_pledge_,
+                               context_.journal.meta().pledges[partner_],
                                std::move(body)};
   context_.send(
       context_.config.servers[partner_],

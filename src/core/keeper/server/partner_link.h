@@ -19,14 +19,19 @@ class PartnerLink {
   Time heard_at() const { return heard_at_; }
   // It differs for each of the partner's runs.
   ConnectionId their_salt() const { return their_salt_; }
+  Run their_run() const { return their_run_; }
+  Pledge::Number their_pledge() const { return their_pledge_; }
+  const Posture& their_posture() const { return their_posture_; }
+  // The partner must prove its run afresh.
+  void close();
   // Nothing unless it is from the partner's present run. What was meant for another run of this
   // server is given as a greeting.
   std::optional<PartnerMessage> open(const Header& header, ByteView datagram);
   void send(PartnerMessage::Body body) { send(std::move(body), their_challenge_); }
 
   // What this server tells of itself.
-  bool serves = false;
-  bool is_restored = false;
+  Posture posture;
+  Pledge pledge;
 
  private:
   Secret secret_for(size_t from, size_t to, ConnectionId salt) const;
@@ -38,6 +43,10 @@ class PartnerLink {
   ConnectionId salt_;
   Sealer sealer_;
   ConnectionId their_salt_{};
+  Run their_run_ = 0;
+  uint64_t newest_ = 0;  // the datagram that gave the next two
+  Pledge::Number their_pledge_ = 0;
+  Posture their_posture_;
   std::optional<Opener> opener_;
   uint64_t challenge_ = 0;
   uint64_t their_challenge_ = 0;

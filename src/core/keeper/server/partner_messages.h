@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/keeper/server/pledge.h"
 #include "core/keeper/server/record.h"
 
 // What the three servers of a keeper say to each other.
@@ -14,8 +15,10 @@ struct Greeting {
 struct Follow {
   Cursor after;
   Cursor seen;  // see Meta::Partner
+  // This run of the third server cannot reach the one that is asked, which is to name no other.
+  Run third = 0;
 
-  static void fields(auto& self, auto& codec) { codec(self.after, self.seen); }
+  static void fields(auto& self, auto& codec) { codec(self.after, self.seen, self.third); }
 };
 
 // How the records of some rows stand now.
@@ -35,10 +38,13 @@ struct Notices {
   RowId synced = 0;  // the journal's end on disk
   RowId last = 0;    // and in memory
   bool more_follow = false;
+  bool vouches = false;  // the rows up to `last` have all that the asker confirmed with the third
+  Run third = 0;         // see Follow
   std::vector<Notice> records;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.asked, self.after, self.through, self.synced, self.last, self.more_follow);
+    codec(self.asked, self.after, self.through, self.synced, self.last, self.third);
+    codec.flags(self.more_follow, self.vouches);
     list(codec, self.records, kMost);
   }
 };
@@ -73,6 +79,22 @@ struct Unfetched {
   static void fields(auto& self, auto& codec) { codec(self.asked, self.has_target, self.tip); }
 };
 
+// What a server tells of itself in each message.
+struct Posture {
+  bool serves = false;
+  bool is_restored = false;  // see Meta for these three
+  bool is_distrusted = false;
+  bool began_alone = false;
+  bool misses_third = false;
+  bool counts_you = false;  // its answers name the partner's run
+
+  friend bool operator==(const Posture&, const Posture&) = default;
+  static void fields(auto& self, auto& codec) {
+    codec.flags(self.serves, self.is_restored, self.is_distrusted, self.began_alone,
+                self.misses_third, self.counts_you);
+  }
+};
+
 struct PartnerMessage {
   using Body = std::variant<Greeting, Follow, Notices, Fetch, Fetched, Unfetched>;
 
@@ -82,14 +104,16 @@ struct PartnerMessage {
   uint64_t challenge = 0;
   uint64_t echo = 0;
   Run era = 0;
-  bool serves = false;
-  bool is_restored = false;  // and no other server has begun to serve since
+  Posture posture;
+  Pledge::Number pledge = 0;
+  Pledge::Number your_pledge = 0;
+  bool holds_your_pledge = false;
   Body body;
 
   static void fields(auto& self, auto& codec) {
     codec(self.run, self.your_run);
     codec.fixed(self.challenge, self.echo);
-    codec(self.era, self.serves, self.is_restored, self.body);
+    codec(self.era, self.posture, self.pledge, self.your_pledge, self.holds_your_pledge, self.body);
   }
 };
 

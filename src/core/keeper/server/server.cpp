@@ -5,12 +5,11 @@
 
 #include "core/keeper/server/earlier_store.h"
 #include "core/keeper/server/elections.h"
-#include "core/keeper/server/partner.h"
+#include "core/keeper/server/trust.h"
 
 namespace lanternhall::keeper {
 namespace {
 
-constexpr Duration kVouchAfter = 2s;
 constexpr Duration kHostsReturnWithin = 7s;
 // A machine may boot with any date. Until NTP has had time to set it, a long stop withholds the
 // chat that seems to have expired, but erases none.
@@ -49,10 +48,12 @@ class Server::Parts {
     if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
     meta.distrusted =
         !context.is_lone() && !config.restore && (meta.distrusted || is_empty || config.is_copy);
-    trusted_ = is_restored_ = config.restore;
+    meta.is_restored = !context.is_lone() && (config.restore || meta.is_restored);
+    meta.began_alone = !config.restore && (meta.began_alone || (is_empty && context.is_lone()));
     for (size_t index = 0; index < context.servers(); ++index) {
-      if (index != config.server) partners_.emplace_back(context, index);
+      if (index != config.server) partners_.emplace_back(context, index, partners_);
     }
+    trust.start();
     share_with_other_shards();
   }
 
@@ -71,8 +72,10 @@ class Server::Parts {
   Condition condition() const {
     if (journal.is_damaged()) return Condition::kDamaged;
     if (misplaced_) return Condition::kMisplaced;
+    if (std::ranges::any_of(partners_, &Partner::refuses_this_disk)) return Condition::kForeign;
     if (journal.durable_batch() == 0) return Condition::kStarting;
-    return trusted_ && !journal.meta().distrusted ? Condition::kServing : Condition::kCatchingUp;
+    return trust.may_answer() && !trust.is_stranded() ? Condition::kServing
+                                                      : Condition::kCatchingUp;
   }
 
   void on_datagram(const Address& from, const Address& source, ByteView datagram) {
@@ -83,7 +86,7 @@ class Server::Parts {
     learn_from_other_shards();
     if (header->type == Type::kPartner) return on_partner_datagram(*header, datagram);
     // What is said while the first batch is written is held back until then.
-    if (condition() > Condition::kServing || !trusted_ || journal.meta().distrusted) return;
+    if (condition() > Condition::kServing || !trust.may_answer()) return;
     if (auto heard = connections.on_datagram(from, source, *header, datagram)) {
       if (heard->is_new) desk_.examine_receipt(heard->visitor);
       on_request(heard->visitor, heard->request);
@@ -96,7 +99,8 @@ class Server::Parts {
     share_with_other_shards();
     learn_from_other_shards();
     for (Partner& partner : partners_) partner.poll(alarm);
-    review_trust();
+    trust.review(alarm);
+    for (Partner& partner : partners_) partner.follow(alarm);
     if (!journal.meta().distrusted) elections_.poll(alarm);
     connections.poll(alarm);
     context.records.poll(context.now, alarm, [this](const RecordId& id) {
@@ -111,9 +115,9 @@ class Server::Parts {
 
   bool knows_what_is_idle(Time now) {
     const auto is_followed = [&](Partner& partner) {
-      const auto& [copied, seen] = journal.meta().partners[partner.link().partner()];
-      return now - partner.link().heard_at() < kVouchAfter && partner.serves() &&
-             copied.run == seen.run && copied.row + kRowsUnderWay >= seen.row;
+      const auto& [copied, seen] = journal.meta().partners[partner.index()];
+      return now < partner.silent_at() && partner.serves() && copied.run == seen.run &&
+             copied.row + kRowsUnderWay >= seen.row;
     };
     return now - context.started >= kHostsReturnWithin &&
            std::ranges::all_of(partners_, is_followed);
@@ -125,6 +129,7 @@ class Server::Parts {
   Quotas quotas{context};
   Connections connections{context, quotas};
   Alarm alarm;
+  Trust trust{context, partners_};
 
  private:
   // Others read these with each datagram, so they are written only if they differ.
@@ -167,31 +172,11 @@ class Server::Parts {
   void on_partner_datagram(const Header& header, ByteView datagram) {
     const size_t sender = PartnerLink::sender_of(datagram);
     for (Partner& partner : partners_) {
-      if (partner.link().partner() == sender) return partner.on_datagram(header, datagram);
+      if (partner.index() != sender) continue;
+      partner.on_datagram(header, datagram);
+      return trust.review(alarm);
     }
     ++context.counters.malformed;
-  }
-
-  // A server answers once it has caught up with both others. If one is silent, the other's word
-  // that this disk is not old will do, and so will the operator's for a restored one.
-  void review_trust() {
-    const auto behind = std::ranges::count(partners_, false, &Partner::is_caught_up);
-    bool is_whole = behind == 0;
-    for (Partner& partner : partners_) {
-      if (partner.serves()) is_restored_ = false;
-      if (partner.is_caught_up()) is_whole = is_whole || partner.is_restored();
-      if (behind != 1 || trusted_ || partner.is_caught_up()) continue;
-      const Partner& other = partners_[&partner == &partners_[0] ? 1 : 0];
-      const Time silent_at = partner.link().heard_at() + kVouchAfter;
-      if (context.now < silent_at) alarm.no_later_than(silent_at);
-      trusted_ = context.now >= silent_at && other.has_examined_disk();
-    }
-    trusted_ = trusted_ || is_whole;
-    if (is_whole && journal.meta().distrusted) journal.commit_meta().distrusted = false;
-    for (Partner& partner : partners_) {
-      partner.link().serves = condition() == Condition::kServing;
-      partner.link().is_restored = is_restored_;
-    }
   }
 
   Record* record_of(Visitor& visitor) {
@@ -363,6 +348,13 @@ uint64_t Server::try_disk() {
 bool Server::has_synced(uint64_t batch) const { return parts_->journal.durable_batch() >= batch; }
 
 bool Server::knows_what_is_idle(Time now) const { return parts_->knows_what_is_idle(now); }
+
+void Server::retire(Time now) {
+  parts_->set_time(now);
+  parts_->trust.retire();
+}
+
+bool Server::has_retired() const { return parts_->trust.has_retired(); }
 
 Condition Server::condition() const { return parts_->condition(); }
 

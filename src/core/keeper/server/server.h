@@ -90,9 +90,10 @@ enum class Condition : uint8_t {
   kStarting,
   kCatchingUp,
   kServing,
-  // It does nothing in these two.
+  // It does nothing in these.
   kDamaged,
   kMisplaced,  // the disk is that of another of three servers. A lone server needs `restore` for it
+  kForeign,    // the disk is a lone server's, and the partners have calls of their own
 };
 
 // One server of a keeper. It stores calls' sealed logs, votes for their hosts, and never leads. It
@@ -134,6 +135,10 @@ class Server {
   bool has_synced(uint64_t batch) const;
   // A server that has just started, or is cut off, would take live calls for idle ones.
   bool knows_what_is_idle(Time now) const;
+
+  // Call this before a stop, and give it a moment. It can then start again beside one partner.
+  void retire(Time now);
+  bool has_retired() const;
 
   Condition condition() const;
   Counters counters() const;

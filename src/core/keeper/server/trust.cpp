@@ -1,0 +1,129 @@
+#include "core/keeper/server/trust.h"
+
+#include <utility>
+
+namespace lanternhall::keeper {
+
+Trust::Trust(ServerContext& context, std::deque<Partner>& partners)
+    : context_(context), partners_(partners) {}
+
+void Trust::start() {
+  if (!context_.config.restore) return;
+  for (Partner& partner : partners_) {
+    partner.pledge().annul();
+  }
+  grant();
+}
+
+bool Trust::is_whole() const { return std::ranges::all_of(partners_, &Partner::is_caught_up); }
+
+bool Trust::counts_with(const Partner& partner) const {
+  return partner.posture().counts_you && !partner.third().pledge().binds();
+}
+
+bool Trust::is_stranded() const {
+  return std::ranges::any_of(partners_, [this](const Partner& partner) {
+    return partner.is_heard() && partner.serves() && !counts_with(partner) &&
+           partner.third().is_silent();
+  });
+}
+
+void Trust::retire() {
+  retiring_since_ = context_.now;
+  for (Partner& partner : partners_) partner.hurry();
+}
+
+bool Trust::has_retired() const {
+  return !may_answer() || std::ranges::none_of(partners_, &Partner::is_heard) ||
+         std::ranges::any_of(partners_, [](const Partner& one) {
+           return one.pledge().is_given() && one.pledge().is_held();
+         });
+}
+
+// A restored server that has restarted since may be on an old disk itself. Its word then stands
+// only for a partner that cannot have answered beside it.
+void Trust::take_operators_word(Partner& partner) {
+  Journal& journal = context_.journal;
+  if (may_answer() || !partner.is_caught_up() || !partner.posture().is_restored) return;
+  if (!partner.serves() && !journal.meta().distrusted && context_.era() == first_era_) return;
+  journal.commit_meta().distrusted = false;
+  partner.third().pledge().annul();
+  grant();
+  partner.vouch();
+}
+
+// The third has time to answer first, since a run that is vouched for may be bound by a pledge.
+void Trust::take_vouching(Partner& partner) {
+  if (context_.is_trusted || !partner.has_vouched() || !partner.third().is_silent()) return;
+  partner.third().pledge().annul();
+  if (partner.pledge().binds()) partner.pledge().give();
+  grant();
+}
+
+// The pledges on this disk may have been withdrawn since, unless it holds its own voucher's.
+void Trust::grant() {
+  if (std::exchange(context_.is_trusted, true)) return;
+  for (Partner& partner : partners_) {
+    if (!partner.pledge().is_given()) partner.release();
+  }
+}
+
+// While a pledge stands, the loss of its holder stops all calls. So none is given for one bad link.
+void Trust::review_pledge(Partner& partner) {
+  Partner& third = partner.third();
+  const bool is_retiring = retiring_since_ != kNever;
+  const bool is_needed =
+      is_retiring ? partner.heard_at() > retiring_since_
+                  : third.is_silent() && partner.is_heard() && partner.posture().misses_third;
+  if (is_needed && may_answer() && !third.pledge().binds()) {
+    partner.pledge().give();
+    third.release();
+  } else if (!partner.pledge().is_given() || (third.is_heard() && !is_retiring)) {
+    partner.pledge().withdraw();
+  }
+}
+
+void Trust::publish(Partner& partner) {
+  Partner& third = partner.third();
+  const Posture& theirs = partner.posture();
+  const bool needs_relay = partner.is_heard() && !theirs.serves && theirs.misses_third;
+  third.ask_on_behalf_of(needs_relay ? partner.run() : 0);
+  if (needs_relay && third.has_answered_for_third()) partner.vouch();
+
+  const Meta& meta = context_.journal.meta();
+  const bool counts = !third.pledge().binds();
+  context_.runs.of[partner.index()] = counts ? partner.run() : 0;
+  partner.set_own_posture({.serves = may_answer(),
+                           .is_restored = meta.is_restored,
+                           .is_distrusted = meta.distrusted,
+                           .began_alone = meta.began_alone,
+                           .misses_third = third.is_silent(),
+                           .counts_you = counts});
+}
+
+void Trust::review(Alarm& alarm) {
+  Journal& journal = context_.journal;
+  for (Partner& partner : partners_) {
+    take_operators_word(partner);
+    take_vouching(partner);
+    if (!partner.is_silent()) alarm.no_later_than(partner.silent_at());
+  }
+  const bool is_settled = std::ranges::all_of(partners_, [this](const Partner& partner) {
+    return partner.is_silent() || counts_with(partner);
+  });
+  if (is_whole() && is_settled) {
+    grant();
+    if (journal.meta().distrusted) journal.commit_meta().distrusted = false;
+  }
+  for (Partner& partner : partners_) {
+    if (context_.is_trusted || is_whole()) review_pledge(partner);
+    const Meta& meta = journal.meta();
+    if (may_answer() && partner.serves() && (meta.is_restored || meta.began_alone)) {
+      Meta& settled = journal.commit_meta();
+      settled.is_restored = settled.began_alone = false;
+    }
+  }
+  for (Partner& partner : partners_) publish(partner);
+}
+
+}  // namespace lanternhall::keeper

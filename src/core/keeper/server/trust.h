@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+
+#include "core/keeper/server/partner.h"
+
+namespace lanternhall::keeper {
+
+// Whether this run may answer, and with whose answers its own count. A server cannot tell whether
+// its disk is old, so it first catches up with both partners, or with one that vouches: that one
+// has all that this server ever confirmed together with the third. models/keeper_pledges.pml checks
+// it.
+class Trust {
+ public:
+  Trust(ServerContext& context, std::deque<Partner>& partners);
+  // Once the partners are there.
+  void start();
+
+  bool may_answer() const { return context_.is_trusted && !context_.journal.meta().distrusted; }
+  // The one partner that it hears answers too, but a pledge to the third keeps the two apart.
+  bool is_stranded() const;
+  // Before a stop, so that the next run needs only one partner.
+  void retire();
+  bool has_retired() const;
+
+  // After each message from a partner, and in each poll.
+  void review(Alarm& alarm);
+
+ private:
+  bool is_whole() const;
+  bool counts_with(const Partner& partner) const;
+  void take_operators_word(Partner& partner);
+  void take_vouching(Partner& partner);
+  void review_pledge(Partner& partner);
+  void grant();
+  void publish(Partner& partner);
+
+  ServerContext& context_;
+  std::deque<Partner>& partners_;
+  const Run first_era_ = context_.era();
+  Time retiring_since_ = kNever;
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,174 @@
+#include <utility>
+
+#include "keeper/three_servers.h"
+
+// When a server that has started may answer without one of the others.
+namespace lanternhall::keeper::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+class Vouching : public ThreeServers {
+ protected:
+  void stop_in_good_order(size_t index) {
+    Server& server = *bed.server(index).server();
+    server.retire(bed.now);
+    server.poll(bed.now);
+    EXPECT_TRUE(bed.run_until([&] { return server.has_retired(); }, 1s));
+    bed.server(index).stop();
+  }
+  // The first two servers store a line that the third never hears of.
+  void store_without_the_third() {
+    cut_off(2);
+    cut(ada, 2);
+    ASSERT_TRUE(ada.say("on two disks"));
+    ada.is_up = false;
+  }
+  void expect_the_old_disk_to_wait() {
+    bed.server(0).stop();
+    bed.restart(1, backup);
+    bed.heal();
+    EXPECT_FALSE(comes_to_serve(1));
+    bed.restart(0);
+    ASSERT_TRUE(comes_to_serve(1));
+    EXPECT_THAT(inherited_without(0), ElementsAre("first", "on two disks"));
+  }
+};
+
+TEST_F(Vouching, IsNotForAServerThatWasAway) {
+  store_without_the_third();
+  bed.run_for(5s);
+  expect_the_old_disk_to_wait();
+}
+
+TEST_F(Vouching, IsNotForAServerThatMissedOnlyAMoment) {
+  store_without_the_third();
+  expect_the_old_disk_to_wait();
+}
+
+TEST_F(Vouching, IsNotForAServerThatOnceHeldAPledge) {
+  cut_off(0);
+  bed.run_for(5s);
+  bed.heal();
+  bed.run_for(3s);
+  backup = bed.now;
+  store_without_the_third();
+  expect_the_old_disk_to_wait();
+}
+
+TEST_F(Vouching, APledgeStandsUntilItsHolderIsBackOrReplaced) {
+  cut_off(0);
+  bed.run_for(5s);
+  bed.server(2).stop();
+  bed.heal();
+  EXPECT_FALSE(ada.say("one"));
+  EXPECT_FALSE(bed.serves(0) || bed.serves(1)) << "the operator is told";
+  bed.restart(2, kLongAgo);
+  EXPECT_TRUE(ada.say("two"));
+}
+
+TEST_F(Vouching, ComesAfterACrashBesideAServerThatHasBeenMissed) {
+  bed.server(2).stop();
+  bed.run_for(2500ms);
+  for (const size_t server : {0, 1, 1, 0}) {
+    ASSERT_TRUE(ada.say("one"));
+    bed.restart(server);
+    const Time began = bed.now;
+    EXPECT_TRUE(ada.say("two"));
+    EXPECT_LE(bed.now - began, 3500ms);
+  }
+  bed.restart(0);
+  bed.restart(1);
+  EXPECT_TRUE(ada.say("after both"));
+}
+
+TEST_F(Vouching, ComesAfterAStopBesideAServerThatHasJustDied) {
+  bed.server(2).stop();
+  ASSERT_TRUE(ada.say("one"));
+  stop_in_good_order(0);
+  bed.restart(0);
+  const Time began = bed.now;
+  EXPECT_TRUE(ada.say("two"));
+  EXPECT_LE(bed.now - began, 3500ms);
+}
+
+TEST_F(Vouching, LeavesNoPledgeBehindOnceAServerServesAgain) {
+  for (const size_t lost : {1, 2}) {
+    stop_in_good_order(0);
+    bed.run_for(5s);
+    bed.restart(0);
+    ASSERT_TRUE(comes_to_serve(0));
+    bed.server(lost).stop();
+    EXPECT_TRUE(ada.say("more"));
+    bed.restart(lost);
+    ASSERT_TRUE(comes_to_serve(lost));
+  }
+}
+
+TEST_F(Vouching, PassesOnWhatTheServerBeyondABadLinkHas) {
+  store_without_the_third();
+  bed.restart(1, backup);
+  bed.heal();
+  cut_off(0);
+  EXPECT_FALSE(comes_to_serve(1));
+  bed.heal();
+  cut_between(0, 1);
+  ASSERT_TRUE(comes_to_serve(1));
+  EXPECT_THAT(inherited_without(0), ElementsAre("first", "on two disks"));
+}
+
+TEST_F(Vouching, PassesOnAVoteThatTheOldDiskHasLost) {
+  ada.is_up = false;
+  Member& bo = bed.add(2);
+  cut(bo, 2);
+  cut_between(1, 2);
+  ASSERT_TRUE(bo.win());
+  bo.is_up = false;
+  bed.restart(1, backup);
+  bed.heal();
+  cut_between(0, 1);
+  ASSERT_TRUE(comes_to_serve(1));
+  Member& cy = bed.add(3);
+  cy.client.stand({Purpose::kElect, bo.reign});
+  ASSERT_TRUE(bed.run_until([&] { return cy.client.office() != Office::kStanding; }));
+  EXPECT_EQ(cy.client.office(), Office::kRefused);
+}
+
+TEST_F(Vouching, TheOperatorsWordOutlastsARestart) {
+  bed.server(1).stop();
+  bed.server(2).stop();
+  bed.server(0).config().restore = true;
+  bed.restart(0);
+  ASSERT_TRUE(comes_to_serve(0));
+  backup = bed.now;
+  bed.restart(0);
+  bed.restart(1, kLongAgo);
+  ASSERT_TRUE(comes_to_serve(1) && comes_to_serve(0));
+  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
+
+  bed.restart(2);
+  ASSERT_TRUE(comes_to_serve(2));
+  bed.server(1).stop();
+  bed.restart(0, backup);
+  bed.restart(2);
+  EXPECT_FALSE(comes_to_serve(0) || bed.serves(2)) << "an old disk does not bring the word back";
+}
+
+TEST_F(Vouching, AReplacementThatOnceRanAloneCostsNoCallItsSeat) {
+  ServerConfig& config = bed.server(0).config();
+  const std::vector<Address> all = std::exchange(config.servers, {});
+  bed.restart(0, kLongAgo);
+  ASSERT_TRUE(comes_to_serve(0));
+  config.servers = all;
+  bed.restart(0);
+  bed.run_for(5s);
+  EXPECT_GT(bed.server(0).server()->condition(), Condition::kMisplaced);
+  EXPECT_TRUE(ada.say("one"));
+  EXPECT_EQ(bed.counters(1).times_forgotten, 0);
+  bed.restart(0, kLongAgo);
+  EXPECT_TRUE(comes_to_serve(0));
+}
+
+}  // namespace
+}  // namespace lanternhall::keeper::testing
