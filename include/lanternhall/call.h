@@ -124,6 +124,10 @@ struct CallEvent {
 
     kUnknown,     // request, text: it was sent, and this member cannot learn whether it took effect
     kMaybeSaved,  // the line's fate may never be known. If it is, kSaved or kNeverSaved still comes
+
+    // An order that has no index: name, target, time_ms; text: "promote", "unban", "delete_chat",
+    // "replace_invite", "set_council", or with no name "lobby", if that closes an open door.
+    kOrder,
   };
 
   // It is one of the call's log.
@@ -145,7 +149,7 @@ struct CallEvent {
   std::vector<uint8_t> packet;
   // These two are for events of the log.
   uint64_t time_ms = 0;         // Unix time by the host's clock, or 0 if that was before 0.5.0
-  bool begins_meeting = false;  // it is its meeting's first
+  bool begins_meeting = false;  // it is its meeting's first, or a kForgotten that covers that
   bool after_meeting = false;   // a kLeave or kUnmute that was logged once its meeting was over
 };
 

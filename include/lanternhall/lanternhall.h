@@ -119,7 +119,8 @@ typedef enum {
   LH_EVENT_MEETING,
   LH_EVENT_MICROPHONE_OFF,
   LH_EVENT_UNKNOWN,
-  LH_EVENT_MAYBE_SAVED
+  LH_EVENT_MAYBE_SAVED,
+  LH_EVENT_ORDER
 } lh_event_type;
 
 /* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call.

@@ -15,7 +15,7 @@ static_assert(mirrors(LH_DOOR_LOCKED, lanternhall::Door::kLocked));
 static_assert(mirrors(LH_SCREEN, lanternhall::Track::kScreen));
 static_assert(mirrors(LH_TURN_AWAY, lanternhall::Action::kTurnAway));
 static_assert(mirrors(LH_COUNCIL_SERVERS, lanternhall::Council::kServers));
-static_assert(mirrors(LH_EVENT_MAYBE_SAVED, lanternhall::CallEvent::Type::kMaybeSaved));
+static_assert(mirrors(LH_EVENT_ORDER, lanternhall::CallEvent::Type::kOrder));
 static_assert(LH_NAME_SIZE == lanternhall::kMaxNameBytes + 1);
 
 struct lh_call {  // NOLINT(readability-identifier-naming)

@@ -32,6 +32,7 @@ class JsonView final : public View {
   void show(const InviteReplaced& event);
   void show_link();
   void show(const HistoryBegan& event);
+  void show(const OrderApplied& /*event*/) {}
   template <class Other>
   void show(const Other& event) {
     print(json_of(event));

@@ -27,6 +27,29 @@ constexpr Type type_of(EventKind kind) {
 }
 static_assert(type_of(EventKind::kTurnAway) == Type::kTurnAway);
 
+CallEvent translated(const Applied& event) {
+  CallEvent outer{type_of(event.kind), event.from, event.target, event.text, event.index};
+  outer.time_ms = event.time_ms;
+  outer.begins_meeting = event.begins_meeting;
+  outer.after_meeting = event.after_meeting;
+  return outer;
+}
+
+CallEvent translated(const Forgotten& event) {
+  return {.type = Type::kForgotten,
+          .text = std::to_string(event.first),
+          .index = event.last,
+          .begins_meeting = event.begins_meeting};
+}
+
+CallEvent translated(const OrderApplied& event) {
+  return {.type = Type::kOrder,
+          .name = event.by,
+          .target = event.target,
+          .text = std::string(word_for(event.kind)),
+          .time_ms = event.time_ms};
+}
+
 struct Translator {
   CallSession& session;
 
@@ -50,11 +73,8 @@ struct Translator {
     return {.type = Type::kHistory, .text = session.id_of(event)};
   }
   CallEvent operator()(const Applied& event) const {
-    CallEvent outer{type_of(event.kind), event.from, event.target, event.text, event.index};
+    CallEvent outer = translated(event);
     outer.since_switched_on = session.is_mute_since_switched_on(event);
-    outer.time_ms = event.time_ms;
-    outer.begins_meeting = event.begins_meeting;
-    outer.after_meeting = event.after_meeting;
     return outer;
   }
   CallEvent operator()(const MeetingState& /*event*/) const { return {Type::kMeeting}; }
@@ -69,9 +89,8 @@ struct Translator {
   CallEvent operator()(const UnsavedMutes& event) const {
     return {.type = Type::kMembers, .since_switched_on = event.mutes_self};
   }
-  CallEvent operator()(const Forgotten& event) const {
-    return {.type = Type::kForgotten, .text = std::to_string(event.first), .index = event.last};
-  }
+  CallEvent operator()(const Forgotten& event) const { return translated(event); }
+  CallEvent operator()(const OrderApplied& event) const { return translated(event); }
   CallEvent operator()(const ChatDeleted& event) const {
     return {.type = Type::kChatDeleted, .name = event.by, .index = event.through};
   }
@@ -112,6 +131,12 @@ struct Translator {
 
 CallEvent translated(const Event& event, CallSession& session) {
   return std::visit(Translator{session}, event);
+}
+
+CallEvent translated_from_log(const Event& event) {
+  if (const auto* applied = std::get_if<Applied>(&event)) return translated(*applied);
+  if (const auto* order = std::get_if<OrderApplied>(&event)) return translated(*order);
+  return translated(std::get<Forgotten>(event));
 }
 
 std::vector<CallMember> translated(const std::vector<MemberSummary>& members) {

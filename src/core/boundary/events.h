@@ -130,6 +130,7 @@ struct UnsavedMutes {
 struct Forgotten {
   uint64_t first = 0;
   uint64_t last = 0;
+  bool begins_meeting = false;  // what follows is of a later meeting than what went before
 };
 
 // A moderator has deleted all chat up to that index.
@@ -137,6 +138,23 @@ struct ChatDeleted {
   uint64_t through = 0;
   std::string by;
 };
+
+// An order that has no index, in its place among the events that have one.
+struct OrderApplied {
+  // The last has no author: a kick or a new invite makes a lobby of an open door.
+  enum class Kind : uint8_t { kPromote, kUnban, kReplaceInvite, kSetCouncil, kDeleteChat, kLobby };
+
+  Kind kind = Kind::kPromote;
+  std::string by;
+  std::string target;
+  uint64_t time_ms = 0;
+};
+
+constexpr std::string_view word_for(OrderApplied::Kind kind) {
+  constexpr std::array kWords{"promote",     "unban",       "replace_invite",
+                              "set_council", "delete_chat", "lobby"};
+  return kWords[static_cast<size_t>(kind)];
+}
 
 // The event with that index asks this member to switch its microphone off. It may be an old one.
 struct MicrophoneMuted {
@@ -195,6 +213,6 @@ using Event =
     std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
                  InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged, DevicesChanged,
                  PresenceChanged, Showing, SendAdvice, HistoryBegan, ModeratorsChanged, UnsavedLine,
-                 UnsavedMutes, Forgotten, ChatDeleted, MeetingState, MicrophoneMuted>;
+                 UnsavedMutes, Forgotten, ChatDeleted, MeetingState, MicrophoneMuted, OrderApplied>;
 
 }  // namespace lanternhall

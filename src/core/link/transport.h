@@ -12,6 +12,7 @@
 #include "core/flow/pacer.h"
 #include "core/link/guest_table.h"
 #include "core/link/partners.h"
+#include "core/link/verifier.h"
 
 namespace lanternhall {
 
@@ -134,10 +135,8 @@ struct Budget {
 
 // Unreliable, encrypted messages to any member of the call. None is delivered twice, and each
 // member has one current run.
-class Transport {
+class Transport : public Verifier {
  public:
-  virtual ~Transport() = default;
-
   // Sends at once, through another member if there is no direct path. False if there is no path.
   // Under lasting overload a message may be dropped here, as the network would.
   virtual bool send(MemberId to, const Message& message) = 0;
@@ -193,7 +192,6 @@ class Transport {
   virtual void replace_secret(const Secret& call_secret) = 0;
 
   virtual Signature sign(ByteView bytes) const = 0;
-  virtual bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const = 0;
 };
 
 }  // namespace lanternhall

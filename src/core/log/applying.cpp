@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/log/control_log.h"
+#include "core/log/replay.h"
 
 namespace lanternhall {
 
@@ -83,6 +84,7 @@ void ControlLog::apply_committed() {
     const bool was_held = ledger.applied() < held_at_start_.position &&
                           replica_.store.term_at(ledger.applied() + 1) <= held_at_start_.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
+    const DoorState door = ledger.door();
     Outcome outcome = replica_.apply(entry);
     if (outcome.event) outcome.event->was_foretold = held_orders_.has_told_of(entry);
     if (entry.kind == EntryKind::kCouncil) report_history();
@@ -98,6 +100,8 @@ void ControlLog::apply_committed() {
     } else if (outcome.event && has_shown_events_) {
       blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
     }
+    if (const auto order = unindexed_order(ledger, entry, outcome, door); order && !is_hidden)
+      replica_.context.driver.notify(*order);
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);

@@ -191,7 +191,7 @@ Verdict Ledger::judge(const Entry& entry) const {
     return Verdict::kOnlyModeratorsChat;
   if (!is_order(entry.kind)) return Verdict::kAccepted;
   if (!author->member.moderator) return Verdict::kNotModerator;
-  if (!transport_->verify(author->key, signed_part(entry), entry.signature)) {
+  if (!verifier_->verify(author->key, signed_part(entry), entry.signature)) {
     return Verdict::kBadSignature;
   }
   // These would outlast the stand-in, and could shut a moderator out or undo its kick.
@@ -679,7 +679,7 @@ void Ledger::read_additions(Reader& in) {
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {
-  Ledger restored(*transport_);
+  Ledger restored(*verifier_);
   Reader in(snapshot.bytes);
   Decoder{in}(restored.summary_, restored.last_index_, restored.secret_, restored.invite_code_);
   while (in.remaining() > 0 && Reader(in).fixed<MemberId>() != kNobody) {

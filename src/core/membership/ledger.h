@@ -122,7 +122,7 @@ struct Outcome {
 // host decides nothing but their order.
 class Ledger {
  public:
-  explicit Ledger(const Transport& transport) : transport_(&transport) {}
+  explicit Ledger(const Verifier& verifier) : verifier_(&verifier) {}
 
   // What apply() would say of a join or a request in its turn.
   Verdict judge(const Entry& entry) const;
@@ -132,6 +132,10 @@ class Ledger {
   StoredSnapshot snapshot(Term term) const;
   // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
   bool restore(const StoredSnapshot& snapshot);
+  // What a peer misses that skips from here to there.
+  Forgotten gap_to(const Ledger& later) const {
+    return {last_index_ + 1, later.last_index_, later.proceedings_.first_index > last_index_};
+  }
 
   Position applied() const { return applied_; }
   Rules rules() const { return rules_; }
@@ -269,7 +273,7 @@ class Ledger {
   void write_additions(Writer& out) const;
   void read_additions(Reader& in);
 
-  const Transport* transport_;
+  const Verifier* verifier_;
   std::map<MemberId, Account> accounts_;
   std::vector<ReplacedRun> replaced_;          // oldest first
   std::vector<RefusedRun> refused_;            // likewise

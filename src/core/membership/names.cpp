@@ -134,6 +134,14 @@ bool look_alike(std::string_view one, std::string_view other) {
   return Looks(one).are_like(others);
 }
 
+bool alike_but_for_case(std::string_view one, std::string_view other) {
+  const auto folded = [](std::string_view name) {
+    std::string result;
+    return visible_part(name, false).foldCase().toUTF8String(result);
+  };
+  return look_alike(one, other) || look_alike(folded(one), folded(other));
+}
+
 struct Likenesses::Known {
   static constexpr size_t kMost = 4096;  // more than a ledger has
   struct Hash : std::hash<std::string_view> {

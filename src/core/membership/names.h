@@ -10,8 +10,10 @@ namespace lanternhall::control {
 // The answer depends on the Unicode release, so no verdict on a log entry may rest on it.
 // Text that is far too long for a name looks like nothing.
 bool look_alike(std::string_view one, std::string_view other);
+// The same, if capitals make no difference either.
+bool alike_but_for_case(std::string_view one, std::string_view other);
 
-// The same answers, for one who compares each newcomer with everyone who has ever come.
+// The answers of look_alike(), for one who compares each newcomer with everyone who has ever come.
 class Likenesses {
  public:
   Likenesses();

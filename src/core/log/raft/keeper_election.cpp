@@ -559,7 +559,7 @@ bool KeeperElection::skip_what_the_keeper_lacks() {
   const StoredSnapshot snapshot{given->covers.position, given->bytes};
   Ledger later(replica_.transport);
   if (!later.restore(snapshot)) return true;
-  const Forgotten skipped{replica_.ledger().last_index() + 1, later.last_index()};
+  const Forgotten skipped = replica_.ledger().gap_to(later);
   replica_.restore(snapshot);
   if (store.term() < given->covers.term) store.set_vote(given->covers.term, kNobody);
   store.skip_to(snapshot);

@@ -1,0 +1,100 @@
+#include "core/log/replay.h"
+
+#include <utility>
+
+#include "core/log/store/log_store.h"
+
+namespace lanternhall::control {
+namespace {
+
+// A ledger and a store need these, and only read here.
+struct Offline final : Verifier, Driver {
+  bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
+    return real_suite().verify(key, bytes, signature);
+  }
+  void send(const Address& /*to*/, ByteView /*datagram*/, Cargo /*cargo*/) override {}
+  void write(DiskWrite /*write*/) override {}
+  void deliver(MemberId /*speaker*/, const MediaPacket& /*packet*/) override {}
+  void notify(const Event& /*event*/) override {}
+};
+
+StoredState stretch_after(const StoredSnapshot& start, const StoredState& stored) {
+  return {.header = stored.header,
+          .snapshot = start,
+          .left_out = start.covers,
+          .records = stored.read({start.covers, SIZE_MAX}).blobs};
+}
+
+std::optional<Event> apply(Ledger& ledger, const Entry& entry) {
+  const DoorState door = ledger.door();
+  const Outcome outcome = ledger.apply(entry);
+  if (outcome.event && entry.is_blank) return Forgotten{outcome.event->index, outcome.event->index};
+  if (outcome.event) return *outcome.event;
+  return unindexed_order(ledger, entry, outcome, door);
+}
+
+// Under the rules of 0.5.0, whoever had not said goodbye came to the next meeting with no event.
+bool may_hide_a_return(const Entry& entry, const std::optional<Event>& event) {
+  const Applied* applied = event ? std::get_if<Applied>(&*event) : nullptr;
+  return applied ? applied->begins_meeting : entry.kind == EntryKind::kJoin;
+}
+
+}  // namespace
+
+std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& entry,
+                                            const Outcome& outcome, DoorState door_before) {
+  if (outcome.verdict != Verdict::kAccepted || outcome.event) return std::nullopt;
+  const auto name_of = [&](MemberId member) {
+    const Account* account = ledger.account(member);
+    return account ? account->member.name : "";
+  };
+  const auto order = [&](OrderApplied::Kind kind) {
+    return OrderApplied{kind, name_of(entry.author.member), name_of(outcome.subject),
+                        entry.time_ms};
+  };
+  using enum OrderApplied::Kind;
+  if (entry.kind == EntryKind::kPromote) return order(kPromote);
+  if (entry.kind == EntryKind::kUnban) return order(kUnban);
+  if (entry.kind == EntryKind::kReplaceInvite) return order(kReplaceInvite);
+  if (entry.kind == EntryKind::kSetCouncil) return order(kSetCouncil);
+  if (entry.kind == EntryKind::kDeleteChat) return order(kDeleteChat);
+  if (door_before == DoorState::kOpen && ledger.door() == DoorState::kLobby) return order(kLobby);
+  return std::nullopt;
+}
+
+std::optional<Account> Replay::run(const StoredState& stored, std::vector<StoredSnapshot> starts,
+                                   Position through, MemberId member) const {
+  Offline offline;
+  Context context{.driver = offline, .random = Random(0)};
+  Ledger ledger(offline);
+  bool in_doubt = false;
+  starts.emplace(starts.begin());
+  starts.push_back(stored.snapshot);
+  for (const StoredSnapshot& start : starts) {
+    if (start.covers < ledger.applied() || start.covers > through) continue;
+    if (start.covers > ledger.applied()) {
+      Ledger later(offline);
+      if (!later.restore(start)) continue;
+      on_event(ledger.gap_to(later));
+      ledger = std::move(later);
+      for (const Member& present : ledger.roster().members()) on_present(present.name);
+    }
+    const LogStore store(context, stretch_after(start, stored));
+    while (store.failure().empty() && ledger.applied() < std::min(store.last(), through)) {
+      const Entry entry = store.entry_at(ledger.applied() + 1);
+      const std::optional<Event> event = apply(ledger, entry);
+      const bool is_stored = ledger.applied() <= std::max(store.kept(), stored.snapshot.covers);
+      if (!is_stored && !std::exchange(in_doubt, true)) on_doubt();
+      if (event) on_event(*event);
+      if (!may_hide_a_return(entry, event)) continue;
+      for (const Member& present : ledger.roster().members()) {
+        if (ledger.account(present.id)->incarnation > ledger.meeting_began())
+          on_present(present.name);
+      }
+    }
+  }
+  const Account* account = ledger.account(member);
+  return account ? std::optional(*account) : std::nullopt;
+}
+
+}  // namespace lanternhall::control
