@@ -21,6 +21,7 @@ void LANTERNHALL_IMPORT(close_connection)(uint32_t id);
 void LANTERNHALL_IMPORT(open_socket)(size_t server, const void* url, size_t size);
 void LANTERNHALL_IMPORT(send_to_socket)(size_t server, const void* message, size_t size);
 void LANTERNHALL_IMPORT(close_socket)(size_t server);
+void LANTERNHALL_IMPORT(list)(const void* prefix, size_t size);
 void LANTERNHALL_IMPORT(load)(const void* key, size_t size);
 void LANTERNHALL_IMPORT(store)(const void* entry, size_t size, bool replaces_all);
 void LANTERNHALL_IMPORT(started)(const void* failure, size_t size);
@@ -62,6 +63,7 @@ struct JsWebSocket final : WebSocket {
 };
 
 struct JsPage final : Page, Database {
+  void list(std::string_view prefix) override { js_list(prefix.data(), prefix.size()); }
   void load(std::string_view key) override { js_load(key.data(), key.size()); }
   void store(ByteView entry, bool replaces_all) override {
     js_store(entry.data(), entry.size(), replaces_all);
@@ -113,11 +115,22 @@ void LANTERNHALL_EXPORT(prepare)() {
                      std::move(visit), worker.now());
 }
 
-// With the name and the link.
-void LANTERNHALL_EXPORT(start)() {
-  worker.tab->join(worker.now(), worker.text(0), worker.text(1), worker.text(2));
+// With the link.
+void LANTERNHALL_EXPORT(look)() { worker.tab->look(worker.text(0)); }
+void LANTERNHALL_EXPORT(save_kept_minutes)(size_t number, int utc_offset_minutes) {
+  worker.tab->save_kept_minutes(number, utc_offset_minutes);
 }
 
+// With the name, the link and the token.
+void LANTERNHALL_EXPORT(start)(bool is_someone_else) {
+  worker.tab->join(worker.now(), worker.text(0), worker.text(1), worker.text(2), is_someone_else);
+}
+
+// With the key and its entries.
+void LANTERNHALL_EXPORT(listed)() {
+  worker.tab->on_listed(worker.text(0), std::span(worker.arguments).subspan(1));
+}
+void LANTERNHALL_EXPORT(all_listed)() { worker.tab->on_all_listed(); }
 void LANTERNHALL_EXPORT(loaded)(uint32_t outcome) {
   worker.tab->on_loaded(worker.now(), static_cast<Tab::Loading>(outcome), worker.arguments);
 }

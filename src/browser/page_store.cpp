@@ -8,7 +8,7 @@ constexpr uint8_t kFormat = 2;
 constexpr size_t kLeastBytesToRewrite = 64 << 10;
 
 // An entry is the format, then any of these parts, each as its tag and its fields.
-enum class Tag : uint8_t { kIdentity, kProfile, kWrite };
+enum class Tag : uint8_t { kIdentity, kProfile, kWrite, kStart };
 
 class Entry {
  public:
@@ -42,6 +42,11 @@ class Entry {
     add(member.profile);
     const StoredState& state = member.state;
     add(DiskWrite{.header = state.header, .snapshot = state.snapshot, .append = state.records});
+    for (const StoredSnapshot& start : member.starts) {
+      tag(Tag::kStart);
+      number(start.covers);
+      blob(start.bytes);
+    }
   }
 
   const Bytes& bytes() const { return bytes_; }
@@ -96,12 +101,24 @@ bool read_part(Reader& in, KeptMember& member) {
       return bool{profile};
     }
     case Tag::kWrite:
-      return member.state.apply(read_write(in));
+      return member.apply(read_write(in));
+    case Tag::kStart:
+      member.starts.push_back({.covers = in.varint(), .bytes = read_blob(in)});
+      return in.ok();
   }
   return false;
 }
 
 }  // namespace
+
+bool KeptMember::apply(DiskWrite write) {
+  if (write.keep > state.records.size()) return false;
+  // Release 0.5.0 kept no start, so its latest snapshot has to serve.
+  if (write.snapshot && starts.empty() && state.missing > 0) starts.push_back(state.snapshot);
+  std::erase_if(starts, [&](const StoredSnapshot& start) { return start.covers > write.keep; });
+  if (write.snapshot && write.skip > 0) starts.push_back(*write.snapshot);
+  return state.apply(std::move(write));
+}
 
 Result<KeptMember> read_entries(std::span<const Bytes> entries) {
   const Failure damaged{"what this browser has stored of the meeting is damaged"};
@@ -162,7 +179,7 @@ void PageStore::finish(const std::string& failure) {
   jobs_.pop_front();
   if (auto* write = std::get_if<DiskWrite>(&job)) {
     const WriteId id = write->id;
-    if (failure.empty()) member_.state.apply(std::move(*write));
+    if (failure.empty()) member_.apply(std::move(*write));
     listener_.on_write_done(id, failure);
   } else if (auto* save = std::get_if<Save>(&job)) {
     if (failure.empty()) member_.profile = std::move(save->profile);

@@ -23,6 +23,11 @@ struct KeptMember {
   Secret identity{};
   StoredProfile profile;
   StoredState state;
+  // The snapshots that followed the log's gaps, oldest first. Minutes are read from these on.
+  std::vector<StoredSnapshot> starts;
+
+  // False if the write fails.
+  bool apply(DiskWrite write);
 };
 
 // Reads the entries, oldest first. There must be at least one.

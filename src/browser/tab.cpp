@@ -4,6 +4,7 @@
 
 #include "core/keeper/wire/channel.h"
 #include "json/json_events.h"
+#include "session/text.h"
 
 namespace lanternhall::browser {
 namespace {
@@ -14,12 +15,6 @@ constexpr Duration kServerAnswersWithin = 20s;
 // A glance at another tab should not move the call.
 constexpr Duration kHiddenForLong = 20s;
 constexpr std::string_view kToken = "lanternhall 1 page token";
-
-// A browser is one member for each name under which it joins a call. So a reload is the same
-// member, a second tab under another name is another, and no two calls see the same identity.
-std::string storage_key(const Invite& invite, std::string_view name) {
-  return fmt::format("{:016x} {}", invite.call, name);
-}
 
 // The session's messages are worded to follow a program's name.
 std::string as_sentence(std::string_view why) {
@@ -39,8 +34,41 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
   servers_.on_timer(now);
 }
 
-void Tab::join(Time now, std::string_view given_name, std::string_view link,
-               std::string_view token) {
+void Tab::look(std::string_view link) {
+  if (stage_ != Stage::kPreview) return;
+  const Result<Invite> invite = read_invite(link);
+  const Result<std::optional<Secret>> identity = identity_in(link);
+  if (!invite || !identity) {
+    const std::string fault = as_sentence(!invite ? invite.why() : identity.why());
+    return browser_.page.post(room::to_text({{"visits", {{"fault", fault}}}}));
+  }
+  linked_identity_ = *identity;
+  browser_.page.list(EarlierVisits::key_of(*invite, {}));
+}
+
+void Tab::on_listed(std::string_view key, std::span<const Bytes> entries) {
+  if (stage_ <= Stage::kListing) visits_.add(key, entries);
+}
+
+void Tab::on_all_listed() {
+  if (stage_ == Stage::kListing) choose_member();
+  if (stage_ != Stage::kPreview) return;
+  browser_.page.post(room::to_text(
+      {{"visits",
+        {{"members", visits_.summary()}, {"moderators_link", linked_identity_.has_value()}}}}));
+}
+
+void Tab::save_kept_minutes(size_t number, int utc_offset_minutes) {
+  if (const room::Minutes* minutes = visits_.minutes(number)) {
+    const room::WallClock clock({}, 0, utc_offset_minutes);
+    browser_.page.post(room::to_text({{"kept_minutes", minutes->files(clock)}}));
+  }
+}
+
+void Tab::join(Time now, std::string_view given_name, std::string_view link, std::string_view token,
+               bool is_someone_else) {
+  if (trimmed(given_name).size() > kMaxNameBytes)
+    return fail("that name is too long, so shorten it");
   const Result<std::string> name = checked_label("name", given_name);
   const Result<Invite> invite = link.empty() ? Invite{} : read_invite(link);
   const Result<std::optional<Secret>> identity = identity_in(link);
@@ -50,6 +78,7 @@ void Tab::join(Time now, std::string_view given_name, std::string_view link,
   }
   name_ = *name;
   token_ = token;
+  is_someone_else_ = is_someone_else;
   linked_identity_ = *identity;
   invite_ = *invite;
   creates_call_ = link.empty();
@@ -98,8 +127,25 @@ void Tab::load_once_welcomed() {
     if (!invite) return fail(invite.why());
     invite_ = *invite;
   }
+  stage_ = Stage::kListing;
+  browser_.page.list(EarlierVisits::key_of(invite_, {}));
+}
+
+// A moderator's link says by itself who this is.
+void Tab::choose_member() {
+  const EarlierVisits visits = std::exchange(visits_, {});
+  const std::string known = linked_identity_ ? name_ : visits.known_as(name_);
+  if (known.empty()) {
+    if (const std::string removed = visits.removed(); !removed.empty() && !is_someone_else_) {
+      browser_.page.post(room::to_text({{"removed", removed}}));
+      return fail(fmt::format(
+          "a moderator removed {}, who used this browser, and a new name does not undo that",
+          removed));
+    }
+    moderator_here_ = visits.moderator();
+  }
   stage_ = Stage::kLoading;
-  browser_.page.load(storage_key(invite_, name_));
+  browser_.page.load(EarlierVisits::key_of(invite_, known.empty() ? name_ : known));
 }
 
 void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
@@ -118,15 +164,30 @@ void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
     return fail(
         "this browser was a guest under that name, so use the moderator's link under another");
   start(now, std::move(*kept));
-  if (stage_ != Stage::kRunning) return;
+  if (stage_ == Stage::kFailed) return;
   // Its identity ends with the tab, and so does whatever it has promised to keep.
   if (outcome == Loading::kNoStorage) {
     session().warn("this browser stores nothing for the page, so a reload makes you a new member");
   }
+  if (!moderator_here_.empty()) {
+    session().warn(fmt::format(
+        "you are a guest under this name, and {} is this browser's moderator", moderator_here_));
+  }
+  if (!creates_call_) return run(now);
+  // A meeting whose only moderator's identity was not stored would soon have none.
+  stage_ = Stage::kFounding;
+  store_->run();
+}
+
+void Tab::run(Time now) {
+  stage_ = Stage::kRunning;
+  browser_.page.on_started({});
   settle(now);
 }
 
 void Tab::start(Time now, KeptMember kept) {
+  // The member itself goes through the log from its snapshot on.
+  Recollection past(kept, name_, room::Room::kEarlierMeetings, kept.state.snapshot.covers);
   Result<Membership> membership = membership_of({.invite = invite_,
                                                  .creates_call = creates_call_,
                                                  .name = name_,
@@ -141,13 +202,13 @@ void Tab::start(Time now, KeptMember kept) {
   membership->config.is_tab = true;
   // Tabs vanish, and so does their storage, so they hold no seats.
   membership->config.council = CouncilPolicy::kServers;
-  store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
-                 KeptMember{kept.identity, membership->profile, membership->stored});
+  store_.emplace(
+      browser_.database, static_cast<PageStore::Listener&>(*this),
+      KeptMember{kept.identity, membership->profile, membership->stored, std::move(kept.starts)});
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
                   [this](const Event& event) { report(event); });
   if (!session().failure().empty()) return fail(session().failure());
-  stage_ = Stage::kRunning;
-  browser_.page.on_started({});
+  member_->recall(std::move(past.minutes));
 }
 
 // Only the keeper's client sends this way. The links have their carrier.
@@ -197,6 +258,11 @@ void Tab::settle(Time now) {
 }
 
 void Tab::on_stored(Time now, const std::string& failure) {
+  if (stage_ == Stage::kFounding) {
+    if (!failure.empty())
+      return fail("this browser's storage is full or failing, so it cannot keep a new meeting");
+    run(now);
+  }
   if (stage_ != Stage::kRunning) return;
   session().peer(now);  // so that the answers below have the time
   store_->on_stored(failure);
@@ -323,7 +389,9 @@ Time Tab::next_deadline() const {
     case Stage::kAwaitingServer:
       return std::min(servers_.deadline(), joined_at_ + kServerAnswersWithin);
     case Stage::kPreview:
+    case Stage::kListing:
     case Stage::kLoading:
+    case Stage::kFounding:
       return servers_.deadline();
     case Stage::kRunning:
       return std::min(servers_.deadline(), member_->next_deadline());

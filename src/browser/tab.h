@@ -1,7 +1,7 @@
 #pragma once
 
+#include "browser/earlier_visits.h"
 #include "browser/page_carrier.h"
-#include "browser/page_store.h"
 #include "room/page_member.h"
 
 namespace lanternhall::browser {
@@ -11,11 +11,14 @@ class Page {
  public:
   virtual ~Page() = default;
 
+  // Gives Tab::on_listed() the entries under each key that begins so, and takes no lock. Then it
+  // calls Tab::on_all_listed().
+  virtual void list(std::string_view prefix) = 0;
   // Takes the lock of that name, reads the entries under it, and answers with Tab::on_loaded().
   virtual void load(std::string_view key) = 0;
   // Called once. A `failure` is one sentence for the user, and is empty if the member now runs.
   virtual void on_started(std::string_view failure) = 0;
-  // A message of the room's.
+  // A message of the room's, or before that one of "visits", "kept_minutes" and "removed".
   virtual void post(std::string_view message) = 0;
   // One of sound and picture, for the page's endpoint::Endpoint.
   virtual void post_media(ByteView message) = 0;
@@ -44,10 +47,17 @@ class Tab final : private Platform, private PageStore::Listener {
 
   // Connects to the servers while the user looks at the preview. They learn of no meeting yet.
   Tab(const Browser& browser, Visit visit, Time now);
-  // Called once. An empty link starts a meeting, which may take the operator's token.
+  // For the preview. Posts what is wrong with the link, or what this browser keeps of its call.
+  void look(std::string_view link);
+  // Posts the files of one of the meetings that look() has told of.
+  void save_kept_minutes(size_t number, int utc_offset_minutes);
+  // Called once. An empty link starts a meeting, which may take the operator's token. In a
+  // browser whose member was removed, a new name joins only if its user says that they are another.
   void join(Time now, std::string_view given_name, std::string_view link,
-            std::string_view token = {});
+            std::string_view token = {}, bool is_someone_else = false);
 
+  void on_listed(std::string_view key, std::span<const Bytes> entries);
+  void on_all_listed();
   void on_loaded(Time now, Loading outcome, std::span<const Bytes> entries);
   void on_stored(Time now, const std::string& failure);
   void on_page_message(Time now, std::string_view message);
@@ -72,7 +82,15 @@ class Tab final : private Platform, private PageStore::Listener {
   Time next_deadline() const;
 
  private:
-  enum class Stage : uint8_t { kPreview, kAwaitingServer, kLoading, kRunning, kFailed };
+  enum class Stage : uint8_t {
+    kPreview,
+    kAwaitingServer,
+    kListing,
+    kLoading,
+    kFounding,
+    kRunning,
+    kFailed
+  };
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
   link::MakeCarrier make_carrier() override;
@@ -89,7 +107,9 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_welcome(Time now, const gateway::Welcome& welcome);
   void warn_of_upgrade(uint8_t version);
   void load_once_welcomed();
+  void choose_member();
   void start(Time now, KeptMember kept);
+  void run(Time now);
   void report(const Event& event);
   void report_candidates(ConnectionId id, const Ticket& ticket);
   void fail(std::string_view why);
@@ -106,6 +126,9 @@ class Tab final : private Platform, private PageStore::Listener {
   std::string name_;
   std::string token_;
   bool creates_call_ = false;
+  bool is_someone_else_ = false;
+  EarlierVisits visits_;        // until it joins
+  std::string moderator_here_;  // whom a new name leaves behind
   Time last_resort_from_ = kNever;
   bool page_is_ready_ = true;
   bool warned_of_audio_ = false;

@@ -27,37 +27,68 @@ bool tells_of_a_switch(const CallEvent& warning) {
 bool ChatBook::is_full() const { return waiting_.size() >= kMaxWaiting; }
 
 bool ChatBook::on_event(const CallEvent& event) {
-  if (event.type == Type::kAcked) return waiting_.erase(event.request) > 0;
-  if (event.type == Type::kWarning && tells_of_a_switch(event)) return false;
-  if (event.type == Type::kUnsaved) {
-    unsaved_[event.index] = {{"from", event.name}, {"text", event.text}};
-    if (unsaved_.size() > kMaxLines) unsaved_.erase(unsaved_.begin());
-  } else if (event.type == Type::kSaved || event.type == Type::kNeverSaved) {
-    unsaved_.erase(event.index);
-    if (event.type == Type::kNeverSaved)
-      add("never_saved", {{"from", event.name}, {"text", event.text}});
-  } else if (event.type == Type::kForgotten) {
-    add("forgotten");
-  } else if (const std::optional<Narration> what = narration_of(event)) {
-    if (event.type == Type::kHandRaised) return false;  // the queue of hands shows it
-    if (event.type == Type::kChatDeleted) {
-      lines_dropped_ += std::exchange(lines_, {}).size();
-      unsaved_.clear();
-    }
-    add(what->kind, {{"from", event.name},
-                     {"words", what->words},
-                     {"text", what->object},
-                     {"time_ms", event.time_ms}});
-  } else if (event.type == Type::kRefused && waiting_.contains(event.request)) {
-    add("unsent", {{"text", waiting_.extract(event.request).mapped()},
-                   {"why", plain_sentence(event.text, kRefused)}});
-  } else if (event.type == Type::kRefused) {
-    add("refused", {{"text", plain_sentence(event.text, kRefused)}, {"why", event.text}});
-  } else if (event.type == Type::kWarning) {
-    add("warning", {{"text", plain_sentence(event.text, kWarned)}, {"why", event.text}});
-  } else {
-    return false;
+  switch (event.type) {
+    case Type::kAcked:
+      return waiting_.erase(event.request) + orders_.erase(event.request) > 0;
+    case Type::kRefused:
+    case Type::kUnknown:
+      on_failure(event);
+      return true;
+    case Type::kUnsaved:
+      unsaved_[event.index] = {{"from", event.name}, {"text", event.text}};
+      if (unsaved_.size() > kMaxLines) unsaved_.erase(unsaved_.begin());
+      return true;
+    case Type::kSaved:
+    case Type::kNeverSaved:
+    case Type::kMaybeSaved:
+      on_fate(event);
+      return true;
+    case Type::kForgotten:
+      add("forgotten");
+      return true;
+    case Type::kWarning:
+      if (tells_of_a_switch(event)) return false;
+      add("warning", {{"text", plain_sentence(event.text, kWarned)}, {"why", event.text}});
+      return true;
+    default:
+      return narrate(event);
   }
+}
+
+void ChatBook::on_failure(const CallEvent& answer) {
+  const auto line = waiting_.extract(answer.request);
+  const auto order = orders_.extract(answer.request);
+  const std::string why = plain_sentence(answer.text, kRefused);
+  if (answer.type == Type::kUnknown) {
+    if (line) add("doubtful", {{"text", line.mapped()}});
+    if (order) add("refused", {{"text", "This order may not have been saved: " + order.mapped()}});
+  } else if (line) {
+    add("unsent", {{"text", line.mapped()}, {"why", why}});
+  } else {
+    add("refused", {{"text", why}, {"why", answer.text}});
+  }
+}
+
+void ChatBook::on_fate(const CallEvent& line) {
+  unsaved_.erase(line.index);
+  if (line.type == Type::kSaved || line.target == "forgotten") return;
+  const char* words = line.type == Type::kMaybeSaved ? "wrote this, which may not have been saved:"
+                      : line.target == "refused"     ? "was not allowed to write this:"
+                                                     : "went before this was saved:";
+  add("never_saved", {{"from", line.name}, {"words", words}, {"text", line.text}});
+}
+
+bool ChatBook::narrate(const CallEvent& event) {
+  const std::optional<Narration> what = narration_of(event);
+  if (!what || what->kind == "hand") return false;  // the queue of hands shows those
+  if (deletes_chat(event)) {
+    lines_dropped_ += std::exchange(lines_, {}).size();
+    unsaved_.clear();
+  }
+  add(what->kind, {{"from", event.name},
+                   {"words", what->words},
+                   {"text", what->object},
+                   {"time_ms", event.time_ms}});
   return true;
 }
 
@@ -77,6 +108,8 @@ void ChatBook::write(uint64_t from, json& view) const {
   view["lines"] = std::vector<json>(lines_.begin() + skipped, lines_.end());
   json& waiting = view["waiting"] = json::array();
   for (const auto& [request, text] : waiting_) waiting.push_back(text);
+  json& orders = view["orders"] = json::array();
+  for (const auto& [request, words] : orders_) orders.push_back(words);
   json& unsaved = view["unsaved"] = json::array();
   for (const auto& [id, line] : unsaved_) unsaved.push_back(line);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/membership/names.h"
 #include "session/text.h"
 
 namespace lanternhall::room {
@@ -12,12 +13,11 @@ namespace {
 
 using Type = CallEvent::Type;
 
-constexpr uint64_t kLongestBreakMs = 2h / 1ms;
-// Those who never said goodbye to the last meeting are dropped from this one, without having come.
-constexpr uint64_t kLeftoversGoWithinMs = 35'000;
 // Without it, some editors and spreadsheets take UTF-8 for the system's own code page.
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kLacksStart = "Anything before the first line is not on this device.";
+constexpr std::string_view kGap = "Some lines here are no longer kept.";
+constexpr std::string_view kDoubt = "This device left before it knew that the rest was saved.";
 
 // An apostrophe keeps a spreadsheet from taking text for a formula, a number or a date. Where the
 // decimal mark is a comma, spreadsheets split at each semicolon, even within these quotes.
@@ -41,60 +41,103 @@ std::string time_or(const WallClock& clock, uint64_t unix_ms, std::string_view u
 
 }  // namespace
 
-Minutes::Stay& Minutes::stay_of(const std::string& name) {
+Minutes::Stay* Minutes::open_stay(const std::string& name) {
   const auto open = std::find_if(stays_.rbegin(), stays_.rend(), [&](const Stay& stay) {
     return !stay.until_ms && stay.name == name;
   });
-  if (open != stays_.rend()) return *open;
-  if (stays_.size() == kMostStays) {
-    stays_.pop_front();
-    lacks_start_ = true;
-  }
-  return stays_.emplace_back(Stay{name});
+  return open == stays_.rend() ? nullptr : &*open;
 }
 
 void Minutes::note_present(const std::string& name) {
-  if (std::ranges::count(stays_, name, &Stay::name) == 0) stays_.push_front({name});
-}
-
-bool Minutes::was_there(const CallEvent& leave) const {
-  const auto last = std::find_if(stays_.rbegin(), stays_.rend(),
-                                 [&](const Stay& stay) { return stay.name == leave.name; });
-  if (last != stays_.rend()) return !last->is_over();
-  return began_ms_ == 0 || leave.time_ms > began_ms_ + kLeftoversGoWithinMs;
+  if (stays_.size() < kMostStays && std::ranges::find(stays_, name, &Stay::name) == stays_.end())
+    stays_.push_front({name});
 }
 
 void Minutes::on_event(const CallEvent& event) {
-  // An outage can begin a new meeting too, which is the same one to those who sat through it.
-  if (event.begins_meeting && (std::ranges::all_of(stays_, &Stay::is_over) ||
-                               event.time_ms > lines_.back().time_ms + kLongestBreakMs)) {
-    *this = {};
-    begun_ = true;
-    began_ms_ = event.time_ms;
+  follow_unsaved(event);
+  const bool is_gap = event.type == Type::kForgotten;
+  if ((event.is_logged() || is_gap) && !std::exchange(begun_, true)) {
+    lacks_start_ = is_gap || (!event.begins_meeting && event.index > 1);
+  } else if (is_gap && !lines_.empty() && lines_.back().what.words != kGap) {
+    add({.what = {"note", kGap}});
   }
-  if (event.type == Type::kLeave && !was_there(event)) return;
-  if (event.type == Type::kForgotten) lacks_start_ = true;
-  if (event.is_logged() && !std::exchange(begun_, true) && event.index > 1) lacks_start_ = true;
+  // Release 0.5.0 signed off the last meeting's leftovers only after the next had begun.
+  if (event.type == Type::kLeave && !lacks_start_ && open_stay(event.name) == nullptr) return;
+  if (event.is_logged()) follow_attendance(event);
   std::optional<Narration> what = narration_of(event);
-  if (!what) return;
-  if (event.type == Type::kJoin) stay_of(event.name).from_ms = event.time_ms;
-  if (event.type == Type::kLeave) stay_of(event.name).until_ms = event.time_ms;
-  if (event.type == Type::kKick || event.type == Type::kEnd) {
-    for (Stay& stay : stays_) {
-      if (!stay.until_ms && (event.type == Type::kEnd || stay.name == event.target))
-        stay.until_ms = event.time_ms;
-    }
+  const bool has_ended = !lines_.empty() && lines_.back().what.kind == "end";
+  if (!what || (has_ended && what->kind == "unmute")) return;
+  // Whoever left has gone, whether or not that was stored.
+  if (what->kind != "leave" && std::exchange(doubts_next_, false)) add({.what = {"note", kDoubt}});
+  add({event.time_ms, event.name, std::move(*what)});
+}
+
+void Minutes::follow_attendance(const CallEvent& event) {
+  const bool lapses = event.type == Type::kUnmute && event.name == event.target;
+  if (event.type != Type::kJoin && !lapses) note_present(event.name);
+  Stay* stay = open_stay(event.type == Type::kKick ? event.target : event.name);
+  if (event.type == Type::kJoin) {
+    (stay != nullptr ? *stay : stays_.emplace_back(Stay{event.name})).from_ms = event.time_ms;
+  } else if (stay != nullptr && (event.type == Type::kLeave || event.type == Type::kKick)) {
+    // Whoever never said goodbye is signed off when the next meeting begins.
+    stay->until_ms = event.after_meeting ? 0 : event.time_ms;
+  } else if (event.type == Type::kEnd) {
+    for (Stay& each : stays_) each.until_ms = each.until_ms.value_or(event.time_ms);
   }
-  if (event.type == Type::kChatDeleted) {
-    std::erase_if(lines_, [](const Line& line) { return line.what.kind == "chat"; });
-    bytes_ = 0;
-    for (const Line& line : lines_) bytes_ += line.bytes();
-  }
-  bytes_ += lines_.emplace_back(Line{event.time_ms, event.name, std::move(*what)}).bytes();
+  if (stays_.size() <= kMostStays) return;
+  stays_.pop_front();
+  lacks_start_ = true;
+}
+
+void Minutes::follow_unsaved(const CallEvent& event) {
+  const auto line = [&](std::string_view words) {
+    return Line{.name = event.name, .what = {"chat", words, event.text}};
+  };
+  if (event.type == Type::kUnsaved) unsaved_[event.index] = line("wrote, but it may not be saved:");
+  if (event.type != Type::kSaved && event.type != Type::kNeverSaved) return;
+  const bool is_lost = event.type == Type::kNeverSaved && event.target != "forgotten";
+  if (unsaved_.erase(event.index) > 0 && is_lost) add(line("wrote, but it was never saved:"));
+}
+
+void Minutes::add(Line line) {
+  bytes_ += lines_.emplace_back(std::move(line)).bytes();
   for (; bytes_ > kMostBytes; lines_.pop_front()) {
     bytes_ -= lines_.front().bytes();
     lacks_start_ = true;
   }
+}
+
+void Minutes::delete_chat() {
+  std::erase_if(lines_, [](const Line& line) { return line.what.kind == "chat"; });
+  unsaved_.clear();
+  bytes_ = 0;
+  for (const Line& line : lines_) bytes_ += line.bytes();
+}
+
+bool Minutes::lists(std::string_view name) const {
+  return std::ranges::find(stays_, name, &Stay::name) != stays_.end() ||
+         std::ranges::any_of(stays_, [&](const Stay& stay) {
+           return control::alike_but_for_case(stay.name, name);
+         });
+}
+
+bool Minutes::is_blank() const {
+  const auto is_first = [this](const Stay& stay) { return stay.name == stays_.front().name; };
+  const auto is_routine = [](const Line& line) {
+    return line.what.kind == "join" || line.what.kind == "leave" || line.what.kind == "note";
+  };
+  return unsaved_.empty() && std::ranges::all_of(stays_, is_first) &&
+         std::ranges::all_of(lines_, is_routine);
+}
+
+uint64_t Minutes::began_ms() const {
+  const auto dated = std::ranges::find_if(lines_, [](const Line& line) { return line.time_ms; });
+  return dated == lines_.end() ? 0 : dated->time_ms;
+}
+
+void Minutes::for_each_line(const auto& visit) const {
+  for (const Line& line : lines_) visit(line.time_ms, line.name, line.what);
+  for (const auto& [id, line] : unsaved_) visit(line.time_ms, line.name, line.what);
 }
 
 std::string Minutes::text(const WallClock& clock) const {
@@ -104,15 +147,17 @@ std::string Minutes::text(const WallClock& clock) const {
   for (const Stay& stay : stays_) {
     file += fmt::format(
         "  {}: from {}{}\n", printable(stay.name), time_or(clock, stay.from_ms, "earlier"),
-        stay.until_ms ? " until " + time_or(clock, *stay.until_ms, "later") : ", still there");
+        stay.until_ms ? " until " + time_or(clock, *stay.until_ms, "an unknown time")
+                      : ", still there");
   }
   file += "\nChat and events\n";
   if (lacks_start_) file += fmt::format("{}\n", kLacksStart);
-  for (const auto& [time_ms, name, what] : lines_) {
-    file += fmt::format("  {}  {}{}{}{}{}\n", time_or(clock, time_ms, "(undated)"), printable(name),
-                        what.words.empty() ? ":" : " ", what.words, what.object.empty() ? "" : " ",
-                        printable(what.object));
-  }
+  for_each_line([&](uint64_t time_ms, const std::string& name, const Narration& what) {
+    const char* after_name = what.words.empty() ? ":" : name.empty() ? "" : " ";
+    file +=
+        fmt::format("  {}  {}{}{}{}{}\n", time_or(clock, time_ms, "(undated)"), printable(name),
+                    after_name, what.words, what.object.empty() ? "" : " ", printable(what.object));
+  });
   return file;
 }
 
@@ -124,11 +169,17 @@ std::string Minutes::csv(const WallClock& clock) const {
                         time_or(clock, stay.until_ms.value_or(0), ""), cell(stay.name));
   }
   if (lacks_start_) file += fmt::format(",,,note,{}\r\n", kLacksStart);
-  for (const auto& [time_ms, name, what] : lines_) {
+  for_each_line([&](uint64_t time_ms, const std::string& name, const Narration& what) {
     file += fmt::format("{},,{},{},{}\r\n", time_or(clock, time_ms, ""), cell(name),
                         what.words.empty() ? "wrote" : what.words, cell(what.object));
-  }
+  });
   return file;
+}
+
+nlohmann::json Minutes::files(const WallClock& clock) const {
+  const std::string stem = "minutes-" + clock.for_file_name(began_ms());
+  return {{{"name", stem + ".txt"}, {"text", text(clock)}},
+          {{"name", stem + ".csv"}, {"text", csv(clock)}}};
 }
 
 }  // namespace lanternhall::room

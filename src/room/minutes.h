@@ -1,13 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <nlohmann/json.hpp>
 
 #include "room/wall_clock.h"
 #include "room/wording.h"
 
 namespace lanternhall::room {
 
-// Who came, and what was written and ordered, as far as this member has been told.
+// Who came to one meeting, and what was written and ordered, as far as this member has been told.
 class Minutes {
  public:
   // Beyond either, the oldest go, and the files say so.
@@ -17,9 +18,21 @@ class Minutes {
   void on_event(const CallEvent& event);
   // For someone whose join may be from before the events that this member got.
   void note_present(const std::string& name);
+  // The call may not have stored the events from here on.
+  void note_doubt() { doubts_next_ = true; }
+  void delete_chat();
+
+  bool lacks_start() const { return lacks_start_; }
+  bool lists(std::string_view name) const;
+  // Nothing has happened but one person's coming and going.
+  bool is_blank() const;
+  // Of the first line, or 0.
+  uint64_t began_ms() const;
 
   std::string text(const WallClock& clock) const;
   std::string csv(const WallClock& clock) const;
+  // Both, as the page saves them.
+  nlohmann::json files(const WallClock& clock) const;
 
  private:
   // Times are the host's, and 0 where they are not known.
@@ -27,8 +40,6 @@ class Minutes {
     std::string name;
     uint64_t from_ms = 0;
     std::optional<uint64_t> until_ms;
-
-    bool is_over() const { return until_ms.has_value(); }
   };
   struct Line {
     uint64_t time_ms = 0;
@@ -38,13 +49,17 @@ class Minutes {
     size_t bytes() const { return sizeof(Line) + name.size() + what.object.size(); }
   };
 
-  bool was_there(const CallEvent& leave) const;
-  Stay& stay_of(const std::string& name);
+  void follow_attendance(const CallEvent& event);
+  void follow_unsaved(const CallEvent& event);
+  Stay* open_stay(const std::string& name);
+  void add(Line line);
+  void for_each_line(const auto& visit) const;
 
   std::deque<Stay> stays_;
   std::deque<Line> lines_;
+  std::map<uint64_t, Line> unsaved_;  // by id
   size_t bytes_ = 0;
-  uint64_t began_ms_ = 0;
+  bool doubts_next_ = false;
   bool begun_ = false;
   bool lacks_start_ = false;
 };

@@ -52,6 +52,7 @@ std::string to_text(const json& message) {
 Room::Room(Participant& participant)
     : participant_(participant),
       attendance_(participant),
+      minutes_(participant.name(), kEarlierMeetings),
       quality_(participant.name()),
       recording_(participant) {
   view_ = {{"name", participant.name()},
@@ -62,6 +63,8 @@ Room::Room(Participant& participant)
            {"why", ""},
            {"notice", ""},
            {"closed", false},
+           {"has_earlier_minutes", false},
+           {"name_refused", false},
            {"poor", false},
            {"quality", nullptr},
            {"ended", false},
@@ -77,11 +80,13 @@ Room::Room(Participant& participant)
 void Room::on_event(const CallEvent& event) {
   if (view_["ended"] == true) return;
   if (chat_.on_event(event)) ++version_;
+  if (event.begins_meeting) follow_members(false);  // the list may be of an earlier one
+  if (event.type == Type::kKick || event.type == Type::kEnd) note_who_is_present();
   minutes_.on_event(event);
   quality_.on_event(now_, event);
   recording_.on_event(event);
   // A member that returns is first told how the last meeting ended.
-  if (event.is_logged() && event.type != Type::kLeave)
+  if (event.type == Type::kEnd || event.type == Type::kJoin)
     show("closed", event.type == Type::kEnd && view_["state"] != "joining");
   switch (event.type) {
     case Type::kState:
@@ -92,11 +97,15 @@ void Room::on_event(const CallEvent& event) {
       break;
     case Type::kEnded:
       show("ended", true);
+      show("name_refused", is_about_the_name(event.text));
       show("why", event.text);
       show("notice", plain_sentence(event.text, "Something went wrong, so try to join again."));
       // The page can ask for nothing more.
-      if (!own_.name.empty())
-        show("files", {{"minutes", files("minutes")}, {"quality", files("quality")}});
+      if (own_.name.empty()) break;
+      note_who_is_present();
+      show("has_earlier_minutes", minutes_.attended().size() > 1);
+      for (const char* what : {"minutes", "earlier_minutes", "quality"})
+        view_["files"][what] = files(what);
       break;
     case Type::kPost:
       // Those that this member is catching up on are history.
@@ -108,6 +117,11 @@ void Room::on_event(const CallEvent& event) {
       follow_meeting();
       break;
     case Type::kMicrophoneOff:
+      if (event.name.empty()) {  // the meeting has ended without this member
+        switch_off();
+        perform(Record{false});
+        break;
+      }
       participant_.set_screen_sound(false);
       perform(Switch{Track::kAudio});
       ++quietings_;
@@ -146,11 +160,22 @@ void Room::follow_members(bool mute_since_switched_on) {
   const bool was_muted = muted_ || mute_since_switched_on;
   const bool is_muted = own == members.end() ? was_muted : own->muted;
   if (!muted_ && (was_muted || is_muted)) switch_off();
-  if (was_muted && !is_muted) chat_.add("unmuted");
+  // A removal that waits silences its target too, and the end of that is no unmute.
+  const json& state = view_["state"];
+  const bool is_out = view_["closed"] == true || state == "kicked" || state == "disconnected";
+  if (was_muted && !is_muted && !is_out) chat_.add("unmuted");
   if (was_muted != is_muted) ++version_;
   muted_ = is_muted;
   if (own != members.end()) own_ = *own;
   follow_rights();
+}
+
+// A latecomer is not told of the others' joins.
+void Room::note_who_is_present() {
+  Minutes& minutes = minutes_.current();
+  for (const json& member : view_["members"]) {
+    if (minutes.lacks_start() || member["name"] == own_.name) minutes.note_present(member["name"]);
+  }
 }
 
 void Room::follow_meeting() {
@@ -199,6 +224,7 @@ void Room::tick(Time now) {
   quality_.read(now, stats);
   show("stopped", json_of(stats.stopped_video));
   show("banned", stats.banned);
+  show("has_earlier_minutes", minutes_.attended().size() > 1);
   show("poor", !quality_.is_fine());
   if (!view_["quality"].is_null()) perform(ShowQuality{true});
   follow_recording();
@@ -254,18 +280,14 @@ std::string Room::receive(std::string_view message) {
 }
 
 json Room::files(std::string_view what) const {
-  std::string date = clock_.local(clock_.unix_ms(now_));
-  std::ranges::replace_if(
-      date, [](char letter) { return letter == ' ' || letter == ':'; }, '-');
-  const auto file = [&](const std::string& title, const char* ending, const std::string& text) {
-    return json{{"name", title + "-" + date + ending}, {"text", text}};
-  };
-  if (what == "quality")
-    return json::array({file("connection", ".json", to_text(quality_.record(clock_)))});
-  Minutes minutes = minutes_;
-  for (const json& member : view_["members"]) minutes.note_present(member["name"]);
-  return json::array({file("minutes", ".txt", minutes.text(clock_)),
-                      file("minutes", ".csv", minutes.csv(clock_))});
+  if (what == "quality") {
+    const std::string name = "connection-" + clock_.for_file_name(clock_.unix_ms(now_)) + ".json";
+    return json::array({{{"name", name}, {"text", to_text(quality_.record(clock_))}}});
+  }
+  const std::vector<const Minutes*> attended = minutes_.attended();
+  if (what == "minutes")
+    return (attended.empty() ? minutes_.current() : *attended[0]).files(clock_);
+  return attended.size() > 1 ? attended[1]->files(clock_) : json::array();
 }
 
 std::string Room::perform(const Chat& chat) {
@@ -275,12 +297,14 @@ std::string Room::perform(const Chat& chat) {
 }
 
 std::string Room::perform(const Order& order) {
-  participant_.order(order.action, order.target);
+  chat_.await_order(participant_.order(order.action, order.target),
+                    words_for_order(order.action, order.target.name));
   return {};
 }
 
 std::string Room::perform(const ByName& request) {
-  participant_.request(request.action, request.target);
+  chat_.await_order(participant_.request(request.action, request.target),
+                    words_for_order(request.action, request.target));
   return {};
 }
 
@@ -300,6 +324,7 @@ std::string Room::perform(const Switch& change) {
 }
 
 std::string Room::perform(const Leave& /*leave*/) {
+  note_who_is_present();
   participant_.leave();
   return {};
 }
@@ -328,7 +353,10 @@ std::string Room::perform(const SetClock& clock) {
 }
 
 std::string Room::perform(const Save& save) {
-  return save.what == "minutes" || save.what == "quality" ? "" : "there is no such file";
+  note_who_is_present();
+  const bool exists =
+      save.what == "minutes" || save.what == "earlier_minutes" || save.what == "quality";
+  return exists ? "" : "there is no such file";
 }
 
 }  // namespace lanternhall::room

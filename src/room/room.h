@@ -5,7 +5,7 @@
 #include "room/attendance.h"
 #include "room/chat_book.h"
 #include "room/message.h"
-#include "room/minutes.h"
+#include "room/minute_book.h"
 #include "room/quality_log.h"
 #include "room/reactions.h"
 #include "room/recording_notice.h"
@@ -19,6 +19,10 @@ class Room {
   // The member is away until attendance() hears of a page.
   explicit Room(Participant& participant);
 
+  // The minutes of so many meetings that are over can be saved.
+  static constexpr size_t kEarlierMeetings = 2;
+  // From the stored events that come before the first that the call will tell of.
+  void recall(MinuteBook minutes) { minutes_ = std::move(minutes); }
   void on_event(const CallEvent& event);
   // Four times a second is often enough.
   void tick(Time now);
@@ -49,13 +53,14 @@ class Room {
   std::string perform(const Record& record);
   std::string perform(const ShowQuality& panel);
   std::string perform(const SetClock& clock);
-  static std::string perform(const Save& save);
+  std::string perform(const Save& save);
 
   void follow_members(bool mute_since_switched_on);
   void follow_meeting();
   void follow_rights();
   void follow_recording();
   void switch_off();
+  void note_who_is_present();
   nlohmann::json files(std::string_view what) const;
   // True if that is a change.
   bool show(const char* key, nlohmann::json value);
@@ -63,7 +68,7 @@ class Room {
   Participant& participant_;
   Attendance attendance_;
   ChatBook chat_;
-  Minutes minutes_;
+  MinuteBook minutes_;
   QualityLog quality_;
   Reactions reactions_;
   RecordingNotice recording_;

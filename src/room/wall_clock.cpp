@@ -18,6 +18,13 @@ std::string WallClock::local(uint64_t unix_ms) const {
                      clock.minutes().count(), clock.seconds().count());
 }
 
+std::string WallClock::for_file_name(uint64_t unix_ms) const {
+  std::string date = local(unix_ms);
+  std::ranges::replace_if(
+      date, [](char letter) { return letter == ' ' || letter == ':'; }, '-');
+  return date;
+}
+
 std::string WallClock::zone() const {
   const std::chrono::hh_mm_ss offset(offset_);
   return fmt::format("UTC{}{:02}:{:02}", offset.is_negative() ? '-' : '+', offset.hours().count(),

@@ -16,6 +16,8 @@ class WallClock {
   uint64_t unix_ms(Time time) const { return unix_ms_ + (time - set_at_) / 1ms; }
   // As "2027-01-08 19:30:05", in the page's time zone.
   std::string local(uint64_t unix_ms) const;
+  // As "2027-01-08-19-30-05".
+  std::string for_file_name(uint64_t unix_ms) const;
   // As "UTC+01:00".
   std::string zone() const;
 

@@ -1,5 +1,7 @@
 #include "room/wording.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <cctype>
@@ -9,20 +11,32 @@ namespace {
 
 using Type = CallEvent::Type;
 
-// The first whose words a reason holds.
-constexpr auto kSentences = std::to_array<std::pair<std::string_view, std::string_view>>({
-    {"the name is ", "Someone else in this meeting has that name, so choose another."},
-    {"under another name", "You are in this meeting under another name, so join with that one."},
+enum class Topic : uint8_t { kOther, kName, kServer };
+
+struct Sentence {
+  std::string_view words;  // of the reason
+  std::string_view text;
+  Topic topic = Topic::kOther;
+};
+
+constexpr auto kSentences = std::to_array<Sentence>({
+    {"the name is ", "Someone else in this meeting has that name, so choose another.",
+     Topic::kName},
+    {"under another name", "You are in this meeting under another name, so join with that one.",
+     Topic::kName},
     {"the invite was replaced", "This invitation no longer works, so ask for the new one."},
     {"joined the call with this identity", "You have joined this meeting from somewhere else."},
     {"version of Lanternhall",
      "Not everyone here has the same version of Lanternhall, so some must upgrade."},
     {"neither a member nor", "The meeting cannot be reached, so check your internet connection."},
     {"stores this call's events, does not answer",
-     "The meeting's server is not answering, so chat waits while sound and pictures go on."},
-    {"has lost some or all", "Chat and newcomers have to wait until the meeting is reopened."},
-    {"rendezvous is full", "The meeting's server is full, so nobody can join just now."},
-    {"has no room for more", "The meeting's server has no room for more chat."},
+     "The meeting's server is not answering, so chat waits while sound and pictures go on.",
+     Topic::kServer},
+    {"has lost some or all", "Chat and newcomers have to wait until the meeting is reopened.",
+     Topic::kServer},
+    {"rendezvous is full", "The meeting's server is full, so nobody can join just now.",
+     Topic::kServer},
+    {"has no room for more", "The meeting's server has no room for more chat.", Topic::kServer},
     {"no TURN relay", "Your network does not let the meeting through, so try another one."},
     {"no connection gets through",
      "Your network does not let the meeting through, so try another one."},
@@ -34,34 +48,76 @@ constexpr auto kSentences = std::to_array<std::pair<std::string_view, std::strin
     {"disk of the state folder", "Your computer's disk is full or not answering."},
 });
 
+// The first whose words the reason holds.
+const Sentence* sentence_for(std::string_view reason) {
+  for (const Sentence& sentence : kSentences) {
+    if (reason.find(sentence.words) != reason.npos) return &sentence;
+  }
+  return nullptr;
+}
+
+Topic topic_of(std::string_view reason) {
+  const Sentence* sentence = sentence_for(reason);
+  return sentence != nullptr ? sentence->topic : Topic::kOther;
+}
+
 constexpr auto kJargon = std::to_array<std::string_view>(
     {"`", "--", "voter", "folder", "rendezvous", "council", "keeper", "peer", "identity", "NAT",
      "UDP", "IPv", "WebRTC", "datagram", "host", "parent", "event", "port", "index"});
 
+constexpr auto kOrders = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {"promote", "made a moderator of"},
+    {"unban", "allowed back"},
+    {"replace_invite", "replaced the link"},
+    {"set_council", "changed who stores the meeting's events"},
+    {"delete_chat", "deleted the chat"},
+    {"lobby", "The lobby was switched on."},
+});
+
+std::optional<Narration> narration_of_order(const CallEvent& event) {
+  for (const auto& [order, words] : kOrders) {
+    if (order == event.text)
+      return Narration{deletes_chat(event) ? "chat_deleted" : "order", words, event.target};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
+bool deletes_chat(const CallEvent& event) {
+  return event.type == Type::kOrder && event.text == "delete_chat";
+}
+
 std::optional<Narration> narration_of(const CallEvent& event) {
+  if (event.after_meeting) return std::nullopt;
+  // A mute that ends or stands again by itself has its subject for an author.
+  const bool has_no_author = event.name == event.target;
   switch (event.type) {
     case Type::kJoin:
       return Narration{"join", "joined"};
     case Type::kLeave:
       return Narration{"leave", "left"};
     case Type::kMute:
+      if (has_no_author) return Narration{"mute", "was muted"};
       return Narration{"mute", "muted", event.target};
     case Type::kUnmute:
+      if (has_no_author) return Narration{"unmute", "is no longer muted"};
       return Narration{"unmute", "unmuted", event.target};
     case Type::kKick:
       return Narration{"kick", "removed", event.target};
     case Type::kChat:
       return Narration{"chat", "", event.text};
-    case Type::kChatDeleted:
-      return Narration{"chat_deleted", "deleted the chat"};
+    case Type::kOrder:
+      return narration_of_order(event);
     case Type::kMuteMicrophone:
       return Narration{"order", "muted the microphone of", event.target};
     case Type::kMuteAll:
       return Narration{"order", "muted everyone"};
     case Type::kHandRaised:
       return Narration{"hand", "raised a hand"};
+    case Type::kHandLowered:
+      if (event.name == event.target) return Narration{"hand", "lowered a hand"};
+      return Narration{"hand", "lowered the hand of", event.target};
     case Type::kWhoMayChat:
       return Narration{
           "order", event.text == "everyone" ? "let everyone write" : "let only moderators write"};
@@ -85,12 +141,39 @@ std::optional<Narration> narration_of(const CallEvent& event) {
   }
 }
 
+std::string words_for_order(Action action, std::string_view argument) {
+  constexpr auto kWords = std::to_array<std::pair<Action, std::string_view>>({
+      {Action::kMute, "Mute {}"},
+      {Action::kUnmute, "Unmute {}"},
+      {Action::kKick, "Remove {}"},
+      {Action::kPromote, "Make {} a moderator"},
+      {Action::kUnban, "Allow {} back"},
+      {Action::kDeleteChat, "Delete the chat"},
+      {Action::kMuteMicrophone, "Switch off the microphone of {}"},
+      {Action::kMuteAll, "Mute everyone"},
+      {Action::kWhoMayChat, "Who may write: {}"},
+      {Action::kWhoMayShare, "Who may share a screen: {}"},
+      {Action::kEnd, "End the meeting"},
+      {Action::kDoor, "The door: {}"},
+      {Action::kAdmit, "Admit {}"},
+      {Action::kTurnAway, "Refuse {}"},
+  });
+  for (const auto& [known, words] : kWords) {
+    if (known == action) return fmt::format(fmt::runtime(words), argument);
+  }
+  return {};
+}
+
+bool is_about_the_name(std::string_view reason) { return topic_of(reason) == Topic::kName; }
+
+bool spares_sound_and_picture(std::string_view reason) {
+  return topic_of(reason) == Topic::kServer;
+}
+
 std::string plain_sentence(std::string_view reason, std::string_view otherwise) {
   if (reason.empty()) return {};
+  if (const Sentence* known = sentence_for(reason)) return std::string(known->text);
   const auto holds = [&](std::string_view words) { return reason.find(words) != reason.npos; };
-  for (const auto& [words, sentence] : kSentences) {
-    if (holds(words)) return std::string(sentence);
-  }
   if (std::ranges::any_of(kJargon, holds)) return std::string(otherwise);
   std::string sentence(reason);
   sentence[0] = static_cast<char>(std::toupper(static_cast<unsigned char>(sentence[0])));

@@ -19,10 +19,17 @@ struct Narration {
 
 // Nothing for an event that neither the chat nor the minutes tell of.
 std::optional<Narration> narration_of(const CallEvent& event);
+bool deletes_chat(const CallEvent& event);
+// As on its button. Empty for a request that is no moderator's order.
+std::string words_for_order(Action action, std::string_view argument);
 
 // The call gives its reasons as clauses for whoever runs it. This gives one plain sentence, which
 // is `otherwise` if the reason is of no use to anyone else. An empty reason stays empty.
 std::string plain_sentence(std::string_view reason, std::string_view otherwise);
+
+// These two are about such a reason.
+bool is_about_the_name(std::string_view reason);
+bool spares_sound_and_picture(std::string_view reason);
 
 const char* word_for(CallState state);
 

@@ -1,8 +1,8 @@
-#include "room/minutes.h"
-
 #include <gmock/gmock.h>
 
 #include <utility>
+
+#include "room/minute_book.h"
 
 namespace lanternhall::room {
 namespace {
@@ -20,10 +20,11 @@ class MinutesTest : public testing::Test {
     CallEvent event{type, name, object, object, ++index};
     event.time_ms = kNewYear2027Ms + 60'000 * index;
     event.begins_meeting = std::exchange(new_meeting, false);
-    minutes.on_event(event);
+    book.on_event(event);
   }
 
-  Minutes minutes;
+  MinuteBook book{"ada", 1};
+  Minutes& minutes = book.current();
   WallClock clock{Time{}, 0, -210};
   uint64_t index = 0;
   bool new_meeting = false;
@@ -73,7 +74,7 @@ TEST_F(MinutesTest, ALineCannotForgeAnother) {
 TEST_F(MinutesTest, DeletedChatIsGoneButTheAttendanceStays) {
   happen(Type::kJoin, "bo");
   happen(Type::kChat, "bo", "libel");
-  happen(Type::kChatDeleted, "ada");
+  happen(Type::kOrder, "ada", "delete_chat");
   EXPECT_THAT(minutes.text(clock) + minutes.csv(clock), Not(HasSubstr("libel")));
   EXPECT_THAT(minutes.text(clock), HasSubstr("bo: from"));
 }
@@ -89,15 +90,24 @@ TEST_F(MinutesTest, ThoseOfALatecomerSayWhatTheyLack) {
   EXPECT_THAT(minutes.csv(clock), HasSubstr("not on this device"));
 }
 
-TEST_F(MinutesTest, GoOnThroughAnOutageAndBeginAfreshNextWeek) {
+TEST_F(MinutesTest, GoOnThroughAnyBreakAndBeginAfreshOnlyWhereTheLogSays) {
   happen(Type::kJoin, "ada");
-  new_meeting = true;
+  index += 10'000;
   happen(Type::kJoin, "bo");
   EXPECT_THAT(minutes.text(clock), HasSubstr("ada joined"));
-  index += 10'000;
   new_meeting = true;
-  happen(Type::kLeave, "ada");
+  happen(Type::kLeave, "ada");  // as release 0.5.0 signed off a leftover
   EXPECT_THAT(minutes.text(clock), Not(HasSubstr("ada")));
+}
+
+TEST_F(MinutesTest, OfAMeetingThatTheMemberMissedHideNoneOfItsOwn) {
+  happen(Type::kJoin, "ada");
+  happen(Type::kChat, "ada", "first");
+  new_meeting = true;
+  happen(Type::kForgotten, "");
+  happen(Type::kChat, "bo", "second");
+  ASSERT_EQ(book.attended().size(), 1);
+  EXPECT_THAT(book.attended()[0]->text(clock), testing::EndsWith("ada: first\n"));
 }
 
 TEST_F(MinutesTest, AFloodCostsTheOldestLinesAndNoAttendance) {

@@ -28,7 +28,7 @@ FakeTab::FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name,
   Visit visit{"example.org", {}, site.internet.time.now().time_since_epoch()};
   Writer(visit.entropy).fixed(site.internet.random.next());
   tab_.emplace(Browser{web_rtc, *this, *this, *this}, visit, site.internet.time.now());
-  input([&](Tab& tab, Time now) { tab.join(now, name, link); });
+  input([&](Tab& tab, Time now) { name.empty() ? tab.look(link) : tab.join(now, name, link); });
 }
 
 void FakeTab::input(const std::function<void(Tab&, Time)>& work) {
@@ -58,6 +58,17 @@ void FakeTab::crash() {
 void FakeTab::ask(const nlohmann::json& request) {
   const nlohmann::json message{{"number", ++requests_}, {"request", request}};
   input([&](Tab& tab, Time now) { tab.on_page_message(now, message.dump()); });
+}
+
+std::string FakeTab::save(const std::string& what) {
+  if (view["ended"] == true) return view["files"][what][0]["text"];
+  ask({{"do", "save"}, {"what", what}});
+  return latest["files"].empty() ? "" : latest["files"][0]["text"];
+}
+
+std::string FakeTab::save_kept_minutes(size_t number) {
+  tab_->save_kept_minutes(number, 0);
+  return latest["kept_minutes"][0]["text"];
 }
 
 void FakeTab::open(size_t server, std::string_view url) {
@@ -90,6 +101,15 @@ void FakeTab::from_server(size_t server, Bytes message) {
   });
 }
 
+void FakeTab::list(std::string_view prefix) {
+  later(2ms, [this, prefix = std::string(prefix)](Tab& tab, Time /*now*/) {
+    for (const auto& [key, entries] : profile_.entries) {
+      if (key.starts_with(prefix)) tab.on_listed(key, entries);
+    }
+    tab.on_all_listed();
+  });
+}
+
 void FakeTab::load(std::string_view key) {
   later(5ms, [this, key = std::string(key)](Tab& tab, Time now) {
     if (!profile_.has_storage) return tab.on_loaded(now, Tab::Loading::kNoStorage, {});
@@ -101,6 +121,7 @@ void FakeTab::load(std::string_view key) {
 
 void FakeTab::store(ByteView entry, bool replaces_all) {
   later(8ms, [this, replaces_all, bytes = Bytes(entry.begin(), entry.end())](Tab& tab, Time now) {
+    if (profile_.is_full) return tab.on_stored(now, "QuotaExceededError");
     std::vector<Bytes>& entries = profile_.entries[key_];
     if (replaces_all) entries.clear();
     entries.push_back(bytes);
@@ -110,11 +131,12 @@ void FakeTab::store(ByteView entry, bool replaces_all) {
 
 void FakeTab::post(std::string_view message) {
   const auto parsed = nlohmann::json::parse(message);
-  if (!parsed.contains("view")) return;
+  if (!parsed.contains("view")) return latest.update(parsed);
   view = parsed["view"];
   ++views;
   later(draws_in, [](Tab& tab, Time now) { tab.on_view_taken(now); });
   for (const nlohmann::json& line : view["lines"]) {
+    all_lines += line.dump() + "\n";
     if (line["kind"] == "chat") chat_lines.push_back(line["text"]);
     if (line["kind"] == "warning") warnings.push_back(line["text"]);
   }

@@ -15,6 +15,7 @@ class FakeSite;
 // What a browser keeps from one load of the page to the next.
 struct FakeProfile {
   bool has_storage = true;
+  bool is_full = false;
   std::map<std::string, std::vector<Bytes>> entries;
   std::set<std::string> locks;
 };
@@ -22,7 +23,15 @@ struct FakeProfile {
 // One load of the page: a real Tab, with a browser on virtual time around it.
 class FakeTab final : private WebSocket, private Database, private Page {
  public:
+  // With no name, it stays in the preview.
   FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name, const std::string& link);
+
+  void join_as_someone_else(const std::string& name, const std::string& link) {
+    input([&](Tab& tab, Time now) { tab.join(now, name, link, {}, true); });
+  }
+  // Each gives the text file.
+  std::string save(const std::string& what = "minutes");
+  std::string save_kept_minutes(size_t number);
 
   // Nothing more runs in it, and nobody is told.
   void crash();
@@ -39,10 +48,12 @@ class FakeTab final : private WebSocket, private Database, private Page {
 
   std::optional<std::string> start_failure;  // empty once it runs
   nlohmann::json view = nlohmann::json::object();
+  nlohmann::json latest = nlohmann::json::object();  // of each other field that it has posted
   size_t views = 0;
   Duration draws_in{};
   std::vector<std::string> chat_lines;
   std::vector<std::string> warnings;
+  std::string all_lines;  // as JSON
   std::function<void(ByteView)> on_media = [](ByteView /*message*/) {};
   FakeWebRtc web_rtc;
 
@@ -57,6 +68,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
   void send(size_t server, ByteView message) override;
   void close(size_t server) override { ++sockets_.at(server).number; }
   void store(ByteView entry, bool replaces_all) override;
+  void list(std::string_view prefix) override;
   void load(std::string_view key) override;
   void on_started(std::string_view failure) override { start_failure = failure; }
   void post(std::string_view message) override;

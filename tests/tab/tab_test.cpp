@@ -1,6 +1,4 @@
-#include <gmock/gmock.h>
-
-#include "tab/fake_tabs.h"
+#include "tab/meeting.h"
 
 namespace lanternhall::browser {
 namespace {
@@ -8,61 +6,6 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using Tabs = std::vector<FakeTab*>;
-
-class Meeting : public testing::Test {
- protected:
-  explicit Meeting(size_t servers = 1) : site(servers) {}
-
-  void TearDown() override {
-    if (HasFailure()) std::cout << site.transcript;
-  }
-  FakeTab& open(const std::string& name) { return site.open(profiles[name], name, link); }
-  FakeTab& join(const std::string& name) {
-    FakeTab& tab = open(name);
-    EXPECT_TRUE(time.run_until([&] { return tab.is_connected(); }, 10s)) << name << tab.view;
-    link = tab.link();
-    return tab;
-  }
-  Tabs gather(size_t count) {
-    Tabs tabs;
-    while (tabs.size() < count) tabs.push_back(&join("guest" + std::to_string(tabs.size())));
-    time.run_for(15s);
-    return tabs;
-  }
-  std::string failure_of(FakeTab& tab) {
-    time.run_until([&] { return tab.start_failure.has_value(); }, 30s);
-    return tab.start_failure.value_or("it never started");
-  }
-  // Each says a line, and all must show all of those in one order.
-  testing::AssertionResult all_chat(const Tabs& tabs, Duration within) {
-    std::vector<std::string> said;
-    for (FakeTab* tab : tabs) tab->chat(said.emplace_back(std::to_string(++lines)));
-    const auto latest = [&](const FakeTab* tab) {
-      const std::vector<std::string>& all = tab->chat_lines;
-      return std::vector(all.end() - std::min(all.size(), said.size()), all.end());
-    };
-    const auto agrees = [&](const FakeTab* tab) {
-      return latest(tab) == latest(tabs[0]) && std::ranges::is_permutation(latest(tab), said);
-    };
-    if (time.run_until([&] { return std::ranges::all_of(tabs, agrees); }, within)) {
-      return testing::AssertionSuccess();
-    }
-    return testing::AssertionFailure() << (*std::ranges::find_if_not(tabs, agrees))->view;
-  }
-  static FakeTab* take_host(Tabs& tabs) {
-    FakeTab* host = *std::ranges::find(tabs, tabs[0]->view["host"],
-                                       [](const FakeTab* tab) { return tab->view["name"]; });
-    std::erase(tabs, host);
-    return host;
-  }
-
-  FakeSite site;
-  Timeline& time = site.internet.time;
-  std::map<std::string, FakeProfile> profiles;
-  std::string link;
-  int lines = 0;
-};
 
 TEST_F(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
   Tabs tabs = gather(16);
@@ -299,6 +242,32 @@ TEST_F(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
   tabs[0]->ask({{"do", "reopen"}});
   EXPECT_TRUE(time.run_until([&] { return !tabs[0]->chat_lines.empty(); }, 15s));
   EXPECT_TRUE(tabs[0]->view["unsaved"].empty());
+}
+
+TEST_F(KeptMeeting, InAnOutageMarksOrdersAsWaitingAndBlamesNoConnection) {
+  const Tabs tabs = gather(3);
+  site.set_up(false);
+  time.run_for(10s);
+  order(*tabs[0], {{"do", "kick"}, {"target", "guest2"}});
+  order(*tabs[0], {{"do", "door"}, {"to", "locked"}});
+  EXPECT_EQ(tabs[0]->view["orders"].dump(), R"(["Remove guest2","The door: locked"])");
+  EXPECT_EQ(tabs[1]->view["poor"], false);
+  site.set_up(true);
+  time.run_for(20s);
+  EXPECT_TRUE(tabs[0]->view["orders"].empty());
+  EXPECT_EQ(tabs[2]->view["state"], "kicked");
+  EXPECT_THAT(tabs[2]->all_lines, testing::Not(HasSubstr("unmuted")));
+}
+
+TEST_F(KeptMeeting, TellsAChairWhoLeavesInAnOutageOfTheOrdersThatWaited) {
+  const Tabs tabs = gather(3);
+  site.set_up(false);
+  time.run_for(10s);
+  order(*tabs[0], {{"do", "kick"}, {"target", "guest2"}});
+  order(*tabs[0], {{"do", "door"}, {"to", "locked"}});
+  leave(*tabs[0]);
+  for (const char* words : {"saved: Remove guest2", "saved: The door: locked"})
+    EXPECT_THAT(tabs[0]->all_lines, HasSubstr(words));
 }
 
 TEST_F(Meeting, TakesATabWithoutUdpByTurnAndOffersThatToNobodyElse) {

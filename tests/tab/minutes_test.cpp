@@ -1,0 +1,131 @@
+#include "tab/meeting.h"
+
+namespace lanternhall::browser {
+namespace {
+
+using testing::AllOf;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+class MinutesOfTabs : public Meeting {
+ protected:
+  // Far more than lies between two stored snapshots.
+  void talk_at_length(FakeTab& tab, int count = 400) {
+    for (int line = 0; line < count; ++line) say(tab, std::to_string(line) + std::string(880, 'x'));
+  }
+  // The latest first.
+  std::vector<std::string> offered_in_preview(const std::string& name) {
+    FakeTab& tab = site.open(profiles[name], "", link);
+    time.run_for(1s);
+    std::vector<std::string> files;
+    for (const auto& meeting : nlohmann::json(tab.latest["visits"]["members"][0]["meetings"]))
+      files.push_back(tab.save_kept_minutes(meeting["number"]));
+    return files;
+  }
+};
+
+TEST_F(MinutesOfTabs, AreTheSameAfterAReload) {
+  leave(join("ada"));  // so that the guests' logs begin at a snapshot
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  FakeTab& cy = join("cy");
+  join("di");
+  say(cy, "I move that we buy the hall");
+  leave(cy);
+  talk_at_length(bo);
+  time.run_for(1s);
+  for (FakeTab* tab : {&ada, &bo}) {
+    const std::string before = tab->save();
+    ASSERT_THAT(before.substr(0, 2000), HasSubstr("buy the hall"));
+    tab->crash();
+    EXPECT_TRUE(join(tab->view["name"]).save() == before) << tab->view["name"];
+  }
+}
+
+TEST_F(MinutesOfTabs, CanBeSavedFromThePreviewAndAfterJoiningAgain) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  say(bo, "Carried");
+  order(ada, {{"do", "end"}});
+  for (FakeTab* tab : {&ada, &bo}) {
+    const std::string at_the_end = tab->save();
+    ASSERT_THAT(at_the_end, AllOf(HasSubstr("Carried"), HasSubstr("ada ended the meeting")));
+    tab->crash();
+    EXPECT_THAT(offered_in_preview(tab->view["name"]), testing::ElementsAre(at_the_end));
+  }
+  FakeTab& again = join("ada");
+  EXPECT_THAT(again.save(), HasSubstr("Carried"));
+  say(again, "Anyone?");
+  EXPECT_THAT(again.save(), AllOf(HasSubstr("Anyone?"), Not(HasSubstr("Carried"))));
+  EXPECT_THAT(again.save("earlier_minutes"), HasSubstr("Carried"));
+}
+
+TEST_F(MinutesOfTabs, CoverOneMeetingThoughItsTabsWereOnlyClosed) {
+  const Tabs tabs{&join("ada"), &join("edna")};
+  say(*tabs[1], "Between us");
+  time.run_for(1s);
+  for (FakeTab* tab : tabs) tab->crash();
+  time.run_for(45s);
+  FakeTab& ada = join("ada");
+  say(join("bo"), "In public");
+  time.run_for(45s);
+  EXPECT_THAT(ada.save(),
+              AllOf(HasSubstr("In public"), HasSubstr("ada: from"), Not(HasSubstr("edna"))));
+  EXPECT_THAT(offered_in_preview("ada"),
+              testing::ElementsAre(HasSubstr("In public"),
+                                   AllOf(HasSubstr("Between us"), Not(HasSubstr("bo")))));
+}
+
+TEST_F(MinutesOfTabs, NameAndDateEveryOrderAndKeepNoDeletedChat) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  say(join("cy"), "libel");
+  order(bo, {{"do", "raise_hand"}});
+  for (const auto& [verb, target] : {std::pair{"lower_hand", "bo"},
+                                     {"promote", "bo"},
+                                     {"kick", "cy"},
+                                     {"unban", "cy"},
+                                     {"delete_chat", ""}})
+    order(ada, {{"do", verb}, {"target", target}});
+  for (const std::string& minutes : {bo.save(), offered_in_preview("bo").at(0)}) {
+    for (const std::string line :
+         {"ada lowered the hand of bo", "ada made a moderator of bo", "The lobby was switched on",
+          "ada removed cy", "ada allowed back cy", "ada deleted the chat"})
+      EXPECT_THAT(minutes, ContainsRegex(":..  " + line));
+    EXPECT_THAT(minutes, Not(HasSubstr("libel")));
+  }
+}
+
+TEST_F(MinutesOfTabs, HoldTheLinesOfAnOutageAndSayThatTheyMayNotBeSaved) {
+  const Tabs tabs = gather(2);
+  site.set_up(false);
+  tabs[1]->chat("I move");
+  time.run_for(10s);
+  leave(*tabs[0]);
+  EXPECT_THAT(tabs[0]->save(), HasSubstr("guest1 wrote, but it may not be saved: I move"));
+}
+
+TEST_F(MinutesOfTabs, OfALatecomerListSomeoneWhoWasThenRemoved) {
+  FakeTab& ada = join("ada");
+  join("cy");
+  talk_at_length(ada, 50);
+  FakeTab& ed = join("ed");
+  order(ada, {{"do", "kick"}, {"target", "cy"}});
+  for (const std::string& minutes : {ed.save(), offered_in_preview("ed").at(0)})
+    EXPECT_THAT(minutes.substr(0, 500), HasSubstr("cy: from earlier until"));
+}
+
+TEST_F(MinutesOfTabs, AndEveryPageTellOfTheEndThoughSomeoneWasMuted) {
+  const Tabs tabs = gather(3);
+  order(*tabs[0], {{"do", "mute"}, {"target", "guest1"}});
+  order(*tabs[0], {{"do", "end"}});
+  for (FakeTab* tab : tabs) {
+    EXPECT_EQ(tab->view["closed"], true);
+    EXPECT_THAT(tab->save(), testing::EndsWith("guest0 ended the meeting\n"));
+    EXPECT_THAT(tab->all_lines, Not(HasSubstr("unmuted")));
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::browser
