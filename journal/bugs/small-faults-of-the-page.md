@@ -1,12 +1,19 @@
-# Four small faults of the page
+# Small faults of the page
 
-**Found by** independent testing of the meeting page in Chromium.
+**Found** by using the page from outside, on small screens and by keyboard. The tests are in `tests/pages/test_notices.py` and `test_screens.py`, and in `KeptMeeting`. None of the fixes has a cost.
 
-| how it showed | cause | fix | test |
-| --- | --- | --- | --- |
-| With a pin, the talker was small | Only the first tile and pins were large, and pins come first | The talker is large wherever it stands | `test_the_talker_stays_large_beside_a_pin` |
-| Closing the tab sometimes switched the microphone off | The browser ends the tracks as the tab goes, and the page took that for an unplugged device | An ended track counts after 500 ms, unless the page has gone by then | `test_tracks_that_end_as_the_tab_closes_switch_nothing_off` |
-| A refusal was out of sight | The chat scrolls to its end, where the waiting lines are | An answer to the user goes below them until they write more | `test_a_refusal_is_in_view_though_lines_are_waiting` |
-| Alt+comma on a French keyboard switched the microphone on | Any key that was no ASCII letter went by its place on a US keyboard | Only letters of other scripts do | `test_shortcuts_go_by_the_letter_on_the_key` |
-
-**Cost.** An unplugged device shows as off half a second later.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| "May not have been sent" stood above the whole chat. | It was added before the call's history came. | It moves to the end once the member is in. |
+| A reload lost a half-typed line. | Nothing kept it. | The tab's session storage does, for that meeting. |
+| Grid hid a shared screen. | It shows only cameras. | A notice offers the screen. |
+| "Only moderators may share" outlasted the limit. | Only its button took it down. | So does the end of the limit. |
+| A taken name led to the last screen. | Every refusal did. | It leads back to the preview. |
+| A damaged link was told only after Join, and a moderator's link gave no hint of the name. | The preview never read the link. | It does. |
+| A phone showed no count of visitors. | The heading with the count is hidden there. | "Admit all" has it too. |
+| Someone who was allowed back had no "Join again". | That screen took a removal to be final. | It has the button. |
+| A removed guest was told "A moderator has unmuted you". | The silence of a waiting removal ends with it. | Nobody who is out is told that. |
+| "Poor connection" showed while only the server was down. | Every cause of `disconnected` counted. | Those that spare sound and picture do not. |
+| Limits were told in bytes. | They are bytes. | The page says how many characters are too many. |
+| Nothing had the focus on a return visit, or after an admission. | The focused element went away. | Join gets it, or the nearest thing around the one that went. |
+| At 740x360, three bars left the talker 35 px. | They were stacked at full size. | They are lower, and side by side. |

@@ -1,13 +1,13 @@
 // The room in the page's own Worker, which makes this tab a member of the call.
 // lanternhall-meet answers for this file with program/backend.js.
 
-import { Gone } from "./errors.js";
+import { Gone, Removed } from "./errors.js";
 import { media } from "./media/media.js";
 import { Peer, whyUnsupported } from "./peer/peer.js";
 import { keep, recall } from "./storage.js";
 import { loadSwitchNotes, switchNotes } from "./switch_notes.js";
 
-/** @import { Answer, Backend, View } from "./types.js" */
+/** @import { Answer, Backend, SavedFile, View, Visits } from "./types.js" */
 
 const run = String(Math.random()); // the room ends with the page
 /** @type {Peer | null} */
@@ -19,6 +19,11 @@ const news = [];
 let onNews = () => {};
 /** @type {((answer: Answer) => void)[]} the room answers in order */
 const awaitingAnswer = [];
+/** @type {(visits: Visits) => void} */
+let onVisits = () => {};
+/** @type {(files: SavedFile[]) => void} */
+let onKeptMinutes = () => {};
+let removed = "";
 
 /** @param {{ view?: View, stopped?: string }} item */
 function addNews(item) {
@@ -30,6 +35,9 @@ function addNews(item) {
 function onMessage(text) {
   const message = JSON.parse(text);
   if ("answer" in message) awaitingAnswer.shift()?.(message);
+  else if ("visits" in message) onVisits(message.visits);
+  else if ("kept_minutes" in message) onKeptMinutes(message.kept_minutes);
+  else if ("removed" in message) ({ removed } = message);
   else addNews(message);
 }
 
@@ -67,6 +75,7 @@ export const backend = {
   endings: {
     left: { again: true },
     closed: { again: true },
+    kicked: { advice: "If a moderator allows you back, you can join again.", again: true },
     refused: { again: true },
     stopped: { title: "The meeting has stopped in this tab", again: true },
   },
@@ -80,11 +89,25 @@ export const backend = {
     return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0, quietings: 0 };
   },
 
-  async join(name, token) {
+  visits() {
+    if (this.startsMeeting) return Promise.resolve({});
+    (prepared ??= new Peer(onMessage)).look(location.href);
+    return new Promise((resolve) => (onVisits = resolve));
+  },
+
+  keptMinutes(number) {
+    prepared?.askForMinutes(number);
+    return new Promise((resolve) => (onKeptMinutes = resolve));
+  },
+
+  async join(name, token, isSomeoneElse) {
     const link = this.startsMeeting ? "" : location.href;
     const joining = prepared ?? new Peer(onMessage);
     prepared = null;
-    await joining.join({ name, link, token }, (stopped) => addNews({ stopped }));
+    removed = "";
+    await joining.join({ name, link, token, isSomeoneElse }, (stopped) => addNews({ stopped })).catch((error) => {
+      throw removed ? new Removed(error.message, { cause: removed }) : error;
+    });
     peer = joining;
     media.connect(peer.openMedia());
     keep("localStorage", "name", name);

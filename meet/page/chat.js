@@ -11,7 +11,6 @@ const END_SLACK = 4;
 const CLOCK = new Intl.DateTimeFormat([], { timeStyle: "short" });
 /** @type {Record<string, string>} */
 const WORDS = {
-  never_saved: " went before this was saved: ",
   forgotten: "Some earlier messages are no longer kept.",
   unmuted: "A moderator has unmuted you, and you can switch on whatever you want the others to get.",
   invite_changed: `The ${backend.invitation} has changed, so copy the new one to invite people.`,
@@ -123,21 +122,31 @@ export function addUnsent(text, why, onEdit) {
   append("unsent", isolated("text", text), isolated("note", why), edit);
 }
 
-let waitingShown = "[]";
+/** For when the call has told of its history, which would otherwise bury what the last page left unsent. */
+export function putUnsentLast() {
+  byId("log").append(...pane.querySelectorAll(".unsent"));
+  settle();
+}
+
+/** An answer to the user stays below the waiting lines, and so in view, until they write more or nothing waits. */
+export function putWaitingLast() {
+  for (const line of pane.querySelectorAll(".below-waiting")) line.classList.remove("below-waiting");
+}
+
+let waitingShown = "";
 /**
  * @param {string[]} texts the user's own, which nobody else sees yet
  * @param {import("./types.js").View["unsaved"]} unsaved
+ * @param {string[]} orders
  */
-export function showWaiting(texts, unsaved) {
-  if (waitingShown === (waitingShown = JSON.stringify([...unsaved, ...texts]))) return;
-  // An answer to the user stays last, and so in view, until they write more or nothing waits.
-  if (texts.length === 0 || texts.length > byId("waiting").childElementCount) {
-    for (const line of pane.querySelectorAll(".below-waiting")) line.classList.remove("below-waiting");
-  }
+export function showWaiting(texts, unsaved, orders) {
+  if (waitingShown === (waitingShown = JSON.stringify([unsaved, texts, orders]))) return;
+  if (texts.length + unsaved.length + orders.length === 0) putWaitingLast();
   byId("waiting").replaceChildren(
     ...unsaved.map(({ from, text }) =>
       lineOf("unsaved", isolated("from", from), " ", isolated("text", text), " ", isolated("note", "Not yet saved"))),
-    ...texts.map((text) => lineOf("waiting", isolated("text", text), isolated("note", "Waiting to be sent…"))));
+    ...texts.map((text) => lineOf("waiting", isolated("text", text), isolated("note", "Waiting to be sent…"))),
+    ...orders.map((text) => lineOf("waiting-order", isolated("text", text), " ", isolated("note", "Not yet saved"))));
   settle();
 }
 

@@ -1,9 +1,11 @@
 // The user's own messages, from the box until they are in the chat or back in the user's hands.
 
-import { addLine, addUnsent, showNewest, showWaiting } from "./chat.js";
+import { backend } from "./backend.js";
+import { addLine, addUnsent, putWaitingLast, showNewest, showWaiting } from "./chat.js";
 import { byId, find } from "./elements.js";
 import { isLoss } from "./errors.js";
 import { act, noteWaiting } from "./requests.js";
+import { keep, recall } from "./storage.js";
 
 const MOST_BYTES = 900;
 
@@ -14,9 +16,11 @@ let untaken = [];
 let taken = [];
 /** @type {import("./types.js").View["unsaved"]} */
 let unsaved = [];
+/** @type {string[]} */
+let orders = [];
 let ownUnsaved = 0; // the first so many of `taken` are among those
 
-const draw = () => showWaiting([...taken.slice(ownUnsaved), ...untaken.map(({ text }) => text)], unsaved);
+const draw = () => showWaiting([...taken.slice(ownUnsaved), ...untaken.map(({ text }) => text)], unsaved, orders);
 
 /** @param {string} text */
 function edit(text) {
@@ -40,8 +44,9 @@ function send(event) {
   box.focus();
   const text = box.value.toWellFormed();
   if (box.readOnly || !text.trim()) return;
-  if (new Blob([text]).size > MOST_BYTES) {
-    return addLine({ kind: "notice", text: `That is too long: a message holds up to ${MOST_BYTES} bytes.` });
+  const surplus = [...text.slice(new TextEncoder().encodeInto(text, new Uint8Array(MOST_BYTES)).read)].length;
+  if (surplus > 0) {
+    return addLine({ kind: "notice", text: `That is too long for one message, by ${surplus} character${surplus > 1 ? "s" : ""}.` });
   }
   box.value = "";
   post(text);
@@ -58,6 +63,7 @@ export function post(text) {
     giveBack(text, `Not sent: ${error.message}`);
     draw();
   });
+  putWaitingLast();
   draw();
   showNewest();
 }
@@ -66,7 +72,7 @@ export function post(text) {
 export function followComposer(view) {
   untaken = untaken.filter(({ number }) => number > view.taken);
   taken = view.waiting;
-  unsaved = view.unsaved;
+  ({ unsaved, orders } = view);
   ownUnsaved = unsaved.filter(({ from }) => from === view.name).length;
   noteWaiting(taken);
   Object.assign(box, { readOnly: !view.may.chat, placeholder: view.may.chat ? "Message everyone" : "Only moderators may write" });
@@ -74,7 +80,15 @@ export function followComposer(view) {
 }
 
 /** @param {string} text */
-export const giveBackDoubtful = (text) => giveBack(text, "May not have been sent");
+export const giveBackDoubtful = (text, { toBox = true } = {}) => giveBack(text, "May not have been sent", { toBox });
+
+/** What is half typed outlasts a reload, but stays in its meeting. */
+export function resumeDraft() {
+  const draft = recall("sessionStorage", "draft", { meeting: "", text: "" });
+  if (draft.meeting === backend.identity().meeting) box.value ||= draft.text;
+  keep("sessionStorage", "draft", null);
+  addEventListener("pagehide", () => keep("sessionStorage", "draft", { meeting: backend.identity().meeting, text: box.value }));
+}
 
 // What is in the box can still be copied.
 export function closeComposer() {
@@ -82,6 +96,7 @@ export function closeComposer() {
   taken = [];
   untaken = [];
   unsaved = [];
+  orders = [];
   draw();
   Object.assign(box, { readOnly: true, placeholder: "" });
 }

@@ -35,8 +35,8 @@ export class Database {
   }
 
   /** @returns {Promise<IDBDatabase>} */
-  #open() {
-    return new Promise((resolve, reject) => {
+  open() {
+    return this.#opened ??= new Promise((resolve, reject) => {
       const opening = indexedDB.open(this.#name, 1);
       opening.onupgradeneeded = () => opening.result.createObjectStore(this.#store);
       opening.onsuccess = () => resolve(opening.result);
@@ -51,7 +51,7 @@ export class Database {
    * @returns {Promise<T>}
    */
   async #transact(mode, use) {
-    const transaction = (await (this.#opened ??= this.#open())).transaction(this.#store, mode, { durability: this.#durability });
+    const transaction = (await this.open()).transaction(this.#store, mode, { durability: this.#durability });
     const asked = use(transaction.objectStore(this.#store));
     transaction.commit(); // or a page that closes just now would abort it
     return new Promise((resolve, reject) => {

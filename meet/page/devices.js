@@ -42,6 +42,9 @@ const NO_SHARING = "Only moderators may share a screen in this meeting.";
 
 const notes = backend.switchNotes;
 
+/** @param {Press} press A fault leaves the user's wish standing, and a moderator's order does not. */
+const isWanted = ({ on, trouble }) => Boolean(on || (trouble && trouble !== QUIETED));
+
 /** @param {Press} press */
 const stop = ({ track, sound }) => [track, sound].forEach((each) => each?.stop());
 
@@ -92,7 +95,7 @@ export class Devices {
     }
     byId("screen").hidden = !canShare();
     followChoices((device) => {
-      if (this.#latest[device].on || this.#latest[device].trouble) this.#set(device, true);
+      if (isWanted(this.#latest[device])) this.#set(device, true);
     });
     navigator.mediaDevices.ondevicechange = () => this.#list();
     this.#list();
@@ -115,7 +118,7 @@ export class Devices {
         continue;
       }
       press.live = false;
-      notes.set(name, device, press.on || press.trouble ? "wanted" : "off");
+      notes.set(name, device, isWanted(press) ? "wanted" : "off");
       // The others would see a blank tile for as long as the browser is asking.
       if (press.on && !press.track) act({ do: device, on: false }).catch(complain);
       else this.#publish(device, press);
@@ -130,6 +133,7 @@ export class Devices {
     this.#muted = muted;
     this.#mayShare = may.share;
     if (!may.share && this.#latest.screen.on) this.#set("screen", false, NO_SHARING);
+    if (may.share && this.#latest.screen.trouble === NO_SHARING) this.#set("screen", false);
     if (this.#quietings !== (this.#quietings = quietings)) {
       this.#latest.screen.sound?.stop();
       if (this.#latest.microphone.on) this.#set("microphone", false, QUIETED);
@@ -156,7 +160,7 @@ export class Devices {
     stop(this.#latest[device]);
     /** @type {Press} */
     const press = (this.#latest[device] = { on, trouble });
-    const wanted = on || (trouble && trouble !== QUIETED);
+    const wanted = isWanted(press);
     // In the preview, the user may yet turn out to be someone else.
     if (REMEMBERED.includes(device) && (this.#joined || !wanted)) notes.set(this.#name, device, wanted ? "wanted" : "off");
     this.#onChange();

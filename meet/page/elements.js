@@ -30,6 +30,25 @@ export function say(element, text) {
 }
 
 /**
+ * Call the result after a change. If that took away what had the focus, the nearest thing around it gets it.
+ * @param {HTMLElement} lastResort
+ */
+export function noteFocus(lastResort) {
+  /** @type {Element[]} */
+  const around = [];
+  for (let each = document.activeElement; each && each !== document.body; each = each.parentElement) around.push(each);
+  /** @param {Element} element */
+  const isShown = (element) => element.getBoundingClientRect().height > 0;
+  return () => {
+    const hasMoved = ![around[0], document.body].some((each) => each === document.activeElement);
+    if (around.length === 0 || hasMoved || isShown(around[0])) return;
+    const heir = /** @type {HTMLElement} */ (around.find(isShown) ?? lastResort);
+    if (!heir.hasAttribute("tabindex")) heir.tabIndex = -1;
+    heir.focus();
+  };
+}
+
+/**
  * The call's own texts are clauses, written for a terminal.
  * @param {string} clause
  */

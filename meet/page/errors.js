@@ -1,10 +1,13 @@
-// The two ways in which a page loses its room. The ending tells the user of both.
+// The ways in which a page loses its room, or gets none.
 
 /** Another tab has taken over. */
 export class Replaced extends Error {}
 
 /** The room has stopped. */
 export class Gone extends Error {}
+
+/** A moderator removed this browser's member, whose name is the `cause`. */
+export class Removed extends Error {}
 
 /** @param {unknown} error */
 export const isLoss = (error) => error instanceof Replaced || error instanceof Gone;

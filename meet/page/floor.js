@@ -13,7 +13,7 @@ function drawLobby({ meeting, may }) {
   document.title = waiting.length > 0 ? `(${waiting.length} waiting) Lanternhall` : "Lanternhall";
   byId("lobby").hidden = waiting.length === 0;
   say(byId("lobby-title"), `${waiting.length} waiting to come in`);
-  byId("admit-all").hidden = waiting.length < 2;
+  say(byId("admit-all"), waiting.length < 2 ? "" : `Admit all ${waiting.length}`);
   byId("admit-all").onclick = () => waiting.forEach((one) => answer("admit", one));
   reconcile(byId("knocking"), "knock", waiting, (row, one) => {
     setText(row, ".name", one.name);

@@ -161,6 +161,7 @@ export function drawGallery(view, togglePin) {
   };
   reconcile(element, "tile", tiles, (figure, tile) => drawTile(figure, tile, view, onPin), { ordered: page !== null });
   say(byId("more"), hidden ? `+${hidden} not shown` : "");
+  byId("unseen-screen").hidden = !byScreen || page === null;
   byId("grid").ariaPressed = String(page !== null);
   const recorded = view.records ? tilesToRecord(view) : [];
   if (document.hidden) return { tiles: recorded.length, best: camerasIn(recorded), page: [] };
@@ -176,6 +177,7 @@ export function followGallery(redraw) {
     redraw();
   });
   turnBy("grid", () => (page === null ? 0 : null));
+  turnBy("show-screen", () => null);
   turnBy("more", () => 0);
   turnBy("page-before", () => ((page ?? 0) + pages - 1) % pages);
   turnBy("page-after", () => ((page ?? 0) + 1) % pages);

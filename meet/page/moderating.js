@@ -20,6 +20,7 @@ export function drawModerating(view) {
   for (const id of ["door", "limits", "delete-chat", "end"]) byId(id).hidden = !view.may.chair;
   byId("copy-moderator-link").hidden = !link;
   byId("lost").hidden = !view.needs_reopening;
+  byId("orders").textContent = view.orders.length > 0 ? "Your latest order is not yet saved." : "";
   const { door, only_moderators_chat, only_moderators_share } = view.meeting;
   showRules = () => {
     box(`#door [value=${door}]`).checked = true;

@@ -1,24 +1,24 @@
 // Takes the user from the preview into the meeting, follows the room's view of it, and joins the page's parts.
 
 import { backend } from "./backend.js";
-import { addLine, request } from "./chat.js";
-import { closeComposer, followComposer, giveBack, giveBackDoubtful, post } from "./composer.js";
+import { addLine, putUnsentLast, request } from "./chat.js";
+import { closeComposer, followComposer, giveBack, giveBackDoubtful, post, resumeDraft } from "./composer.js";
 import { Devices } from "./devices.js";
 import { closeDialogs } from "./dialogs.js";
-import { byId } from "./elements.js";
+import { byId, noteFocus } from "./elements.js";
 import { Gone, messageOf, Replaced } from "./errors.js";
 import { drawFloor } from "./floor.js";
 import { drawGallery, followGallery } from "./gallery.js";
 import "./keys.js";
 import { media } from "./media/media.js";
 import { drawModerating } from "./moderating.js";
-import { askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
+import { askForAnotherName, askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
 import { drawQuality } from "./quality.js";
 import { followReactions } from "./reactions.js";
 import { drawRecording, stopRecording } from "./recording/recording.js";
 import { forgetUnanswered, takeLeftovers } from "./requests.js";
 import { drawRoster } from "./roster.js";
-import { keepFiles } from "./saving.js";
+import { drawSaving } from "./saving.js";
 import { drawEnding, drawMuted, drawStatus } from "./status.js";
 
 /** @import { View } from "./types.js" */
@@ -39,16 +39,19 @@ function draw() {
   if (ended) return;
   devices.draw();
   if (!view) return drawPreview(document.body.dataset.screen === "preview" ? devices.trackOf("camera") : undefined);
+  const keepFocus = noteFocus(byId("gallery"));
   view.pins = pins;
   drawStatus(view, overdue);
   drawModerating(view);
   drawFloor(view);
   drawQuality(view);
   drawRecording(view);
+  drawSaving(view);
   const watch = { do: "watch", pins, ...drawGallery(view, togglePin) };
   drawRoster(view, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);
   byId("sound").hidden = !media.isHeld();
+  keepFocus();
 }
 
 /** @param {string} name */
@@ -76,6 +79,7 @@ function leave() {
 function resume(first) {
   pins = first.pins;
   request({ do: "clock", unix_ms: Date.now(), utc_offset_minutes: -new Date().getTimezoneOffset() });
+  resumeDraft();
   for (const { request: body, doubtful } of takeLeftovers()) {
     if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
     else if (!doubtful) request(body);
@@ -87,6 +91,7 @@ function resume(first) {
 async function follow() {
   while (!view?.ended) {
     const first = !view;
+    const wasOutside = !view?.members.length;
     view = await backend.nextView((notice) => {
       overdue = notice;
       draw();
@@ -94,10 +99,12 @@ async function follow() {
     overdue = "";
     for (const line of view.lines) {
       if (line.kind === "unsent") giveBack(line.text ?? "", `Not sent: ${line.why}`, { toBox: !first });
+      else if (line.kind === "doubtful") giveBackDoubtful(line.text ?? "", { toBox: !first });
       else addLine(line);
     }
     devices.follow(view);
     if (first) resume(view);
+    if (wasOutside && view.members.length > 0) putUnsentLast();
     followComposer(view);
     followReactions(view);
     draw();
@@ -133,7 +140,6 @@ function end(error) {
     forgetUnanswered();
   }
   stopRecording();
-  keepFiles(view?.files);
   devices.release();
   media.close();
   backend.close();
@@ -144,6 +150,7 @@ function end(error) {
   showScreen("meeting");
   if (error) drawEnding(endingFor(error), messageOf(error));
   else drawEnding(endingFor(error), view?.why ?? "", view?.notice);
+  if (view?.name_refused && !backend.fixedName) askForAnotherName(view);
 }
 
 byId("sound").onclick = media.wake;

@@ -1,9 +1,11 @@
 // What the user sees before they join. Nothing of it leaves the page.
 
 import { backend } from "./backend.js";
+import { showEarlierVisits } from "./earlier.js";
 import { buttonById, byId, find, say, sentence } from "./elements.js";
-import { isLoss, messageOf } from "./errors.js";
+import { isLoss, messageOf, Removed } from "./errors.js";
 import { media } from "./media/media.js";
+import { keep, recall } from "./storage.js";
 
 const nameBox = find(document, "#name", HTMLInputElement);
 const tokenBox = find(document, "#token", HTMLInputElement);
@@ -40,11 +42,16 @@ export function welcome() {
  * @returns {Promise<void>}
  */
 export function askToJoin(name) {
-  Object.assign(nameBox, { value: name, readOnly: Boolean(backend.fixedName) });
+  nameBox.readOnly = Boolean(backend.fixedName);
   say(byId("name-hint"), backend.fixedName);
   showScreen("preview");
-  if (!name) nameBox.focus();
+  const refusal = recall("sessionStorage", "refusal", { name, notice: "" });
+  keep("sessionStorage", "refusal", null);
+  nameBox.value = refusal.name;
+  say(byId("entry-error"), refusal.notice);
   const button = buttonById("join");
+  (name && !refusal.notice ? button : nameBox).focus();
+  showEarlierVisits();
   return new Promise((resolve, reject) => {
     byId("entry").onsubmit = async (event) => {
       event.preventDefault();
@@ -55,15 +62,26 @@ export function askToJoin(name) {
       button.ariaBusy = "true";
       try {
         media.wake();
-        await backend.join(chosen, tokenBox.value);
+        await backend.join(chosen, tokenBox.value, event.submitter === byId("someone-else"));
         resolve();
       } catch (error) {
         if (isLoss(error)) reject(error);
         else say(byId("entry-error"), sentence(messageOf(error)));
+        say(byId("someone-else"), error instanceof Removed ? `I am not ${error.cause}, so let me join` : "");
+        showEarlierVisits();
       }
       button.ariaBusy = "false";
     };
   });
+}
+
+/**
+ * Goes back to the preview. A member joins only once, so that takes a new page.
+ * @param {import("./types.js").View} view
+ */
+export function askForAnotherName({ name, notice }) {
+  keep("sessionStorage", "refusal", { name, notice });
+  if (recall("sessionStorage", "refusal", null)) location.reload();
 }
 
 /** The same controls serve in the meeting. */

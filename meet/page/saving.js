@@ -18,16 +18,21 @@ export function download(name, content) {
   setTimeout(URL.revokeObjectURL, STARTS_WITHIN_MS, href);
 }
 
-/** @param {import("./types.js").View["files"]} files */
-export function keepFiles(files) {
+/** @param {import("./types.js").SavedFile[]} files */
+export function downloadAll(files) {
+  for (const { name, text } of files) download(name, new Blob([text], { type: "application/octet-stream" }));
+}
+
+/** @param {import("./types.js").View} view */
+export function drawSaving({ files, has_earlier_minutes }) {
   left = files;
   byId("keepsakes").hidden = !files;
+  for (const button of all("[data-saves=earlier_minutes]")) button.hidden = !has_earlier_minutes;
 }
 
 /** @param {string} what */
 async function save(what) {
-  const files = left?.[what] ?? (await act({ do: "save", what })).files ?? [];
-  for (const { name, text } of files) download(name, new Blob([text], { type: "application/octet-stream" }));
+  downloadAll(left?.[what] ?? (await act({ do: "save", what })).files ?? []);
 }
 
 for (const button of all("[data-saves]")) button.onclick = () => save(button.dataset.saves ?? "").catch(complain);

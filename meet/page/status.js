@@ -83,6 +83,7 @@ export function drawEnding(ending, why, notice = sentence(why)) {
   const { title = "", advice = notice, again } = { ...ENDINGS[ending], ...backend.endings[ending] };
   showState("ended", title);
   for (const id of ["why", "cause", "muted", "no-room", "sharing", "recorded"]) say(byId(id), "");
+  byId("unseen-screen").hidden = true;
   say(byId("ending-title"), title);
   say(byId("ending-advice"), advice);
   say(byId("ending-cause"), advice === notice && notice !== sentence(why) ? sentence(why) : "");

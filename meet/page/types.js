@@ -54,6 +54,8 @@
  * @property {boolean} ended
  * @property {boolean} closed by a moderator, for all
  * @property {Record<string, SavedFile[]>} [files] all that could be saved, once the room has ended
+ * @property {boolean} has_earlier_minutes
+ * @property {boolean} name_refused that is why it has ended
  * @property {string} host
  * @property {Meeting} meeting
  * @property {Record<"chat" | "share" | "keep_order" | "chair", boolean>} may
@@ -77,6 +79,7 @@
  * @property {number} next_line
  * @property {string[]} waiting the user's messages that the call has not answered yet
  * @property {{ from: string, text: string }[]} unsaved lines that everyone sees, but that are not stored yet
+ * @property {string[]} orders the user's, in words, that the call has not answered yet
  */
 
 /** @typedef {{ do: string, text?: string, [field: string]: unknown }} RoomRequest */
@@ -85,6 +88,14 @@
 /**
  * What is known before the user joins.
  * @typedef {Pick<View, "name" | "microphone" | "camera" | "muted" | "mutes" | "quietings">} Preview
+ */
+
+/**
+ * What this browser keeps of the link's meeting.
+ * @typedef {object} Visits
+ * @property {string} [fault] of the link
+ * @property {boolean} [moderators_link]
+ * @property {{ name: string, moderator: boolean, meetings: { number: number, began_ms: number }[] }[]} [members]
  */
 
 /**
@@ -105,7 +116,10 @@
  * @property {Record<string, import("./status.js").Ending>} endings
  * @property {SwitchNotes} switchNotes
  * @property {() => Promise<Preview>} preview tells the call nothing
- * @property {(name: string, token: string) => Promise<void>} join must be called inside the user's click
+ * @property {() => Promise<Visits>} [visits]
+ * @property {(number: number) => Promise<SavedFile[]>} [keptMinutes] of one of those visits' meetings
+ * @property {(name: string, token: string, isSomeoneElse: boolean) => Promise<void>} join must be called inside the
+ *   user's click. It rejects with Removed unless the user has said that they are someone else
  * @property {(onOverdue: (notice: string) => void) => Promise<View>} nextView
  * @property {(message: string) => Promise<Answer>} send
  * @property {() => { meeting: string, run: string, page: string }} identity of the call, of the room, and of this page in it

@@ -165,3 +165,13 @@ def test_sound_that_did_not_load_is_not_called_on_and_comes_later(call: TabCall)
     switches_say(ada, "Mic on", "Camera off")
     wait_until_it_sends_sound(ada)
     all_list([ada], "#no-room", [])
+
+
+def test_choosing_a_microphone_does_not_undo_a_moderators_order(call: TabCall) -> None:
+    chair = onlooker(call, "bo")
+    ada = call.enter(talker(call, "chromium"))
+    switches_say(ada, "Mic on", "Camera off")
+    chair.request("mute_all")
+    switches_say(ada, "Mic off", "Camera off")
+    ada.evaluate("document.querySelector('#which-microphone').dispatchEvent(new Event('change'))")
+    assert ada.texts("#microphone") == ["Mic off"]

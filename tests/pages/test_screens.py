@@ -20,12 +20,13 @@ def visitor(call: TabCall, url: str, screen: str) -> tuple[Tab, User]:
     return tab, user_of(tab)
 
 
-def wait_for_new_preview(tab: Tab) -> None:
+def wait_for_new_preview(tab: Tab, error: str = "") -> None:
     """The page reloads itself, and the browser refuses a question that this cuts off."""
 
     def is_there() -> bool:
         with suppress(AssertionError):
-            return bool(tab.texts("[data-screen=preview] #entry-error[hidden]"))
+            return any(error in text and bool(error) == bool(text)
+                       for text in tab.texts("[data-screen=preview] #entry-error"))
         return False
 
     wait_until(is_there, "a new preview", LOADS_WITHIN_S)
@@ -83,9 +84,7 @@ def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -
     assert guest.evaluate("navigator.locks.query()") == {"held": [], "pending": []}
     assert guest.evaluate("indexedDB.databases()") == [] and len(ada.texts("#log .join")) == 1
     user.type("ada\n")
-    user.wait_to_see("#ending", "name")
-    user.click("#again")
-    wait_for_new_preview(guest)
+    wait_for_new_preview(guest, "has that name")
     guest.press("#name", "m")
     user.wait_to_see("#state", "Connected")
     wait_until(lambda: len(ada.texts("#log .join")) == 2, "the guest's join")
@@ -98,10 +97,9 @@ def test_a_moderator_who_mistypes_her_name_keeps_her_link_until_she_is_in(call: 
     call.invite = for_guests
     call.add_native("bo")
     second, user = visitor(call, f"{call.server.url}#{own}", "preview")
+    user.wait_to_see("#name-hint", "the name that you had")
     user.type("ad\n")
-    user.wait_to_see("#ending", "another name")
-    user.click("#again")
-    wait_for_new_preview(second)
+    wait_for_new_preview(second, "another name")
     second.evaluate("document.getElementById('name').value = ''")
     second.press("#name", "ada")
     user.wait_to_see("#state", "Connected")
@@ -113,6 +111,7 @@ def test_a_link_that_was_cut_short_and_a_script_that_is_lost_are_explained(call:
     link = ada.link
     ada.visit(link[:-9])
     ada.wait_for_screen("preview")
+    user.wait_to_see("#entry-error", "damaged")
     ada.press("#join")
     user.wait_to_see("#entry-error", "damaged")
     ada.browser.open(link)  # which differs only in its fragment

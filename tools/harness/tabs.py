@@ -179,7 +179,8 @@ class Tab(Peer, Viewer):
 
     def resize(self, width: int, height: int) -> None:
         assert isinstance(self.browser, Browser)
-        self.browser.resize(width, height)
+        with self._turn:
+            self.browser.resize(width, height)
 
     def visit(self, url: str) -> None:
         """Loads the page afresh. Whatever member the tab was has crashed."""

@@ -96,9 +96,11 @@ async function meet(host, guest, candidates) {
 async function check() {
   const [host, guest] = [new Member(), new Member()];
   const candidates = { local: 0, public: 0 };
+  let wantsToken = false;
   /** @param {Event} report */
   const note = (report) => {
     const event = JSON.parse(/** @type {CustomEvent<string>} */ (report).detail);
+    wantsToken ||= event.event === "wants_token";
     if (event.event !== "candidates") return;
     candidates.local = Math.max(candidates.local, event.local);
     candidates.public = Math.max(candidates.public, event.public);
@@ -111,8 +113,10 @@ async function check() {
     const limited = document.querySelector(".limited");
     byId("verdict").textContent = limited ? "You can join meetings, with the limits above." : "You can join meetings.";
   } catch (error) {
-    show("failed", messageOf(error));
-    byId("verdict").textContent = "You cannot join meetings from here.";
+    if (wantsToken) show("limited", "The server answers, but starts no trial meeting without its operator's token.");
+    else show("failed", messageOf(error));
+    byId("verdict").textContent = wantsToken ? "You need no token to join, but only a real meeting can test your network."
+      : "You cannot join meetings from here.";
   }
   for (const member of [host, guest]) member.peer?.close();
 }

@@ -18,7 +18,9 @@
  */
 
 /**
- * @typedef {{kind: "start", name: string, link: string, token: string}
+ * @typedef {{kind: "start", name: string, link: string, token: string, isSomeoneElse: boolean}
+ *   | {kind: "look", link: string}
+ *   | {kind: "kept minutes", number: number}
  *   | {kind: "room", text: string}
  *   | {kind: "media", port: MessagePort}
  *   | {kind: "online"}

@@ -40,13 +40,23 @@ export class Peer {
     this.#worker.onmessage = ({ data }) => this.#take(data);
   }
 
+  /** @param {string} link A message of "visits" answers. */
+  look(link) {
+    this.#tell({ kind: "look", link });
+  }
+
+  /** @param {number} number A message of "kept_minutes" answers. */
+  askForMinutes(number) {
+    this.#tell({ kind: "kept minutes", number });
+  }
+
   /**
    * Call this once, and from a click, since a browser starts the carrier's silent audio only then.
-   * @param {{name: string, link: string, token?: string}} visit An empty link starts a meeting.
+   * @param {{name: string, link: string, token?: string, isSomeoneElse?: boolean}} visit An empty link starts a meeting.
    * @param {(why: string) => void} [onCrash] The member has stopped, and only a new one can go on.
    * @returns {Promise<void>} Rejects with one sentence.
    */
-  join({ name, link, token = "" }, onCrash = () => {}) {
+  join({ name, link, token = "", isSomeoneElse = false }, onCrash = () => {}) {
     return new Promise((resolve, reject) => {
       if (this.#failure) throw new Error(this.#failure);
       this.#onFailed = (why) => reject(new Error(why));
@@ -55,7 +65,7 @@ export class Peer {
         resolve();
       };
       this.#connections.keepRunning();
-      this.#tell({ kind: "start", name, link, token });
+      this.#tell({ kind: "start", name, link, token, isSomeoneElse });
     });
   }
 

@@ -15,6 +15,8 @@ export class Recorder {
   unstored = [];
   /** Settles once every part is stored, however the recording has ended. */
   finished;
+  /** The browser ended it by itself, as Chromium may after it has been frozen. */
+  brokeOff = false;
   // The page may replace its own AudioContext, and a recording cannot change its tracks.
   #mixer = new AudioContext();
   #stage;
@@ -22,6 +24,7 @@ export class Recorder {
   #parts = 0;
   #storing = Promise.resolve();
   #onStop = () => {};
+  #started = false;
   #stopped = false;
 
   /** @param {() => import("../tiles.js").Tile[]} tiles */
@@ -40,16 +43,19 @@ export class Recorder {
   follow(announced) {
     const { state } = this.#coder;
     if (this.#stopped) return;
-    if (announced && state === "inactive") this.#coder.start(PART_MS);
+    if (announced && !this.#started) this.#coder.start(PART_MS);
+    this.#started ||= announced;
     if (announced && state === "paused") this.#coder.resume();
     if (!announced && state === "recording") this.#coder.pause();
   }
 
+  /** False if it had stopped already. */
   stop() {
-    if (this.#stopped) return;
+    if (this.#stopped) return false;
     this.#stopped = true;
     if (this.#coder.state === "inactive") this.#onStop();
     else this.#coder.stop();
+    return true;
   }
 
   /** @param {Blob} part */
@@ -61,7 +67,12 @@ export class Recorder {
     this.stop();
   }
 
+  get hasParts() {
+    return this.#parts > 0;
+  }
+
   #close() {
+    this.brokeOff = !this.#stopped;
     this.#stopped = true;
     media.tap(null);
     this.#mixer.close();

@@ -39,6 +39,9 @@ async function drawKept() {
   });
 }
 
+/** @param {string} text */
+const notify = (text) => addLine({ kind: "notice", text });
+
 async function record() {
   const own = (recorder = new Recorder(() => tiles));
   const announcing = act({ do: "record", on: true });
@@ -48,8 +51,11 @@ async function record() {
   await own.finished;
   onbeforeunload = null;
   recorder = null;
-  request({ do: "record", on: false });
-  if (own.unstored.length > 0) addLine({ kind: "notice", text: "The recording has stopped, because this browser will store no more of it." });
+  const goesOn = own.brokeOff && own.hasParts && own.unstored.length === 0;
+  if (goesOn) record().catch(complain);
+  else request({ do: "record", on: false });
+  if (own.unstored.length > 0) notify("The recording has stopped, because this browser will store no more of it.");
+  else if (own.brokeOff) notify(`The browser stopped the recording${goesOn ? ", so it goes on in a new file" : ""}.`);
   await save(own.began, own.unstored);
   await drawKept();
 }
@@ -65,7 +71,7 @@ export function drawRecording(view) {
   if (!recorder || view.taken < asked) return;
   tiles = tilesToRecord(view);
   if (view.records) recorder.follow(announced);
-  else recorder.stop();
+  else if (recorder.stop()) notify("The recording has stopped, because the others are no longer told of it.");
 }
 
 export const stopRecording = () => recorder?.stop();

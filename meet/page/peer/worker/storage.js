@@ -1,6 +1,8 @@
 // One member's list of entries in IndexedDB, under a Web Lock. src/browser/page_store.h gives them meaning.
 
-const ENTRIES = "entries";
+import { Database } from "../../database.js";
+
+const database = new Database("lanternhall", "entries", "strict");
 // A tab that is being reloaded holds its lock a little longer.
 const LOCK_WITHIN_MS = 3000;
 
@@ -8,18 +10,6 @@ const LOCK_WITHIN_MS = 3000;
 const READ = 0;
 const NO_STORAGE = 1;
 const LOCKED = 2;
-
-/**
- * @template T
- * @param {IDBRequest<T>} request
- * @returns {Promise<T>}
- */
-function resultOf(request) {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-}
 
 /**
  * Holds it until the Worker ends.
@@ -34,21 +24,32 @@ function lock(name) {
   });
 }
 
-function openDatabase() {
-  const request = indexedDB.open("lanternhall", 1);
-  request.onupgradeneeded = () => request.result.createObjectStore(ENTRIES);
-  return resultOf(request);
+/** @param {string} key */
+const rangeOf = (key) => IDBKeyRange.bound([key, 0], [key, Infinity]);
+
+/** @type {(key: string) => Promise<Uint8Array[]>} */
+const entriesOf = (key) => database.read((entries) => entries.getAll(rangeOf(key)));
+
+/**
+ * Each key that begins so, with its entries.
+ * @param {string} prefix
+ */
+export async function list(prefix) {
+  /** @type {Map<string, Uint8Array[]>} */
+  const found = new Map();
+  try {
+    const places = await database.read((entries) => entries.getAllKeys(IDBKeyRange.bound([prefix], [`${prefix}\uffff`])));
+    for (const [key] of /** @type {[string, number][]} */ (places)) found.set(key, found.get(key) ?? await entriesOf(key));
+  } catch {
+    // Joining tells the user of a browser that stores nothing.
+  }
+  return found;
 }
 
 export class Storage {
-  /** @type {IDBDatabase | null} */
-  #database = null;
+  #works = false;
   #key = "";
   #count = 0;
-
-  get #range() {
-    return IDBKeyRange.bound([this.#key, 0], [this.#key, Infinity]);
-  }
 
   /**
    * @param {string} key
@@ -58,9 +59,9 @@ export class Storage {
     this.#key = key;
     try {
       await lock(`lanternhall ${key}`);
-      const database = await openDatabase();
-      const entries = await resultOf(database.transaction(ENTRIES).objectStore(ENTRIES).getAll(this.#range));
-      this.#database = database;
+      await database.open();
+      const entries = await entriesOf(key);
+      this.#works = true;
       this.#count = entries.length;
       return { outcome: READ, entries };
     } catch (error) {
@@ -76,16 +77,12 @@ export class Storage {
    * @returns {Promise<string>} Why it failed, or nothing.
    */
   async store(entry, replacesAll) {
-    if (!this.#database) return "";
+    if (!this.#works) return "";
     try {
-      const transaction = this.#database.transaction(ENTRIES, "readwrite", { durability: "strict" });
-      const entries = transaction.objectStore(ENTRIES);
       const place = replacesAll ? 0 : this.#count;
-      if (replacesAll) entries.delete(this.#range);
-      entries.put(entry, [this.#key, place]);
-      await new Promise((resolve, reject) => {
-        transaction.oncomplete = resolve;
-        transaction.onabort = () => reject(transaction.error);
+      await database.write((entries) => {
+        if (replacesAll) entries.delete(rangeOf(this.#key));
+        return entries.put(entry, [this.#key, place]);
       });
       this.#count = place + 1;
       return "";

@@ -2,7 +2,7 @@
 
 import { Frames } from "./frames.js";
 import { Module } from "./module.js";
-import { Storage } from "./storage.js";
+import { list, Storage } from "./storage.js";
 
 /** @typedef {import("../messages.js").FromWorker} FromWorker */
 /** @typedef {import("../messages.js").ToWorker} ToWorker */
@@ -60,6 +60,10 @@ const imports = {
   open_socket: (server, at, size) => openSocket(server, module.text(at, size)),
   send_to_socket: (server, at, size) => sockets[server].send(module.view(at, size).slice()),
   close_socket: closeSocket,
+  async list(at, size) {
+    for (const [key, entries] of await list(module.text(at, size))) input("listed", key, ...entries);
+    input("all_listed");
+  },
   async load(at, size) {
     const { outcome, entries } = await storage.load(module.text(at, size));
     input("loaded", outcome, ...entries);
@@ -75,20 +79,22 @@ const imports = {
 
 const loading = module.load(new URL("../core.wasm", import.meta.url), imports).then(() => input("prepare", location.hostname));
 
-/** @param {{name: string, link: string, token: string}} visit */
-async function start({ name, link, token }) {
+/** @param {{name: string, link: string, token: string, isSomeoneElse: boolean}} visit */
+async function start({ name, link, token, isSomeoneElse }) {
   try {
     await loading;
   } catch (error) {
     console.error(error);
     return tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
   }
-  input("start", name, link, token);
+  input("start", name, link, token, Number(isSomeoneElse));
 }
 
 /** @param {MessageEvent<ToWorker>} event */
 function obey({ data }) {
   if (data.kind === "start") start(data);
+  if (data.kind === "look") loading.then(() => input("look", data.link));
+  if (data.kind === "kept minutes") input("save_kept_minutes", data.number, -new Date().getTimezoneOffset());
   if (data.kind === "room") input("page_message", data.text);
   if (data.kind === "view taken") input("view_taken");
   if (data.kind === "media") (media = data.port).onmessage = (event) => input("media_message", new Uint8Array(event.data));

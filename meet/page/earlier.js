@@ -1,0 +1,33 @@
+// What the preview says of this browser's earlier visits to the meeting, and their minutes.
+
+import { backend } from "./backend.js";
+import { byId, find, say } from "./elements.js";
+import { downloadAll } from "./saving.js";
+
+const WHEN = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
+const OWN_LINK = "This is a moderator's link, so give the name that you had in the meeting.";
+
+const nameBox = find(document, "#name", HTMLInputElement);
+const meetings = find(document, "#which-minutes", HTMLSelectElement);
+
+/** @param {import("./types.js").Visits} visits */
+function draw({ members = [], moderators_link }) {
+  const typed = nameBox.value.trim();
+  const own = members.find(({ name }) => name === typed) ?? members.find(({ name }) => name.toLowerCase() === typed.toLowerCase());
+  const chair = own?.moderator ? undefined : members.find(({ moderator }) => moderator);
+  say(byId("name-hint"), moderators_link ? OWN_LINK
+    : chair ? `This browser is a moderator here as ${chair.name}. Under another name, you join as a guest.` : "");
+  meetings.replaceChildren(...(own?.meetings ?? []).map(({ number, began_ms }) =>
+    new Option(began_ms ? WHEN.format(began_ms) : "Undated", String(number))));
+  byId("earlier").hidden = meetings.length === 0;
+}
+
+export async function showEarlierVisits() {
+  const visits = await backend.visits?.();
+  if (!visits) return;
+  if (visits.fault) say(byId("entry-error"), visits.fault);
+  nameBox.oninput = () => draw(visits);
+  draw(visits);
+}
+
+byId("save-kept").onclick = () => backend.keptMinutes?.(Number(meetings.value)).then(downloadAll);

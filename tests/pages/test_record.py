@@ -1,0 +1,55 @@
+"""Minutes and recordings cannot be made again, so nothing loses them unsaid."""
+
+from harness.tabs import Tab, TabCall
+from tests.pages.chaired_meeting import PARTS_STORED, all_see, saved, until
+from tests.pages.hand import press
+
+NOTE_RECORDERS = """{
+  const { start } = MediaRecorder.prototype;
+  window.recorders = [];
+  MediaRecorder.prototype.start = function (...given) {
+    recorders.push(this);
+    return start.apply(this, given);
+  };
+}"""
+
+
+def minutes(tab: Tab, *buttons: str) -> str:
+    for old in tab.downloads.glob("minutes-*.txt"):
+        old.unlink()
+    press(tab, *buttons)
+    return saved(tab, "minutes-*.txt").read_text()
+
+
+def test_minutes_outlast_a_reload_the_last_screen_and_joining_again(call: TabCall) -> None:
+    chair = call.add_native("bo")
+    ada = call.enter(call.open_browser("chromium"))
+    lines = [f"line {number} " + "x" * 880 for number in range(330)]
+    for line in lines:
+        chair.request("chat", text=line)
+    all_see([ada], "#log .chat:last-child", lines[-1])
+    call.enter(ada)
+    chair.request("end")
+    all_see([ada], "#ending", "The meeting has ended")
+    whole = minutes(ada, "#ending [data-saves=minutes]")
+    assert sum(line in whole for line in lines) == len(lines)
+
+    ada.visit(call.invite)
+    assert minutes(ada, "#save-kept") == whole
+    call.enter(ada)
+    ada.chat().acked()
+    assert lines[0] not in minutes(ada, "#open-menu", "#save-minutes")
+    assert minutes(ada, "#open-menu", "#menu [data-saves=earlier_minutes]") == whole
+
+
+def test_a_recording_that_the_browser_ends_is_told_of_and_goes_on(call: TabCall) -> None:
+    ada = call.open_browser("chromium")
+    ada.run_in_each_page(NOTE_RECORDERS)
+    call.enter(ada)
+    press(ada, "#open-menu", "#record")
+    until(lambda: ada.evaluate(PARTS_STORED), "a part of the recording")
+    ada.evaluate("recorders[0].stop()")  # a real freeze does this only now and then
+    all_see([ada], "#log .notice", "stopped the recording, so it goes on")
+    saved(ada, "recording-*.webm")
+    until(lambda: ada.evaluate("recorders[1]?.state") == "recording", "the next file")
+    all_see([ada], "#recorded", "recorded by you")
