@@ -161,9 +161,11 @@ void Room::follow_members(bool mute_since_switched_on) {
   const bool is_muted = own == members.end() ? was_muted : own->muted;
   if (!muted_ && (was_muted || is_muted)) switch_off();
   // A removal that waits silences its target too, and the end of that is no unmute.
-  const json& state = view_["state"];
-  const bool is_out = view_["closed"] == true || state == "kicked" || state == "disconnected";
-  if (was_muted && !is_muted && !is_out) chat_.add("unmuted");
+  const bool may_be_removed = view_["state"] == "kicked" || view_["state"] == "disconnected";
+  saw_mute_ |= mute_since_switched_on;
+  if (was_muted && !is_muted && view_["closed"] == false && (saw_mute_ || !may_be_removed))
+    chat_.add("unmuted");
+  saw_mute_ &= is_muted;
   if (was_muted != is_muted) ++version_;
   muted_ = is_muted;
   if (own != members.end()) own_ = *own;

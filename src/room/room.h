@@ -81,7 +81,8 @@ class Room {
   uint64_t mutes_ = 0;      // how often one has switched the devices off
   uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;
-  Time now_{};  // of the last tick
+  bool saw_mute_ = false;  // the order for that
+  Time now_{};             // of the last tick
   Time look_at_ = kLongAgo;
   uint64_t version_sent_ = 0;
   uint64_t lines_sent_ = 0;
