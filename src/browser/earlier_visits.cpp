@@ -16,6 +16,10 @@ Recollection::Recollection(const KeptMember& kept, const std::string& name, size
   const control::Replay replay{
       .on_event = [this](const Event& event) { minutes.on_event(translated_from_log(event)); },
       .on_present = [this](const std::string& who) { minutes.current().note_present(who); },
+      .on_foreign =
+          [&] {
+            minutes = {name, most_meetings};
+          },
       .on_doubt = [this] { minutes.current().note_doubt(); }};
   const auto own = replay.run(kept.state, kept.starts, through, kept.profile.member);
   is_moderator = own && own->member.appointed() && own->presence != control::Presence::kKicked;

@@ -196,8 +196,8 @@ void Room::follow_meeting() {
 // The call enforces these. The page only offers nothing that would be refused.
 void Room::follow_rights() {
   const bool chairs = own_.moderator && !own_.stand_in;
-  show("may", {{"chat", own_.moderator || !meeting_.only_moderators_chat},
-               {"share", own_.moderator || !meeting_.only_moderators_share},
+  show("may", {{"chat", chairs || !meeting_.only_moderators_chat},
+               {"share", chairs || !meeting_.only_moderators_share},
                {"keep_order", own_.moderator},
                {"chair", chairs}});
 }

@@ -77,6 +77,20 @@ TEST_F(MinutesOfTabs, CoverOneMeetingThoughItsTabsWereOnlyClosed) {
                                    AllOf(HasSubstr("Between us"), Not(HasSubstr("bo")))));
 }
 
+TEST_F(MinutesOfTabs, ShowANewcomerNothingOfTheMeetingBeforeThoughANamesakeWasInIt) {
+  FakeTab& ada = join("ada");
+  FakeTab& edna = join("edna");
+  leave(join("bo"));
+  order(ada, {{"do", "promote"}, {"target", "edna"}});
+  for (FakeTab* tab : {&ada, &edna}) tab->crash();
+  time.run_for(45s);
+  profiles["bo"].entries.clear();
+  FakeTab& stranger = join("bo");
+  say(stranger, "Anyone?");
+  EXPECT_THAT(stranger.all_lines + stranger.save(), Not(HasSubstr("edna")));
+  EXPECT_THAT(offered_in_preview("bo"), testing::ElementsAre(Not(HasSubstr("edna"))));
+}
+
 TEST_F(MinutesOfTabs, NameAndDateEveryOrderAndKeepNoDeletedChat) {
   FakeTab& ada = join("ada");
   FakeTab& bo = join("bo");

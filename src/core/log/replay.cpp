@@ -33,12 +33,6 @@ std::optional<Event> apply(Ledger& ledger, const Entry& entry) {
   return unindexed_order(ledger, entry, outcome, door);
 }
 
-// Under the rules of 0.5.0, whoever had not said goodbye came to the next meeting with no event.
-bool may_hide_a_return(const Entry& entry, const std::optional<Event>& event) {
-  const Applied* applied = event ? std::get_if<Applied>(&*event) : nullptr;
-  return applied ? applied->begins_meeting : entry.kind == EntryKind::kJoin;
-}
-
 }  // namespace
 
 std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& entry,
@@ -82,11 +76,15 @@ std::optional<Account> Replay::run(const StoredState& stored, std::vector<Stored
     const LogStore store(context, stretch_after(start, stored));
     while (store.failure().empty() && ledger.applied() < std::min(store.last(), through)) {
       const Entry entry = store.entry_at(ledger.applied() + 1);
+      const bool was_stranger = ledger.account(member) == nullptr;
       const std::optional<Event> event = apply(ledger, entry);
       const bool is_stored = ledger.applied() <= std::max(store.kept(), stored.snapshot.covers);
       if (!is_stored && !std::exchange(in_doubt, true)) on_doubt();
+      const Applied* applied = event ? std::get_if<Applied>(&*event) : nullptr;
+      if (was_stranger && applied && applied->begins_meeting) on_foreign();
       if (event) on_event(*event);
-      if (!may_hide_a_return(entry, event)) continue;
+      // Under the rules of 0.5.0, whoever had not said goodbye came back with no event.
+      if (applied ? !applied->begins_meeting : entry.kind != EntryKind::kJoin) continue;
       for (const Member& present : ledger.roster().members()) {
         if (ledger.account(present.id)->incarnation > ledger.meeting_began())
           on_present(present.name);

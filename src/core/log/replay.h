@@ -15,6 +15,8 @@ struct Replay {
   std::function<void(const Event&)> on_event;
   // Someone is there of whose coming no event may tell: the log begins later, or they restarted.
   std::function<void(const std::string& name)> on_present;
+  // All so far was of meetings before the holder's first, which it is not to be shown.
+  std::function<void()> on_foreign;
   // The log's holder never learned whether the call stored the events that follow.
   std::function<void()> on_doubt;
 
