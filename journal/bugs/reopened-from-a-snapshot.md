@@ -12,4 +12,6 @@ uploads from its earliest snapshot. It used to upload none of its own entries ei
 **The rest.** The member now goes on from the snapshot, and a `forgotten` event names what it skips. If others are there, it first asks each of them.
 Its disk keeps what it had. It checks by [tags](fork-within-one-term.md) that the snapshot descends from its own log.
 
+A reopening now [gathers](../reopening.md) from everyone present.
+
 **Test.** `ReopeningFromASnapshot.AMemberWhoWasAwayResumesAndIsToldWhatItLacks`.

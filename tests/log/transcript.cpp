@@ -93,6 +93,12 @@ std::string spell(ByteView message) {
       return "signed line";
     case MessageType::kWitness:
       return "witness";
+    case MessageType::kCanvass:
+      return "canvass";
+    case MessageType::kHoldings:
+      return "holdings";
+    case MessageType::kSalvage:
+      return "salvage";
     case MessageType::kDeferral:
       return "deferral";
     case MessageType::kLinesHeld:

@@ -70,7 +70,7 @@ void ControlLog::apply_committed() {
   const Ledger& ledger = replica_.ledger();
   // What is committed comes again at its index whatever this disk does, so a bad one holds up
   // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
-  const Position through = replica_.store.secure(replica_.commit(), alarm_);
+  const Position through = replica_.store.secure(replica_.applicable(), alarm_);
   if (ledger.applied() < through) report_history();
   const Position hidden = ledger.applied() < through ? hidden_through() : 0;
   std::optional<Forgotten> blanks;
@@ -87,7 +87,6 @@ void ControlLog::apply_committed() {
     const DoorState door = ledger.door();
     Outcome outcome = replica_.apply(entry);
     if (outcome.event) outcome.event->was_foretold = held_orders_.has_told_of(entry);
-    if (entry.kind == EntryKind::kCouncil) report_history();
     const bool is_hidden = ledger.applied() <= hidden;
     has_shown_events_ |= outcome.event && !is_hidden;
     if (!entry.is_blank && !is_hidden) tell_of_blanks();
@@ -110,6 +109,11 @@ void ControlLog::apply_committed() {
     follow_end_of_meeting();
     leave_if_signed_off();
     replica_.snapshots.on_applied();
+    if (ledger.applied() <= replica_.store.seating().history_follows)
+      index_before_history_ = ledger.last_index();
+    if (history_of_next_event() == reported_history_ || stopped()) continue;
+    tell_of_blanks();
+    report_history();
   }
   tell_of_blanks();
   guests_.publish(caught_up_);
@@ -179,13 +183,18 @@ bool ControlLog::mutes_own_microphone(const Entry& entry, const Outcome& outcome
   return own && !own->member.moderator && (caught_up_ || own->presence == Presence::kPresent);
 }
 
-// Tells the application which history the next events belong to, if it does not know.
-void ControlLog::report_history() {
+HistoryId ControlLog::history_of_next_event() const {
   const LogStore& store = replica_.store;
   const Ledger& ledger = replica_.ledger();
   const Seating seating = ledger.applied() > 0 ? ledger.seating() : store.seating_at(1);
   // The entries of earlier releases name none.
-  const HistoryId id = seating.is_imported() ? store.history() : seating.history;
+  if (seating.is_imported()) return store.history();
+  return std::max(seating.history, store.history_claiming(ledger.applied() + 1, replica_.commit()));
+}
+
+// Tells the application which history the next events belong to, if it does not know.
+void ControlLog::report_history() {
+  const HistoryId id = history_of_next_event();
   if (std::exchange(reported_history_, id) != id) replica_.context.driver.notify(HistoryBegan{id});
 }
 

@@ -94,6 +94,12 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Witness>(from, body);
     case MessageType::kDeferral:
       return receive<Deferral>(from, body);
+    case MessageType::kCanvass:
+      return receive<Canvass>(from, body);
+    case MessageType::kHoldings:
+      return receive<Holdings>(from, body);
+    case MessageType::kSalvage:
+      return receive<Salvage>(from, body);
     case MessageType::kLinesHeld:
       return receive<LinesHeld>(from, body);
   }
@@ -242,6 +248,7 @@ void ControlLog::run_roles() {
   if (alarm_.due() < replica_.now() - kOverslept) {
     joiner_.on_woken();
     reentry_.on_woken();
+    keeper_election_.on_woken();
   }
   alarm_.clear();
   // Before any heartbeat, which would make the keeper take the last meeting to be going on.

@@ -145,6 +145,9 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::Witness& witness);
   bool handle(const Contact& from, const control::Visit& visit);
   bool handle(const Contact& from, const control::Deferral& deferral);
+  bool handle(const Contact& from, const control::Canvass& canvass);
+  bool handle(const Contact& from, const control::Holdings& holdings);
+  bool handle(const Contact& from, const control::Salvage& salvage);
 
   void knock_at_own_door();
   void on_told_to_wait();
@@ -201,6 +204,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);
   void date_unmute_for(MemberId member);
   void report_unsaved_mutes();
+  control::HistoryId history_of_next_event() const;
   void report_history();
   void report_invite();
   void report_moderators();
@@ -250,6 +254,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool was_prepared_ = false;
   Term reported_term_ = 0;
   std::optional<control::HistoryId> reported_history_;
+  uint64_t index_before_history_ = 0;  // that this peer has begun
   Time asked_parent_ = kLongAgo;
   std::map<MemberId, Time> checked_on_;
 };

@@ -9,6 +9,7 @@ using namespace control;
 void ControlLog::lead(const Mandate& mandate) {
   if (guests().reception == Reception::kWaiting) guests_.on_welcomed();  // the door has been opened
   report_history();
+  index_before_history_ = replica_.ledger().last_index();
   role_.become(Role::Leading{std::make_unique<Leader>(replica_, mandate, may_kick_)});
 }
 

@@ -35,12 +35,6 @@ void ControlLog::follow_keeper() {
       step_down();
       if (!is_kept) return election_.stand(newest + 1);
       return keeper_election_.stand_now();
-    case KeeperSeat::Wish::kReopen:
-      // Then no member of this meeting has been told of an event that this log lacks.
-      if (!solitude_.is_meeting() || fetcher_.backfill() || !leader()->is_confirmed_by_all())
-        return;
-      step_down();
-      return keeper_election_.stand_now(keeper::Purpose::kReopen);
   }
 }
 
@@ -83,6 +77,29 @@ void ControlLog::reopen(RequestId request) {
   keeper_election_.reopen_if_lost();
 }
 
+bool ControlLog::handle(const Contact& from, const Canvass& canvass) {
+  Holdings holdings = fetch_server_.holdings_for(from.id);
+  holdings.stamp = canvass.stamp;
+  holdings.term = replica_.store.term();
+  holdings.is_meeting = keeper_election_.knows_no_other_host();
+  replica_.post.send(from.id, holdings);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Holdings& holdings) {
+  if (Gathering* gathering = keeper_election_.gathering())
+    gathering->on_holdings(from.id, holdings);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Salvage& salvage) {
+  Gathering* gathering = keeper_election_.gathering();
+  if (!gathering || !gathering->answers().contains(from.id)) return true;
+  if (!well_formed(salvage.entries, 0, gathering->answers().at(from.id).end.term)) return false;
+  gathering->on_salvage(from.id, salvage);
+  return true;
+}
+
 void ControlLog::answer_reopening() {
   Driver& driver = replica_.context.driver;
   const std::string failure = keeper_election_.take_reopening_failure();
@@ -95,8 +112,8 @@ void ControlLog::answer_reopening() {
   }
   driver.warn(
       "the call was reopened with every event up to index " +
-      std::to_string(replica_.ledger().last_index()) +
-      " that this peer or the rendezvous holds. It lacks any others that were acknowledged, "
+      std::to_string(index_before_history_) +
+      " that those present or the rendezvous hold. It may lack later ones that were acknowledged, "
       "and members who hold those are told so");
   driver.notify(Acked{.request = request});
 }
@@ -105,7 +122,6 @@ void ControlLog::answer_reopening() {
 std::string ControlLog::awaited_of_keeper() const {
   if (!replica_.store.seating().counts_keeper()) return {};
   const KeeperSeat& seat = leader()->replication().keeper_seat();
-  if (seat.wish() == KeeperSeat::Wish::kReopen) return std::string(kKeeperForgot);
   if (seat.client().in_touch()) return {};
   const keeper::View& view = seat.client().view();
   return std::string(view.other_keeper ? kKeeperReplaced : why_silent(view));

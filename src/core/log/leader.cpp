@@ -167,18 +167,6 @@ bool Leader::is_confirmed_by_council() {
   return replica_.host.is_self() && !handing_over() && replication_.confirmed_at() > doubted_since_;
 }
 
-bool Leader::is_confirmed_by_all() {
-  if (confirming_since_ == kNever) {
-    confirming_since_ = replica_.now();
-    for (Progress& member : replication_.members()) replication_.prod(member);
-  }
-  return replica_.host.is_self() &&
-         std::ranges::all_of(replication_.members(), [this](const Progress& member) {
-           return replica_.ledger().present(member.run) &&
-                  member.answered_through >= confirming_since_;
-         });
-}
-
 bool Leader::poll(Alarm& alarm) {
   const Time now = replica_.now();
   forgive_own_absence();

@@ -28,8 +28,6 @@ class Leader {
   void on_stepping_down();
   // The keeper asks this before it votes for another.
   bool objects_to(const Seat& candidate, uint32_t supporters);
-  // Every run on the roster has answered since this was first asked, and so follows no later host.
-  bool is_confirmed_by_all();
   // The same of a quorum of its council.
   bool is_confirmed_by_council();
 
@@ -72,7 +70,6 @@ class Leader {
   Time outnumbered_since_ = kNever;
   Time outnumbered_at_ = kLongAgo;
   uint32_t rivals_support_ = 0;  // at that time
-  Time confirming_since_ = kNever;
   Time doubted_since_ = kNever;
 };
 

@@ -76,8 +76,17 @@ void Appender::open(Opening opening) {
   }
   if (opening.snapshot && before_.index == 0) offer(std::move(*opening.snapshot));
   while (snapshot_) push_snapshot_part();
-  for (Entry& entry : opening.entries)
-    append({entry.term, std::move(entry.body), {}, entry.text_bytes});
+  const auto append_all = [this](std::vector<Entry>& entries) {
+    for (Entry& entry : entries) append({entry.term, std::move(entry.body), {}, entry.text_bytes});
+  };
+  append_all(opening.entries);
+  for (Sequel& sequel : opening.sequels) {
+    end_.position = sequel.after;
+    push({.kind = Item::Kind::kGap, .end = end_});
+    append_all(sequel.entries);
+    offer(std::move(sequel.snapshot));
+    while (snapshot_) push_snapshot_part();
+  }
   push({Item::Kind::kOpened});
 }
 

@@ -39,6 +39,14 @@ struct Entry {
 struct Snapshot {
   LogEnd covers;
   Bytes bytes;
+  bool follows_gap = false;  // in the keeper's log, all before which is committed
+};
+
+// Entries that follow a gap, and a snapshot that ends where they begin, or among them.
+struct Sequel {
+  Position after = 0;
+  Snapshot snapshot;
+  std::vector<Entry> entries;
 };
 
 // How a history begins. The keeper takes all of it or nothing.
@@ -49,8 +57,9 @@ struct Opening {
   // False: `entries` follow Client::base(). True: the keeper's log is set aside, and they follow
   // `snapshot`, or begin at position 1.
   bool afresh = false;
-  std::optional<Snapshot> snapshot;
+  std::optional<Snapshot> snapshot;  // as release 0.5.0 began a log, which servers still serve
   std::vector<Entry> entries;
+  std::vector<Sequel> sequels;
 };
 
 // What the servers last said. All but the first five fields need `standing` >= kForgotten.
@@ -93,7 +102,7 @@ class Client {
    public:
     virtual ~Listener() = default;
     virtual void send(const Address& to, ByteView datagram) = 0;
-    // Comes first, if the reader has no log or the keeper's begins after it.
+    // Comes first, if the reader has no log or the keeper's begins after it, and after each gap.
     virtual void on_snapshot(const Snapshot& snapshot) = 0;
     // In order, as from a Raft leader: it may be uncommitted, and a read that begins again may
     // replace it. A body that cannot be unsealed is empty.

@@ -20,6 +20,7 @@ void LogReader::start_again() {
   early_.clear();
   waiting_.clear();
   snapshot_at_ = 0;
+  is_past_gap_ = false;
   first_attempt_ = attempt_ + 1;
 }
 
@@ -106,6 +107,12 @@ void LogReader::on_page(const Connection& from, Page page) {
 void LogReader::take(const Secret& key, const Stamped& stamped) {
   cursor_ = next_link(context_.suite, cursor_.value_or(Link{}), stamped);
   const std::optional<Item> item = decode<Item>(stamped.item);
+  if (item && item->kind == Item::Kind::kGap && item->end.position > reached_ &&
+      snapshot_at_ == 0) {
+    snapshot_at_ = cursor_->index;
+    next_part_ = 0;
+    is_past_gap_ = true;
+  }
   if (!item || item->kind > Item::Kind::kSnapshotPart) return;
   if (item->kind == Item::Kind::kSnapshotPart) {
     if (snapshot_at_ == 0 || cursor_->index < snapshot_at_) return;
@@ -124,7 +131,7 @@ void LogReader::give(const LogEnd& end, ByteView body) {
 }
 
 void LogReader::take_part(const Item& item, const Bytes& text) {
-  if (next_part_ == 0) snapshot_ = {item.end};
+  if (next_part_ == 0) snapshot_ = {.covers = item.end, .follows_gap = is_past_gap_};
   if (item.part != next_part_ || item.end != snapshot_.covers) return;
   if (snapshot_.bytes.size() + text.size() <= kMaxSnapshotBytes) {
     snapshot_.bytes.insert(snapshot_.bytes.end(), text.begin(), text.end());

@@ -43,6 +43,7 @@ class LogReader {
   Position after_;
   Position reached_ = after_;
   std::optional<Link> target_;
+  bool is_past_gap_ = false;
   bool done_ = false;
 
   uint32_t attempt_ = static_cast<uint32_t>(context_.random.below(1 << 20));

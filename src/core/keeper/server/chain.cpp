@@ -99,6 +99,8 @@ bool Chain::accepts(const Branch& branch, const Reign& reign, const Item& item) 
       return summary.opening && (summary.start == 0 || summary.snapshot.index != 0);
     case Item::Kind::kClaim:
       return !summary.opening;
+    case Item::Kind::kGap:
+      return summary.opening && item.end.position > end.position;
   }
   return false;
 }
@@ -106,7 +108,8 @@ bool Chain::accepts(const Branch& branch, const Reign& reign, const Item& item) 
 void Chain::grow(Branch& branch, const Tip& tip, const Item& item) const {
   const Node& parent = branch.node;
   const uint64_t index = tip.link.index;
-  const bool moves_end = item.kind == Item::Kind::kEntry || item.kind == Item::Kind::kBegin;
+  const bool moves_end = item.kind == Item::Kind::kEntry || item.kind == Item::Kind::kBegin ||
+                         item.kind == Item::Kind::kGap;
   branch.node = {.row = journal_.meta().last + 1,
                  .tip = tip,
                  .end = moves_end ? item.end : parent.end,
@@ -152,6 +155,7 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
       summary.opening = false;
       return;
     case Item::Kind::kClaim:
+    case Item::Kind::kGap:
       return;
   }
 }

@@ -47,6 +47,7 @@ struct Item {
     kListing,  // within one
     kOpened,   // its end. Until then the chain is a draft
     kClaim,    // says nothing. Once it is stored, every later reign builds on what it follows
+    kGap,      // within an opening: nobody had the entries up to its end. A snapshot follows
   };
 
   Kind kind = Kind::kEntry;
@@ -64,7 +65,7 @@ struct Item {
     if (self.kind == Kind::kEntry) list(codec, self.changes, kMaxChangesPerEntry);
     if (self.kind == Kind::kListing) list(codec, self.changes, kMaxItemBytes / sizeof(MemberId));
     if (self.kind <= Kind::kSnapshotPart) blob(codec, self.sealed);
-    codec.require(self.kind <= Kind::kClaim);
+    codec.require(self.kind <= Kind::kGap);
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/log/raft/access_list.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -9,13 +11,51 @@ constexpr size_t kBytesInARead = 128'000;
 constexpr double kBusySeconds = 0.05;
 constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
 
+bool salvages(const Fetch& fetch) { return fetch.purpose >= Fetch::Purpose::kSalvage; }
+
 }  // namespace
 
 // A restarted leader has applied only its snapshot, which may be from before a voter's join. It can
 // apply no more until that voter has caught up.
-bool FetchServer::may_read(MemberId member) const {
+bool FetchServer::may_read(const Job& job) const {
+  const MemberId member = job.asker;
+  if (salvages(job.fetch)) return salvage_after(member).has_value();
   const bool votes = replica_.leader.is_self() && seat_of(replica_.store.council(), member);
   return votes || replica_.ledger().may_read(member);
+}
+
+// Whoever may reopen the call passes on to the keeper what that has lost, of whichever meeting.
+std::optional<Position> FetchServer::salvage_after(MemberId member) const {
+  const LogStore& store = replica_.store;
+  const Ledger& ledger = replica_.whole_ledger();
+  if (!ledger.may_read(member)) return std::nullopt;
+  const Account& account = *ledger.account(member);
+  const bool may_reopen = store.tag_at(store.last()) == tag_of(store.end().term, account.boot) ||
+                          (account.member.appointed() && replica_.host.age() > kIdlePatience);
+  return std::max(store.oldest(), may_reopen ? 0 : account.reads_after);
+}
+
+Holdings FetchServer::holdings_for(MemberId member) const {
+  const std::optional<Position> after = salvage_after(member);
+  if (!after) return {};
+  Holdings holdings = replica_.holdings();
+  holdings.oldest = *after;
+  return holdings;
+}
+
+void FetchServer::send_salvage(const Job& job, const News& packed) {
+  std::array<uint8_t, kEntriesBudget> buffer;
+  Writer out(buffer);
+  const Position deleted = replica_.whole_ledger().deleted_through();
+  Position position = packed.previous.position;
+  for (Reader in(packed.entries); in.remaining() > 0;) {
+    out.varint(in.varint());
+    const ByteView body = in.blob();
+    out.blob(body.first(body.size() -
+                        (++position <= deleted ? entry_for_keeper(0, body).text_bytes : 0)));
+  }
+  replica_.post.send(job.asker, Salvage{packed.answer, packed.previous.position, out.written()}, 1,
+                     job.priority);
 }
 
 // A crowd that shares one source all finish last. Those who are served first can serve the rest.
@@ -37,7 +77,11 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   auto job = std::ranges::find(jobs_, from.id, &Job::asker);
   if (job == jobs_.end()) job = jobs_.insert(jobs_.end(), Job{from.id});
   *job = {.asker = from.id, .fetch = fetch, .reading = job->reading};
-  if (!may_read(from.id)) return;
+  if (!may_read(*job)) return;
+  if (fetch.purpose == Fetch::Purpose::kSalvageSnapshot) {
+    job->snapshot = replica_.snapshots.first();
+    return;
+  }
   Stretch& first = *job->fetch.wanted.begin();
   if (fetch.purpose == Fetch::Purpose::kStart) {
     // A run that is yet to be let in will be offered a snapshot then, unless it has a seat: the
@@ -62,7 +106,8 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
       store.bytes_between(first.after, replica_.shareable()) <= kMostUrgentBytes) {
     job->priority = Priority::kControl;
   }
-  const Position trusted = std::min(store.durable(), replica_.commit());
+  const Position trusted =
+      std::min(store.durable(), salvages(fetch) ? store.last() : replica_.commit());
   if (first.after >= std::min({store.base(), trusted, first.through})) return;
   if (std::exchange(job->reading, true)) return;
   reads_.push_back({from.id, trusted});
@@ -123,7 +168,7 @@ bool FetchServer::send_next(Job& job) {
   const LogStore& store = replica_.store;
   last_sent_ = replica_.now();
   Stretch wanted = job.fetch.wanted[job.stretch];
-  const bool allowed = may_read(job.asker);
+  const bool allowed = may_read(job);
   if (job.snapshot && allowed) {
     const ByteView bytes = job.snapshot->bytes;
     SnapshotPart part{.covers = job.snapshot->covers,
@@ -144,6 +189,8 @@ bool FetchServer::send_next(Job& job) {
   const bool is_withheld =
       !is_for_keeper && wanted.after < replica_.ledger().withheld_from(job.asker);
   Position available = allowed && !is_withheld ? news.commit.position : 0;
+  if (salvages(job.fetch))
+    available = allowed && wanted.after >= salvage_after(job.asker) ? store.last() : 0;
   if (job.from_disk) {
     available = std::min(available, job.from_disk->after + job.from_disk->blobs.size());
   }
@@ -158,6 +205,10 @@ bool FetchServer::send_next(Job& job) {
   news.earlier_tag = store.tag_at(news.previous.position);
   news.entries = entries.written();
   news.answer = advance(job, reached, available);
+  if (salvages(job.fetch)) {
+    send_salvage(job, news);
+    return !news.answer.last;
+  }
   // On a lossy path, a lone datagram is cheaper to copy than to ask for again.
   const bool lone = !std::exchange(job.begun, true) && news.answer.last && !news.entries.empty();
   replica_.post.send(job.asker, news, lone ? replica_.post.copies_for(job.asker) : 1, job.priority);

@@ -14,6 +14,8 @@ class FetchServer {
   explicit FetchServer(Replica& replica) : replica_(replica) {}
 
   void on_fetch(const Contact& from, const Fetch& fetch);
+  // For a member that means to reopen the call.
+  Holdings holdings_for(MemberId member) const;
   // Reads are answered in order, so this peer's own pass through here too.
   void read_for_self(const DiskRead& read);
   // Gives back the answer to one of those.
@@ -38,7 +40,10 @@ class FetchServer {
     Position trusted_through = 0;
   };
 
-  bool may_read(MemberId member) const;
+  bool may_read(const Job& job) const;
+  // After which entry that member may have this log to reopen the call with. Nothing if it may not.
+  std::optional<Position> salvage_after(MemberId member) const;
+  void send_salvage(const Job& job, const News& packed);
   bool is_too_busy_for(const Snapshot& start) const;
   // False if that was the last.
   bool send_next(Job& job);

@@ -16,7 +16,6 @@ constexpr Position kBackfillStep = 64;
 constexpr Duration kKeepAskingFor = 500ms;
 constexpr Duration kAskingInterval = 100ms;
 constexpr Duration kHopelessAfter = 30s;
-constexpr Duration kBackfillPatience = 3s;
 constexpr Duration kSeatedWithin = 4s;
 constexpr size_t kTriesOfFirstParent = 8;
 
@@ -78,7 +77,6 @@ void Fetcher::on_news(MemberId from, const News& news) {
   } else if (through > after && after < store.oldest()) {
     of_use = older_.keep(after, piece());
     take_older_pieces();
-    if (of_use && backfill_until_ != kNever) backfill_until_ = replica_.now() + kBackfillPatience;
   }
   if (!leading && store.holds(news.commit)) replica_.commit_through(news.commit.position);
   if (replica_.commit() > before) doubts_tail_ = false;
@@ -175,13 +173,6 @@ bool Fetcher::has_asked_everyone() const {
   return failures_ > 2 * replica_.transport.contacts().size();
 }
 
-bool Fetcher::backfill() {
-  const LogStore& store = replica_.store;
-  if (replica_.ledger().withheld_from(replica_.id()) > 0) return false;
-  if (backfill_until_ == kNever) backfill_until_ = replica_.now() + kBackfillPatience;
-  return (store.oldest() > 0 || store.has_unwritten_older()) && replica_.now() < backfill_until_;
-}
-
 Duration Fetcher::fastest_retry() const {
   const bool thin = replica_.transport.self().profile.downlink_kbps != 0;
   return thin && fetched_at_ > replica_.now() - kKeepAskingFor ? kPauseBehindVideo : kFastestRetry;
@@ -209,12 +200,10 @@ std::optional<Fetch> Fetcher::next_question() const {
   if (left_out() && !replica_.leader.is_self()) {
     return Fetch{.wanted = early_.holes({replica_.commit(), replica_.commit() + kBackfillStep})};
   }
-  const bool is_asked = backfill_until_ != kNever && replica_.now() < backfill_until_;
   // A seat gives no right to the chat of earlier meetings.
   const Position first = std::min(replica_.ledger().withheld_from(replica_.id()),
                                   replica_.older_entries.needed_after());
-  if (!store.takes_older() || store.oldest() <= first ||
-      !(is_asked || replica_.has_seat(replica_.id())))
+  if (!store.takes_older() || store.oldest() <= first || !replica_.has_seat(replica_.id()))
     return std::nullopt;
   const Position after = store.oldest() - std::min(store.oldest() - first, kBackfillStep);
   return Fetch{.purpose = Fetch::Purpose::kBackfill,

@@ -42,8 +42,6 @@ class Fetcher {
   // Several questions in a row have not brought what this peer needs next.
   bool stuck() const;
   bool has_asked_everyone() const;
-  // Fetches what came before this peer's snapshot, as a voter would. False once no more comes.
-  bool backfill();
   // For a long while, those who answer have not had what this peer needs next.
   bool hopeless() const { return hopeless_; }
 
@@ -77,8 +75,7 @@ class Fetcher {
   bool prompted_ = false;
   bool answered_ = false;
   bool hopeless_ = false;
-  Time fetched_at_ = kLongAgo;    // when an answer last brought new entries
-  Time backfill_until_ = kNever;  // once it has been asked for
+  Time fetched_at_ = kLongAgo;  // when an answer last brought new entries
   Time found_busy_at_ = kLongAgo;
   Time told_at_ = kLongAgo;
   HistoryId history_ = 0;

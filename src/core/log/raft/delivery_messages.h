@@ -162,10 +162,12 @@ inline constexpr uint64_t kMostSnapshotParts = 1024;
 struct Fetch {
   static constexpr MessageType kType = MessageType::kFetch;
   enum class Purpose : uint8_t {
-    kStart,     // parts of a snapshot, or else the first entries
-    kCatchUp,   // entries that the asker waits to apply
-    kOrder,     // the same, and an order may be among them
-    kBackfill,  // entries from before its snapshot
+    kStart,            // parts of a snapshot, or else the first entries
+    kCatchUp,          // entries that the asker waits to apply
+    kOrder,            // the same, and an order may be among them
+    kBackfill,         // entries from before its snapshot
+    kSalvage,          // to reopen the call with: any entries that Holdings has named
+    kSalvageSnapshot,  // the same for the parts of its snapshot
   };
   uint64_t question = 0;
   Purpose purpose = Purpose::kCatchUp;
@@ -191,6 +193,44 @@ struct SnapshotPart {
     codec(self.answer, self.covers, self.number, self.parts, self.bytes);
     codec.require(self.number < self.parts && self.parts <= kMostSnapshotParts);
   }
+};
+
+// To everyone, from one who means to reopen the call.
+struct Canvass {
+  static constexpr MessageType kType = MessageType::kCanvass;
+  Duration stamp{};
+
+  static void fields(auto& self, auto& codec) { codec(self.stamp); }
+};
+
+// The answer: what of its log the sender will give.
+struct Holdings {
+  static constexpr MessageType kType = MessageType::kHoldings;
+  Duration stamp{};  // echoed
+  Term term = 0;
+  bool is_meeting = false;  // and nobody but the last host that it knows of can have hosted since
+  Position oldest = 0;      // its entries follow this one
+  Position snapshot = 0;    // what its earliest covers
+  Position settled = 0;
+  LogEnd end;
+  HistoryId history = 0;  // at `settled`
+  Lineage lineage;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.stamp, self.term, self.is_meeting, self.oldest, self.snapshot, self.settled,
+          self.end, self.history, self.lineage);
+    codec.require(self.snapshot <= self.settled && self.settled <= self.end.position);
+  }
+};
+
+// Packed entries, which may be uncommitted.
+struct Salvage {
+  static constexpr MessageType kType = MessageType::kSalvage;
+  InAnswer answer;
+  Position after = 0;
+  ByteView entries;
+
+  static void fields(auto& self, auto& codec) { codec(self.answer, self.after, self.entries); }
 };
 
 // A stranger has knocked at a member by letter, and waits. With no name, it has given up.

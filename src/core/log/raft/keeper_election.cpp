@@ -20,18 +20,14 @@ constexpr Duration kSupportHolds = 2s;
 constexpr Duration kBetweenBallots = 400ms;
 constexpr int kQuickBallots = 12;
 constexpr Duration kBetweenVainTries = 3s;
+constexpr Duration kDiskTurn = 20ms;
 constexpr Duration kBetweenReads = 2s;
 constexpr Duration kLongestRead = 30s;
 // After an outage, those who have gone on meeting reach the keeper by then. With more,
 // recovery could pass its 6 s.
 constexpr Duration kMembersReturnWithin = 4500ms;
-constexpr Duration kReopenWithin = 10s;
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
-
-bool hears_only_others(const keeper::View& view) {
-  return view.other_keeper && view.standing == keeper::Standing::kUnknown;
-}
 
 bool is_at_door(keeper::Standing standing) {
   return standing == keeper::Standing::kLockedOut || standing == keeper::Standing::kMustWait;
@@ -50,11 +46,6 @@ bool is_moderator(const Ledger& ledger, MemberId member) {
 bool is_of_another_branch(const keeper::Snapshot& snapshot, const Replica& replica) {
   const Position shared = std::min(snapshot.covers.position, replica.settled());
   return replica.store.differs(shared, Summary::of(snapshot.bytes).lineage.tag_at(shared));
-}
-
-// One short of what is committed, so that a fork shows.
-Position read_after(const Replica& replica) {
-  return replica.settled() - (replica.settled() > 1 ? 1 : 0);
 }
 
 }  // namespace
@@ -165,6 +156,7 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
       client && client->office() != Office::kNone)
     client->resign();
   if (seats_members()) return wait_beside_members(alarm);
+  if (tries_unasked(alarm)) return {};
   // A moderator's receipt is its right to reopen the call, and its view says when it must.
   if (replica_.store.is_kept() &&
       (replica_.leader.is_close() || is_moderator(replica_.ledger(), replica_.id()))) {
@@ -204,9 +196,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     ask_for_support();
   if (has_waited && obstacle_ == Obstacle::kOtherKeeper && hears_only_others(view) &&
       replica_.now() >= next_read_) {
-    client.set_keeper({});
-    client.read(read_after(replica_));
-    state_ = Reading{replica_.now() + kLongestRead, true, true};
+    read_abroad();
     alarm.no_later_than(replica_.now());
     return {};
   }
@@ -249,41 +239,9 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   return {};
 }
 
-bool KeeperElection::is_reopening() const {
-  const auto* standing = std::get_if<Standing>(&state_);
-  return std::holds_alternative<Checking>(state_) ||
-         (standing && standing->purpose == Purpose::kReopen);
-}
-
-void KeeperElection::reopen_if_lost() {
-  if (is_reopening()) return;
-  replica_.keeper.close();  // its view may be from before the loss
-  replica_.keeper.open().stay_connected(true);
-  state_ = Checking{replica_.now() + kOwnKeeperWithin};
-}
-
-KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& alarm) {
-  const keeper::View& view = replica_.keeper.open().view();
-  if (view.standing == keeper::Standing::kUnknown && replica_.now() < checking.ends) {
-    alarm.no_later_than(checking.ends);
-    return {};
-  }
-  const std::pair own(replica_.store.seating().history, replica_.settled());
-  if (view.standing == keeper::Standing::kAdmitted && !seats_members() &&
-      obstacle_ != Obstacle::kForked && std::pair(view.history, view.end.position) >= own) {
-    reopening_failure_ = "the rendezvous has lost none of its events";
-    wait(Obstacle::kNone, {});
-  } else {
-    stand(Purpose::kReopen, replica_.now() + kReopenWithin);
-  }
-  alarm.no_later_than(replica_.now());
-  return {};
-}
-
-void KeeperElection::stand_now(Purpose purpose) {
-  if (is_reopening() || (purpose == Purpose::kElect && std::holds_alternative<Standing>(state_)))
-    return;
-  stand(purpose, replica_.now() + (purpose == Purpose::kReopen ? kReopenWithin : 2 * kPatience));
+void KeeperElection::stand_now() {
+  if (!is_reopening() && !std::holds_alternative<Standing>(state_))
+    stand(Purpose::kElect, replica_.now() + 2 * kPatience);
 }
 
 void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
@@ -308,7 +266,12 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   }
   replica_.keeper.take_reading();
   if (reads_whole_log_) client.read_whole_log();
-  client.stand({purpose, reign, read_after(replica_), supporters(), solitude_.is_meeting()});
+  // A shorter log may end in another branch.
+  const bool is_shorter = purpose == Purpose::kReopen && view.end.position > store.base() + 1 &&
+                          view.end.position < replica_.settled();
+  client.stand({purpose, reign, is_shorter ? view.end.position - 1 : read_after(), supporters(),
+                solitude_.is_meeting()});
+  gathering_.reset();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   state_ = Standing{purpose, reign, out_of_turn_until};
 }
@@ -319,6 +282,13 @@ KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& al
   Outcome outcome;
   if (client.office() == Office::kElected) {
     outcome = take_office(standing);
+    // It may be waiting for its disk.
+    if (std::holds_alternative<std::monostate>(outcome) &&
+        std::holds_alternative<Standing>(state_) &&
+        replica_.keeper.open().office() == Office::kElected) {
+      alarm.no_later_than(now + kDiskTurn);
+      return {};
+    }
   } else if (client.office() != Office::kStanding) {
     outcome = on_refusal(standing);
   } else if (now >= standing.out_of_turn_until &&
@@ -356,6 +326,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   }
   if (standing.purpose == Purpose::kReopen) {
     reopening_failure_ = keeper::explain(refusal);
+    next_unasked_try_ = replica_.now() + kBetweenVainTries;
     wait(obstacle_, {});
   } else if (refusal == Refusal::kExists) {
     call_exists_ = true;
@@ -406,6 +377,8 @@ void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
   // It may have been let loose from the call's own keeper.
   if (!reopening_failure_.empty()) replica_.keeper.close();
   state_ = Waiting{};
+  gathering_.reset();
+  replica_.older_entries.salvaged = {};
   obstacle_ = obstacle;
   next_try_ = replica_.now() + before_next_try;
 }
@@ -429,13 +402,16 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   }
   if (waits_as_stranger() || (!opens && lets_members_go_first())) return {};
   const bool loses_events = would_lose_events();
-  if (!opens && !loses_events && !skip_what_the_keeper_lacks()) {
-    wait(Obstacle::kNone, kBetweenBallots);
-    return {};
-  }
+  const bool takes_back = opens && (client.view().may_take_back || obstacle_ == Obstacle::kForked);
+  // A backup may end in a branch that an earlier reopening gave up.
+  const bool is_outdated =
+      opens && store.is_kept() &&
+      std::pair(start_of(client.view().history), base) <
+          std::pair(start_of(store.seating_at(replica_.settled()).history),
+                    LogEnd{store.term_at(replica_.settled()), replica_.settled()});
+  if (!takes_back && !loses_events && !skip_what_the_keeper_lacks()) return {};
   const bool fits = !loses_events && take_reading();
-  const bool may_replace = client.view().may_take_back || obstacle_ == Obstacle::kForked;
-  if (opens && may_replace && !(fits && store.holds(base))) {
+  if ((takes_back || is_outdated) && !(fits && store.holds(base))) {
     client.disown_base();
     base = {};
   } else if (!fits) {
@@ -468,11 +444,17 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
       !ledger.accounts().empty() && (finds_meeting_over() || !ledger.in_session());
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
+  const Position confirmed =
+      store.imported() ? store.last()
+                       : std::max({replica_.settled(), std::min(base.position, client.view().kept),
+                                   Position{1}});
   const Mandate mandate{
       .seating = {.council = with({}, kKeepersSeat),
                   .history = opens ? standing.reign.history : store.seating().history,
                   .keeper = client.view().keeper.value_or(kAnyKeeper),
-                  .policy = replica_.whole_ledger().policy()},
+                  .policy = replica_.whole_ledger().policy(),
+                  .history_follows = standing.purpose == Purpose::kReopen ? confirmed : 0,
+                  .permit = opens ? replica_.keeper.permit() : store.seating().permit},
       .by_keeper = standing.purpose,
       .begins_meeting = begins_meeting,
       .silence = std::min(silence, client.view().uptime)};
@@ -545,46 +527,81 @@ void KeeperElection::skip_earlier_meetings(Position committed) {
   if (snapshot.covers > store.base() && replica_.restore(snapshot)) store.start_from(snapshot);
 }
 
-// The call was reopened from a snapshot, by someone who never had the events before that.
+// The call was reopened, and nobody who was there had all of its events.
 bool KeeperElection::skip_what_the_keeper_lacks() {
+  for (auto& earlier = replica_.keeper.before_gaps(); !earlier.empty(); earlier.pop_front()) {
+    const KeeperLink::Reading& stretch = earlier.front();
+    if (!skip_to(stretch.snapshot)) return false;
+    if (!take(stretch)) return true;  // take_reading() then says so
+    if (!stretch.entries.empty() &&
+        replica_.store.holds({stretch.entries.back().term, stretch.last()}))
+      replica_.commit_through(stretch.last());
+  }
+  return skip_to(replica_.keeper.reading().snapshot);
+}
+
+bool KeeperElection::skip_to(const std::optional<keeper::Snapshot>& given) {
   LogStore& store = replica_.store;
-  const std::optional<keeper::Snapshot>& given = replica_.keeper.reading().snapshot;
   if (!given || replica_.settled() == 0 || given->covers.position <= replica_.settled() ||
       store.holds({given->covers.term, given->covers.position}) ||
       is_of_another_branch(*given, replica_)) {
     return true;
   }
-  replica_.commit_through(replica_.settled());
-  if (replica_.ledger().applied() < replica_.settled()) return false;
+  if (!replica_.apply_settled()) return false;
   const StoredSnapshot snapshot{given->covers.position, given->bytes};
   Ledger later(replica_.transport);
   if (!later.restore(snapshot)) return true;
-  const Forgotten skipped = replica_.ledger().gap_to(later);
-  replica_.restore(snapshot);
-  if (store.term() < given->covers.term) store.set_vote(given->covers.term, kNobody);
-  store.skip_to(snapshot);
-  if (skipped.first <= skipped.last) replica_.context.driver.notify(skipped);
+  replica_.skip_to(snapshot);
   return true;
 }
 
 // ---- Reading ----
 
 void KeeperElection::catch_up(bool may_skip) {
-  if (!std::holds_alternative<Waiting>(state_) || replica_.now() < next_read_) return;
+  if (replica_.now() < next_read_) return;
+  // Its ballot will never be answered.
+  if (std::holds_alternative<Standing>(state_) && !is_reopening() &&
+      hears_only_others(replica_.keeper.open().view()))
+    wait(obstacle_, {});
+  if (!std::holds_alternative<Waiting>(state_)) return;
   replica_.keeper.take_reading();
   keeper::Client& client = replica_.keeper.open();
   if (reads_whole_log_) client.read_whole_log();
-  client.read(read_after(replica_));
+  client.read(read_after());
   state_ = Reading{replica_.now() + kLongestRead, may_skip};
+}
+
+void KeeperElection::read_abroad() {
+  keeper::Client& client = replica_.keeper.open();
+  client.set_keeper({});
+  client.read(read_after());
+  state_ = Reading{replica_.now() + kLongestRead, true, true};
 }
 
 KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alarm) {
   const Time now = replica_.now();
   keeper::Client& client = replica_.keeper.open();
+  const bool has_just_begun = now < reading.ends - kLongestRead + kOwnKeeperWithin;
+  // Members have told of a reopening, so the keeper that this log names need not be waited for.
+  const bool has_moved = !has_just_begun || !replica_.store.reaches_history(replica_.store.last());
+  if (!reading.is_abroad && has_moved && hears_only_others(client.view())) {
+    read_abroad();
+    alarm.no_later_than(now);
+    return {};
+  }
   if (client.is_reading() && now < reading.ends &&
       (now < turn() || client.in_touch() ||
-       (reading.is_abroad && now < reading.ends - kLongestRead + kOwnKeeperWithin))) {
+       ((reading.is_abroad || hears_only_others(client.view())) && has_just_begun))) {
     alarm.no_later_than(std::min(reading.ends, now + kTurn));
+    return {};
+  }
+  const keeper::View& view = client.view();
+  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  const bool is_trusted = !reading.is_abroad || is_vouched_for();
+  const bool is_of_use = is_trusted && (seats_members() || !drop_late_snapshot());
+  if (is_of_use && !reads_as_latecomer() && !seats_members() && reading.may_skip && is_admitted &&
+      !skip_what_the_keeper_lacks()) {
+    alarm.no_later_than(now + kDiskTurn);
     return {};
   }
   next_read_ = now + kBetweenReads;
@@ -595,22 +612,24 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
     read_through_ = {client.view().history, client.view().end};
     return {};
   }
-  if (seats_members()) return client.is_reading() ? Outcome{} : take_news(reading.may_skip);
-  const keeper::View& view = client.view();
-  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
-  // A server that lags may hold entries that were never committed, so its log proves nothing.
-  const KeeperLink::Reading& read = replica_.keeper.reading();
-  const bool is_proof = is_admitted && view.kept >= replica_.settled() && !read.entries.empty() &&
-                        read.entries.back().term == view.end.term;
-  if ((!reading.is_abroad || is_vouched_for()) && !drop_late_snapshot()) {
-    if (reading.may_skip && is_admitted) skip_what_the_keeper_lacks();
+  Outcome outcome;
+  if (is_of_use && seats_members()) {
+    if (!client.is_reading()) outcome = take_news(reading.may_skip);
+  } else if (is_of_use) {
+    // A server that lags may hold entries that were never committed, so its log proves nothing.
+    const KeeperLink::Reading& read = replica_.keeper.reading();
+    const bool is_proof = is_admitted && view.kept >= replica_.settled() && !read.entries.empty() &&
+                          read.entries.back().term == view.end.term;
+    const bool was_reopened_short =
+        is_admitted && view.end.position < replica_.settled() &&
+        start_of(view.history) > start_of(replica_.store.seating().history);
     const bool fits = take_reading();
-    if (!fits && is_proof) return Verdict::kForked;
+    if (was_reopened_short || (!fits && is_proof)) return Verdict::kForked;
     if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
       replica_.commit_through(std::min(view.kept, view.end.position));
   }
   if (reading.is_abroad) replica_.keeper.close();
-  return {};
+  return outcome;
 }
 
 bool KeeperElection::is_vouched_for() {
@@ -641,17 +660,18 @@ bool KeeperElection::drop_late_snapshot() {
 }
 
 bool KeeperElection::take_reading() {
+  const bool fits = std::ranges::all_of(replica_.keeper.before_gaps(),
+                                        [this](const auto& stretch) { return take(stretch); });
+  const KeeperLink::Reading last = replica_.keeper.take_reading();
+  return fits && take(last);
+}
+
+bool KeeperElection::take(const KeeperLink::Reading& reading) {
   LogStore& store = replica_.store;
-  const KeeperLink::Reading reading = replica_.keeper.take_reading();
-  const auto adopt = [&](Term term) {
-    if (term <= store.term()) return;
-    store.set_vote(term, kNobody);
-    replica_.leader.forget();
-  };
   if (const auto& snapshot = reading.snapshot; snapshot && replica_.settled() == 0) {
     const StoredSnapshot stored{snapshot->covers.position, snapshot->bytes};
     if (!replica_.restore(stored)) return true;
-    adopt(snapshot->covers.term);
+    replica_.raise_term(snapshot->covers.term);
     store.truncate(0);
     store.start_from(stored);
   } else if (snapshot && is_of_another_branch(*snapshot, replica_)) {
@@ -664,7 +684,7 @@ bool KeeperElection::take_reading() {
     if (position > store.last() || entry.term < store.term_at(position) || !decode(entry.body))
       return position >= replica_.settled() || entry.term >= store.term_at(position);
     if (!replica_.take({entry.term, ++position}, entry.body)) return false;
-    adopt(entry.term);
+    replica_.raise_term(entry.term);
   }
   return true;
 }

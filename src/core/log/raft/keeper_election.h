@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/log/raft/election.h"
+#include "core/log/raft/gathering.h"
 #include "core/log/raft/solitude.h"
 
 namespace lanternhall::control {
@@ -45,12 +46,19 @@ class KeeperElection {
   void on_host_lost_root(MemberId new_root, Duration silence_limit);
   // Their kicks wait, so a moderator overrules one of them that hosts.
   void shun(const std::vector<MemberId>& members) { shunned_ = members; }
-  // Out of turn: as the successor in a transfer, or to begin a history at a keeper that forgot.
-  void stand_now(keeper::Purpose purpose = keeper::Purpose::kElect);
+  // Out of turn: as the successor in a transfer.
+  void stand_now();
   // Another candidate has votes. A higher term now would only undo its election.
   void let_rival_finish();
   // Stands to reopen the call, unless the keeper turns out to hold all of it.
   void reopen_if_lost();
+  // Null unless this peer is about to.
+  Gathering* gathering() { return gathering_ ? &*gathering_ : nullptr; }
+  void on_woken() { woke_at_ = replica_.now(); }
+  // Its meeting has gone on without a break since it last had a host.
+  bool knows_no_other_host() const {
+    return solitude_.is_meeting() && replica_.host.able_at() >= woke_at_;
+  }
   // Fetches from the keeper what no member has given this peer. With `may_skip`, it goes on
   // without whatever the keeper lacks too.
   void catch_up(bool may_skip = false);
@@ -75,6 +83,7 @@ class KeeperElection {
   static constexpr Duration kLookAfter = 700ms;
   // A server with another key may just answer sooner than the call's own.
   static constexpr Duration kOwnKeeperWithin = 2s;
+  static constexpr Duration kReopenWithin = 10s;
 
   enum class Obstacle : uint8_t {
     kNone,
@@ -98,6 +107,10 @@ class KeeperElection {
   struct Checking {
     Time ends;
   };
+  // What those present hold, before it stands to reopen.
+  struct Salvaging {
+    bool is_decided = false;  // otherwise it goes on only if the whole meeting answers
+  };
   struct Reading {
     Time ends;
     bool may_skip = false;
@@ -115,6 +128,7 @@ class KeeperElection {
   Outcome step(const Waiting& waiting, Alarm& alarm);
   Outcome step(const Standing& standing, Alarm& alarm);
   Outcome step(const Checking& checking, Alarm& alarm);
+  Outcome step(const Salvaging& salvaging, Alarm& alarm);
   Outcome step(const Reading& reading, Alarm& alarm);
   Outcome step(const Claiming& claiming, Alarm& alarm);
 
@@ -127,6 +141,15 @@ class KeeperElection {
   bool waits_as_stranger();
   std::string why_members_wait() const;
 
+  // In reopening.cpp.
+  bool keeper_has_everything();
+  bool tries_unasked(Alarm& alarm);
+  bool whole_meeting_answers(const std::map<MemberId, Holdings>& answers);
+  void decide_to_reopen();
+  Outcome give_up_reopening(std::string_view why, Alarm& alarm);
+
+  // One short of what is committed, so that a fork shows.
+  Position read_after() const { return replica_.settled() - (replica_.settled() > 1 ? 1 : 0); }
   bool creates() const;
   Time missed_since() const;
   Time turn() const;
@@ -143,18 +166,22 @@ class KeeperElection {
   void skip_earlier_meetings(Position committed);
   // False if this peer must first apply the events that it has.
   bool skip_what_the_keeper_lacks();
+  bool skip_to(const std::optional<keeper::Snapshot>& given);
+  void read_abroad();
   // A moderator whom this peer knows has reopened the call at the keeper that it has read from.
   bool is_vouched_for();
   void ask_for_support();
   // True if it is to be read again.
   bool drop_late_snapshot();
   // False if the keeper's log contradicts what this peer knows to be committed.
+  bool take(const KeeperLink::Reading& reading);
   bool take_reading();
   void wait(Obstacle obstacle, Duration before_next_try);
 
   Replica& replica_;
   const Solitude& solitude_;
-  std::variant<Waiting, Standing, Checking, Reading, Claiming> state_;
+  std::variant<Waiting, Standing, Checking, Salvaging, Reading, Claiming> state_;
+  std::optional<Gathering> gathering_;
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;
   std::map<MemberId, Time> supporters_;
@@ -164,6 +191,8 @@ class KeeperElection {
   Time leader_named_at_ = kLongAgo;
   Time next_try_ = kLongAgo;
   Time next_read_ = kLongAgo;
+  Time next_unasked_try_ = kLongAgo;
+  Time woke_at_ = kLongAgo;
   int refusals_ = 0;  // since it last had a host
   bool call_exists_ = false;
   bool reads_whole_log_ = false;

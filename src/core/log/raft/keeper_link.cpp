@@ -30,6 +30,8 @@ keeper::Client& KeeperLink::open() {
            .keeper = own_keeper(),
            .receipt = store_.receipt(),
            .permit = keeper::permit_for(suite, config.token, record_of(config))};
+  if (told_.permit == 0)
+    told_.permit = static_cast<uint64_t>(store_.seating().permit.value_or(Permit{}));
   Listener& listener = *this;
   client_ = std::make_unique<keeper::Client>(told_, listener);
   return *client_;
@@ -37,7 +39,12 @@ keeper::Client& KeeperLink::open() {
 
 void KeeperLink::close() {
   client_.reset();
-  reading_ = {};
+  take_reading();
+}
+
+KeeperLink::Reading KeeperLink::take_reading() {
+  before_gaps_.clear();
+  return std::exchange(reading_, {});
 }
 
 void KeeperLink::on_datagram(const Address& from, ByteView datagram) {
@@ -63,6 +70,7 @@ void KeeperLink::send(const Address& to, ByteView datagram) {
 }
 
 void KeeperLink::on_snapshot(const keeper::Snapshot& snapshot) {
+  if (snapshot.follows_gap) before_gaps_.push_back(std::move(reading_));
   reading_ = {.snapshot = snapshot, .after = snapshot.covers.position};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -13,6 +14,15 @@ namespace lanternhall::control {
 // What the keeper knows the call by. A log that release 0.3 set aside has a record of its own.
 keeper::RecordId record_of(const PeerConfig& config);
 
+inline bool may_be_reopened(const keeper::View& view) {
+  return view.standing == keeper::Standing::kForgotten ||
+         view.standing == keeper::Standing::kNoRecord || view.may_take_back;
+}
+
+inline bool hears_only_others(const keeper::View& view) {
+  return view.other_keeper && view.standing == keeper::Standing::kUnknown;
+}
+
 // This peer's connection to the keeper. It exists only while the peer hosts, may have to, or reads
 // there, so most members of a call never talk to the keeper.
 class KeeperLink final : private keeper::Client::Listener {
@@ -22,6 +32,8 @@ class KeeperLink final : private keeper::Client::Listener {
     std::optional<keeper::Snapshot> snapshot;
     Position after = 0;
     std::vector<keeper::Entry> entries;
+
+    Position last() const { return after + entries.size(); }
   };
 
   using RetiredSecrets = std::function<std::vector<Secret>()>;
@@ -39,10 +51,17 @@ class KeeperLink final : private keeper::Client::Listener {
   keeper::Client* client() { return client_.get(); }
   const keeper::Client* client() const { return client_.get(); }
 
+  // What it shows to create a record, once it has been opened.
+  std::optional<Permit> permit() const {
+    return told_.permit != 0 ? std::optional(Permit{told_.permit}) : std::nullopt;
+  }
+
   void on_datagram(const Address& from, ByteView datagram);
   void poll(Alarm& alarm);
   const Reading& reading() const { return reading_; }
-  Reading take_reading() { return std::exchange(reading_, {}); }
+  Reading take_reading();
+  // What came before that, each up to a gap. All of it is committed.
+  std::deque<Reading>& before_gaps() { return before_gaps_; }
 
   // Whether this peer, as the host, objects to a candidate that so many members support.
   std::function<bool(const Seat& candidate, uint32_t supporters)> objects;
@@ -62,6 +81,7 @@ class KeeperLink final : private keeper::Client::Listener {
   keeper::ClientConfig told_;  // to the client, of what may change
   uint64_t opened_ = 0;
   Reading reading_;
+  std::deque<Reading> before_gaps_;
 };
 
 }  // namespace lanternhall::control

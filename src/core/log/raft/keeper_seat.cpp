@@ -42,18 +42,12 @@ bool KeeperSeat::is_responsive() const {
          client_.in_touch() && !client_.is_outbid();
 }
 
-bool KeeperSeat::has_lost_call() const {
-  const keeper::View& view = client_.view();
-  return view.standing == keeper::Standing::kForgotten ||
-         view.standing == keeper::Standing::kNoRecord || view.may_take_back;
-}
-
 KeeperSeat::Wish KeeperSeat::wish() const {
   const LogStore& store = replica_.store;
   const keeper::View& view = client_.view();
   const Office office = client_.office();
   if (store.is_kept()) {
-    if (office == Office::kUnseated) return has_lost_call() ? Wish::kReopen : Wish::kStepDown;
+    if (office == Office::kUnseated) return Wish::kStepDown;
     return client_.is_outbid() ? Wish::kStandAgain : Wish::kNone;
   }
   if (view.standing != keeper::Standing::kAdmitted) return Wish::kNone;
@@ -99,7 +93,7 @@ void KeeperSeat::ask_for_vote(Alarm& alarm) {
   alarm.no_later_than(next_try_ = replica_.now() + (opens_ ? kBetweenOpenings : kBetweenBallots));
   if (!opens_) return client_.stand({Purpose::kElect, {view.history, store.term()}, store.last()});
   const bool is_being_reopened = start_of(view.newest.history) > start_of(store.history());
-  if (!has_lost_call() || is_being_reopened) return client_.refresh();
+  if (!may_be_reopened(view) || is_being_reopened) return client_.refresh();
   const bool has_log = view.standing == keeper::Standing::kForgotten;
   const keeper::Reign reign{std::max(store.history(), view.newest.history + (has_log ? 1 : 0)),
                             std::max(store.term(), view.newest.term + 1)};
@@ -159,37 +153,41 @@ void KeeperSeat::go_on_from_base() {
   replica_.keeper.take_reading();
 }
 
-// The keeper's log stays, with its older chat, if this one goes on from it.
-void KeeperSeat::open_history(Position through) {
+bool KeeperSeat::goes_on_from_base(const Salvaged& log) const {
   const LogStore& store = replica_.store;
-  if (!replica_.older_entries.load()) return;
-  std::vector<keeper::Entry> older = replica_.older_entries.take();
-  const Position first = store.base() - older.size();
-  const bool goes_on = holds(store, older, client_.base());
-  keeper::Opening opening{.afresh = !goes_on};
-  Position after = goes_on ? client_.base().position : first;
+  const keeper::LogEnd base = client_.base();
+  if (base.position == 0 || !store.holds({base.term, base.position})) return false;
+  if (base.position >= store.base()) return true;
+  const auto held = log.entries.find(base.position);
+  if (held != log.entries.end()) return held->second.term == base.term;
+  return start_of(client_.view().history) == start_of(store.seating_at(store.base()).history);
+}
+
+// The keeper's log stays, unless it is of another branch. A snapshot bridges what nobody has.
+void KeeperSeat::open_history(Position through) {
+  if (!replica_.salvage_own_log(through)) return;
+  const Salvaged log = std::exchange(replica_.older_entries.salvaged, {});
   Ledger& ledger = ledger_.emplace(replica_.ledger());
-  if (!goes_on && first > 0) {
-    const Ledger& applied = replica_.ledger();
-    const Snapshot& earliest = replica_.snapshots.first();
-    const StoredSnapshot snapshot = earliest && earliest->covers >= first
-                                        ? *earliest
-                                        : applied.snapshot(store.term_at(applied.applied()));
-    after = snapshot.covers;
-    opening.snapshot = for_keeper(snapshot);
-  }
-  for (; after < store.base(); ++after) opening.entries.push_back(std::move(older[after - first]));
-  while (ledger.applied() < through) ledger.apply(store.entry_at(ledger.applied() + 1));
-  while (after++ < through) {
-    const ByteView body = store.body_at(after);
-    opening.entries.push_back({store.term_at(after), {body.begin(), body.end()}});
-  }
-  Position position = through - opening.entries.size();
-  for (keeper::Entry& entry : opening.entries) {
-    entry = entry_for_keeper(entry.term, entry.body);
-    if (++position <= ledger.deleted_through())
+  while (ledger.applied() < through) ledger.apply(replica_.store.entry_at(ledger.applied() + 1));
+
+  keeper::Opening opening{.afresh = !goes_on_from_base(log)};
+  std::vector<keeper::Sequel>& sequels = opening.sequels;
+  Position last = opening.afresh ? 0 : client_.base().position;
+  for (const auto& [position, held] : log.entries) {
+    if (position <= last || position > through) continue;
+    if (std::exchange(last, position) + 1 != position) sequels.push_back({position - 1});
+    keeper::Entry entry = entry_for_keeper(held.term, held.body);
+    if (position <= ledger.deleted_through())
       entry.body.resize(entry.body.size() - std::exchange(entry.text_bytes, 0));
+    (sequels.empty() ? opening.entries : sequels.back().entries).push_back(std::move(entry));
   }
+  for (keeper::Sequel& sequel : sequels) {
+    const auto bridge = log.snapshots.lower_bound(sequel.after);
+    if (bridge != log.snapshots.end() && bridge->first <= sequel.after + sequel.entries.size())
+      sequel.snapshot = for_keeper(bridge->second);
+  }
+  std::erase_if(sequels,
+                [](const keeper::Sequel& sequel) { return sequel.snapshot.bytes.empty(); });
   opening.access = access_list(ledger, replica_.context.config);
   client_.open(std::move(opening));
 }

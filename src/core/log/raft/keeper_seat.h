@@ -11,9 +11,8 @@ class KeeperSeat {
  public:
   enum class Wish : uint8_t {
     kNone,
-    kStepDown,    // the call has another host, or has been reopened
+    kStepDown,    // the call has another host, or has been or must be reopened
     kStandAgain,  // the keeper has voted in this term or a later one
-    kReopen,      // the keeper is the council, and has lost events
   };
 
   // The term has no entry yet.
@@ -31,10 +30,10 @@ class KeeperSeat {
   bool is_responsive() const;
 
  private:
-  bool has_lost_call() const;
   void ask_for_vote(Alarm& alarm);
   std::optional<Ledger> ledger_no_later_than(Position position);
   void go_on_from_base();
+  bool goes_on_from_base(const Salvaged& log) const;
   void open_history(Position through);
   keeper::Entry next_entry(Ledger& ledger, std::span<const keeper::Entry> older) const;
   void send(Ledger& ledger, Position through);

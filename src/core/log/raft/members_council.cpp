@@ -100,6 +100,9 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
     if (now >= leader_named_at_ + kLookAfter ||
         start_of(view.history) != start_of(replica_.store.history()))
       catch_up();
+  } else if (hears_only_others(view) && !leader.is_heard() &&
+             now >= std::max({next_read_, look_at, replica_.started}) + kOwnKeeperWithin) {
+    read_abroad();
   } else if (is_new && resumes_alone(replica_) && now >= next_try_ &&
              !replica_.attendance.is_leaving()) {
     stand(keeper::Purpose::kCreate, kNever);

@@ -28,6 +28,9 @@ enum class MessageType : uint8_t {
   kLinesHeld,
   kWitness,
   kDeferral,
+  kCanvass,
+  kHoldings,
+  kSalvage,
 };
 
 // A member that the hosts have missed. Each host goes on counting where the last one stopped.

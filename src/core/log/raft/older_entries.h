@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "core/keeper/client/client.h"
@@ -9,54 +9,45 @@
 
 namespace lanternhall::control {
 
+// Parts of a log, by position, for a keeper that has lost them.
+struct Salvaged {
+  std::map<Position, keeper::Entry> entries;
+  std::map<Position, StoredSnapshot> snapshots;
+};
+
 // Loads the entries that only the disk still holds, for a keeper that lacks them.
 class OlderEntries {
  public:
   explicit OlderEntries(const LogStore& store) : store_(store) {}
 
-  // Until this is true, it wants reads.
-  bool load() {
-    wanted_ = !failed_ && reached() < store_.base();
-    return !wanted_;
-  }
+  // Until these are true, it wants reads. The second is for those before the disk's first gap.
+  bool load() { return load(store_.oldest(), store_.base()); }
+  bool load_beginning() { return load(0, store_.oldest()); }
   // The disk lacks some too, so other members are asked for all after that one.
   void fetch_after(Position position) { needed_after_ = position; }
   Position needed_after() const { return needed_after_; }
 
-  std::optional<DiskRead> next_read() {
-    if (!std::exchange(wanted_, false) || std::exchange(reading_, true)) return std::nullopt;
-    return DiskRead{reached(), kBytesInARead};
-  }
-  void on_read(const Records& records) {
-    reading_ = false;
-    if (records.after != reached()) return;
-    failed_ = records.blobs.empty();
-    for (auto blob = records.blobs.begin();
-         blob != records.blobs.end() && !failed_ && reached() < store_.base(); ++blob) {
-      Reader in(*blob);
-      const Term term = in.varint();
-      const ByteView body = in.rest();
-      failed_ = !in.ok() || !decode(body);
-      entries_.push_back({term, {body.begin(), body.end()}});
-    }
-  }
+  std::optional<DiskRead> next_read();
+  void on_read(const Records& records);
   // They end at the store's base. Empty if the disk could not give them all.
-  std::vector<keeper::Entry> take() {
-    if (std::exchange(failed_, false) || reached() != store_.base()) entries_.clear();
-    return std::exchange(entries_, {});
-  }
+  std::vector<keeper::Entry> take();
+  std::vector<keeper::Entry> take_beginning();
+
+  Salvaged salvaged;
 
  private:
-  static constexpr size_t kBytesInARead = 1'000'000;
+  struct Run {
+    std::vector<keeper::Entry> entries;
+    bool has_ended = false;  // the disk has no more
+  };
 
-  Position reached() const { return store_.oldest() + entries_.size(); }
+  bool load(Position after, Position through);
 
   const LogStore& store_;
-  std::vector<keeper::Entry> entries_;
+  std::map<Position, Run> runs_;  // by the position that each follows
+  std::optional<Position> wanted_;
+  std::optional<Position> reading_;
   Position needed_after_ = UINT64_MAX;
-  bool wanted_ = false;
-  bool reading_ = false;
-  bool failed_ = false;
 };
 
 }  // namespace lanternhall::control

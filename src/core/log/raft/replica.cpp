@@ -85,6 +85,16 @@ News Replica::news() const {
           .commit_tag = store.tag_at(shareable())};
 }
 
+Holdings Replica::holdings() const {
+  const Snapshot& first = snapshots.first();
+  return {.oldest = store.oldest(),
+          .snapshot = first ? first->covers : 0,
+          .settled = settled(),
+          .end = store.end(),
+          .history = store.seating_at(settled()).history,
+          .lineage = store.lineage()};
+}
+
 void Replica::trace_council(TraceKind kind, const Council& council, Position position) {
   MemberList voters;
   for (const Seat& seat : council) voters.push_back(seat.member);
@@ -131,6 +141,51 @@ bool Replica::contradicts(const News& news) const {
     entry = {in.varint(), entry.position + 1};
   }
   return false;
+}
+
+void Replica::raise_term(Term term) {
+  if (term <= store.term()) return;
+  store.set_vote(term, kNobody);
+  leader.forget();
+}
+
+// Only a history's first council entry says which of the entries before it belong to it.
+Position Replica::applicable() {
+  if (applicable_ < commit_ && store.reaches_history(commit_)) applicable_ = commit_;
+  return applicable_;
+}
+
+bool Replica::apply_settled() {
+  applicable_ = commit_ = settled();
+  return ledger_.applied() == commit_;
+}
+
+void Replica::skip_to(const StoredSnapshot& snapshot) {
+  const Ledger before = ledger_;
+  restore(snapshot);
+  raise_term(Summary::of(snapshot.bytes).end.term);
+  store.skip_to(snapshot);
+  if (const Forgotten skipped = before.gap_to(ledger_); skipped.first <= skipped.last)
+    context.driver.notify(skipped);
+}
+
+bool Replica::salvage_own_log(Position through) {
+  if (!older_entries.load_beginning() || !older_entries.load()) return false;
+  Salvaged& salvaged = older_entries.salvaged;
+  Position position = 0;
+  for (keeper::Entry& entry : older_entries.take_beginning())
+    salvaged.entries[++position] = std::move(entry);
+  std::vector<keeper::Entry> older = older_entries.take();
+  position = store.base() - older.size();
+  for (keeper::Entry& entry : older) salvaged.entries[++position] = std::move(entry);
+  while (position++ < through) {
+    const ByteView body = store.body_at(position);
+    salvaged.entries[position] = {store.term_at(position), {body.begin(), body.end()}};
+  }
+  if (const Snapshot& first = snapshots.first()) salvaged.snapshots[first->covers] = *first;
+  if (const Position applied = ledger_.applied(); applied > 0)
+    salvaged.snapshots[applied] = ledger_.snapshot(store.term_at(applied));
+  return true;
 }
 
 Outcome Replica::apply(const Entry& entry) {

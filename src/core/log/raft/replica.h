@@ -63,6 +63,7 @@ class Replica {
   // To any other elector.
   Duration slowest_round_trip() const;
   News news() const;
+  Holdings holdings() const;
   Errand errand(const auto& body) const { return {seat(), transport.self().key, 0, body}; }
   void trace_council(TraceKind kind, const Council& council, Position position);
 
@@ -77,6 +78,17 @@ class Replica {
   // alone would not show to differ. False if they are committed.
   bool yield_to(const LogEnd& entry, TermTag tag);
   void commit_through(Position position) { commit_ = std::max(commit_, position); }
+  // For a peer that does not lead.
+  void raise_term(Term term);
+  // How far it may apply: as far as is committed, and known to belong to one history or another.
+  Position applicable();
+  // Has all that is settled applied, with no word from a host. False until it has been.
+  bool apply_settled();
+  // Once it has: goes on from a later snapshot, which must be well formed, and says what that
+  // skips.
+  void skip_to(const StoredSnapshot& snapshot);
+  // Adds this log, that far, to what is salvaged. False while the disk is being read.
+  bool salvage_own_log(Position through);
   // The entry must be the next one, and committed.
   Outcome apply(const Entry& entry);
   // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
@@ -109,6 +121,7 @@ class Replica {
 
   Ledger ledger_{transport};
   Position commit_ = 0;
+  Position applicable_ = 0;
   std::unique_ptr<Ledger> whole_ledger_;
   LogEnd whole_ledger_end_;
   MemberId kicked_in_doubt_ = kNobody;  // in `whole_ledger_`

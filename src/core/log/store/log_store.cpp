@@ -122,6 +122,20 @@ HistoryId LogStore::history() const {
   return std::max(followed_, imported() ? imported()->history : seating_.history);
 }
 
+bool LogStore::reaches_history(Position position) const {
+  return start_of(followed_) <= start_of(seating_.history) &&
+         (openings_.empty() || openings_.back().position <= position);
+}
+
+HistoryId LogStore::history_claiming(Position position, Position commit) const {
+  HistoryId history = 0;
+  for (const Opening& opening : openings_) {
+    if (opening.follows != 0 && opening.follows < position && opening.position <= commit)
+      history = opening.history;
+  }
+  return history;
+}
+
 void LogStore::raise_join_offset(uint64_t offset) {
   if (offset <= join_offset_) return;
   join_offset_ = offset;
@@ -164,7 +178,12 @@ Position LogStore::pack(Position after, Position through, Writer& out) const {
 void LogStore::append(Term term, ByteView body) {
   const size_t total = bytes_through(last()) + body.size() + kFramingBytes;
   records_.push_back({term, total, Bytes(body.begin(), body.end())});
-  if (entry_at(last()).kind == EntryKind::kCouncil) adopt_council(last());
+  if (const Entry entry = entry_at(last()); entry.kind == EntryKind::kCouncil) {
+    const Seating& next = entry.seating;
+    if (start_of(next.history) > start_of(seating_.history))
+      openings_.push_back({last(), next.history_follows, next.history});
+    adopt_council(last());
+  }
   note_change();
 }
 
@@ -174,6 +193,7 @@ void LogStore::truncate(Position keep) {
   if (writing_) writing_->through = std::min(writing_->through, keep);
   if (council_position_ <= keep) return;
   lineage_.truncate(keep);
+  std::erase_if(openings_, [keep](const Opening& opening) { return opening.position > keep; });
   adopt_council(last_council_through(keep));
 }
 

@@ -32,6 +32,11 @@ class LogStore {
   const Tenants& durable_tenants() const { return durable_tenants_; }
   // The history that the log ends in, or a later one that this run is catching up with.
   HistoryId history() const;
+  // Whether that has begun by there.
+  bool reaches_history(Position position) const;
+  // The newest history that has begun by `commit` and claims the entry, though it began after that.
+  // Otherwise 0. See Seating::history_follows.
+  HistoryId history_claiming(Position position, Position commit) const;
   void follow_history(HistoryId history) { followed_ = history; }
   // Added to the position of a join. It never falls.
   uint64_t join_offset() const { return join_offset_; }
@@ -45,6 +50,7 @@ class LogStore {
   LogEnd end() const { return {term_at(last()), last()}; }
   // 0 before base().
   Term term_at(Position position) const;
+  const Lineage& lineage() const { return lineage_; }
   TermTag tag_at(Position position) const { return lineage_.tag_at(position); }
   // Whether this log has another entry there than one which has that tag there.
   bool differs(Position position, TermTag tag) const {
@@ -113,6 +119,12 @@ class LogStore {
     size_t total_bytes = 0;  // of the log up to and including this entry
     Bytes body;
   };
+  // A council entry that begins a history.
+  struct Opening {
+    Position position = 0;
+    Position follows = 0;
+    HistoryId history = 0;
+  };
   struct Write {
     WriteId id = 0;
     uint64_t header = 0;
@@ -153,6 +165,7 @@ class LogStore {
   std::vector<Bytes> older_;                // the same; newest first
   Seating seating_;
   Lineage lineage_;
+  std::vector<Opening> openings_;  // that this run has held in memory
   Position council_position_ = 0;
   Position kept_ = 0;
   Bytes receipt_;

@@ -1,0 +1,139 @@
+// The part of KeeperElection that decides to reopen a call, and gathers its log before it stands.
+
+#include "core/log/raft/keeper_election.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Duration kBetweenUnaskedTries = 1s;
+
+}  // namespace
+
+bool KeeperElection::is_reopening() const {
+  const auto* standing = std::get_if<Standing>(&state_);
+  const auto* salvaging = std::get_if<Salvaging>(&state_);
+  return std::holds_alternative<Checking>(state_) || (salvaging && salvaging->is_decided) ||
+         (standing && standing->purpose == keeper::Purpose::kReopen);
+}
+
+void KeeperElection::reopen_if_lost() {
+  if (is_reopening()) return;
+  replica_.keeper.close();  // its view may be from before the loss
+  replica_.keeper.open().stay_connected(true);
+  state_ = Checking{replica_.now() + kOwnKeeperWithin};
+}
+
+bool KeeperElection::keeper_has_everything() {
+  const keeper::View& view = replica_.keeper.open().view();
+  return view.standing == keeper::Standing::kAdmitted && !seats_members() &&
+         obstacle_ != Obstacle::kForked &&
+         std::pair(view.history, view.end.position) >=
+             std::pair(replica_.store.seating().history, replica_.settled());
+}
+
+KeeperElection::Outcome KeeperElection::give_up_reopening(std::string_view why, Alarm& alarm) {
+  reopening_failure_ = why;
+  wait(Obstacle::kNone, {});
+  alarm.no_later_than(replica_.now());
+  return {};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& alarm) {
+  const keeper::View& view = replica_.keeper.open().view();
+  if (view.standing == keeper::Standing::kUnknown && replica_.now() < checking.ends) {
+    alarm.no_later_than(checking.ends);
+    return {};
+  }
+  // One branch is to replace another, or may be one of several that release 0.3 left.
+  if (obstacle_ == Obstacle::kForked || replica_.store.imported()) {
+    stand(keeper::Purpose::kReopen, replica_.now() + kReopenWithin);
+  } else {
+    gathering_.emplace(replica_);
+    decide_to_reopen();
+  }
+  alarm.no_later_than(replica_.now());
+  return {};
+}
+
+// In any of its runs, and until it succeeds.
+bool KeeperElection::tries_unasked(Alarm& alarm) {
+  const LogStore& store = replica_.store;
+  keeper::Client* client = replica_.keeper.client();
+  const bool hosted_last = store.is_kept() && store.seating().keeper != kAnyKeeper &&
+                           store.voted_for() == replica_.id() && store.end().term == store.term();
+  if (!hosted_last || !client || !may_be_reopened(client->view())) return false;
+  if (replica_.now() < next_unasked_try_) {
+    alarm.no_later_than(next_unasked_try_);
+    return false;
+  }
+  client->stay_connected(true);
+  obstacle_ = client->view().may_take_back ? Obstacle::kForked : Obstacle::kMustReopen;
+  gathering_.emplace(replica_);
+  state_ = Salvaging{};
+  alarm.no_later_than(replica_.now());
+  return true;
+}
+
+// Then no event has been acknowledged that all of them lack.
+bool KeeperElection::whole_meeting_answers(const std::map<MemberId, Holdings>& answers) {
+  bool is_meeting = knows_no_other_host();
+  for (const auto& [member, answer] : answers) {
+    if (answer.term > replica_.store.term()) return false;
+    is_meeting |= answer.is_meeting;
+  }
+  if (!is_meeting || !replica_.apply_settled()) return false;
+  return std::ranges::all_of(replica_.ledger().roster().members(), [&](const Member& member) {
+    return member.id == replica_.id() || answers.contains(member.id);
+  });
+}
+
+void KeeperElection::decide_to_reopen() {
+  keeper::Client& client = replica_.keeper.open();
+  const LogStore& store = replica_.store;
+  replica_.keeper.take_reading();
+  // A backup may have what lies between this log and another member's.
+  if (client.view().standing == keeper::Standing::kForgotten && store.is_kept() &&
+      client.view().history == store.seating().history && client.view().end.position > store.last())
+    client.read(read_after());
+  state_ = Salvaging{true};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Salvaging& salvaging, Alarm& alarm) {
+  const Time now = replica_.now();
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  next_unasked_try_ = now + kBetweenUnaskedTries;
+  if (keeper_has_everything())
+    return give_up_reopening("the rendezvous has lost none of its events", alarm);
+  if (replica_.leader.is_heard() && replica_.host.age() < kPatience)
+    return give_up_reopening("another member hosts it", alarm);
+  if (!gathering_ || !gathering_->canvass(alarm)) return {};
+  if (!salvaging.is_decided) {
+    if (may_be_reopened(view) && whole_meeting_answers(gathering_->answers())) {
+      decide_to_reopen();
+    } else {
+      wait(obstacle_, next_try_ > now ? next_try_ - now : Duration{});
+    }
+    alarm.no_later_than(now);
+    return {};
+  }
+  if (gathering_->has_found_later_branch()) {
+    return give_up_reopening(
+        "a member who is here holds a later history, which this state folder does not fit, so "
+        "another moderator should reopen it",
+        alarm);
+  }
+  if (client.is_reading() && client.in_touch()) {
+    alarm.no_later_than(now + kPatience);
+    return {};
+  }
+  take_reading();
+  const bool shares_history =
+      view.history == replica_.store.seating_at(replica_.store.base()).history;
+  if (!gathering_->collect(shares_history ? view.end.position : 0, alarm)) return {};
+  stand(keeper::Purpose::kReopen, now + kReopenWithin);
+  alarm.no_later_than(now);
+  return {};
+}
+
+}  // namespace lanternhall::control

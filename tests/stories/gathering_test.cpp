@@ -1,0 +1,312 @@
+#include <set>
+
+#include "stories/lost_calls.h"
+
+// A reopening takes in all that those present hold, whoever of them holds it.
+namespace lanternhall::story {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+void write_long_lines(Story& call, const std::string& who, size_t lines) {
+  for (size_t line = 0; line < lines; ++line)
+    say(call, who, std::to_string(line) + std::string(890, '.'));
+}
+
+constexpr size_t kLinesForASnapshot = 60;
+constexpr size_t kLinesBeyondMemory = 340;
+
+class Gathering : public testing::TestWithParam<Loss> {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo"});
+    call.run_for(12s);
+  }
+  void meet_again(const Names& names) {
+    suffer(call, GetParam());
+    for (const std::string& name : names) call.restart(name);
+    reopen_when_told(call, "ada");
+    EXPECT_TRUE(call.settle());
+  }
+
+  Story call{with_a_lone_server()};
+};
+
+TEST_P(Gathering, KeepsWhatAGuestWroteAfterTheModeratorLeft) {
+  leave_in_turn(call, {"ada"});
+  say(call, "bo", "carried");
+  leave_in_turn(call, {"bo"});
+  meet_again({"ada", "bo"});
+  EXPECT_THAT(call.chats("ada"), ElementsAre("carried"));
+  EXPECT_TRUE(call.is_up("bo"));
+}
+
+TEST_P(Gathering, KeepsWhatAHostAcknowledgedJustBeforeAPowerCut) {
+  leave_in_turn(call, {"ada"});
+  say(call, "bo", "carried");
+  call.kill("bo");
+  meet_again({"ada", "bo"});
+  EXPECT_THAT(call.chats("ada"), ElementsAre("carried"));
+}
+
+TEST_P(Gathering, KeepsWhatOnlyAGuestsDiskHolds) {
+  leave_in_turn(call, {"ada"});
+  write_long_lines(call, "bo", kLinesBeyondMemory);
+  leave_in_turn(call, {"bo"});
+  meet_again({"ada", "bo"});
+  EXPECT_EQ(call.chats("ada").size(), kLinesBeyondMemory);
+}
+
+TEST_P(Gathering, PrefersAnAcknowledgedLineToTheReopenersUnconfirmedOne) {
+  call.partition({"ada"});
+  call.chat("ada", "can you hear me?");
+  say(call, "bo", "carried");
+  call.kill("ada");
+  leave_in_turn(call, {"bo"});
+  call.heal();
+  meet_again({"ada", "bo"});
+  EXPECT_THAT(call.chats("ada"), ElementsAre("carried"));
+}
+
+TEST_P(Gathering, BridgesAMeetingThatNobodyPresentWasAt) {
+  call.join("di");
+  leave_in_turn(call, {"di"});
+  say(call, "ada", "before the gap");
+  leave_in_turn(call, {"ada"});
+  say(call, "bo", "unheard");
+  leave_in_turn(call, {"bo"});
+  call.join("cy");
+  say(call, "cy", "carried");
+  leave_in_turn(call, {"cy"});
+  meet_again({"ada", "cy"});
+  EXPECT_THAT(call.chats("ada"), Contains("carried"));
+  leave_in_turn(call, {"cy", "ada"});
+  call.restart("di");
+  say(call, "di", "hello", 15s);
+  EXPECT_THAT(call.chats("di"), ElementsAre("before the gap", "carried", "hello"));
+}
+
+TEST_P(Gathering, KeepsAllOfALongLogThatBeganAtALaterMeeting) {
+  leave_in_turn(call, {"bo", "ada"});
+  call.restart("ada");
+  call.join_all({"cy", "di"});
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
+  leave_in_turn(call, {"di", "ada"});
+  write_long_lines(call, "cy", kLinesBeyondMemory);
+  leave_in_turn(call, {"cy"});
+  suffer(call, GetParam());
+  call.restart("cy");
+  reopen_when_told(call, "cy");
+  leave_in_turn(call, {"cy"});
+  call.restart("di");
+  say(call, "di", "what did I miss?", 15s);
+  EXPECT_EQ(call.chats("di").size(), kLinesBeyondMemory + 1);
+}
+
+TEST_P(Gathering, BringsNoDeletedLineBack) {
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+  leave_in_turn(call, {"ada"});
+  say(call, "bo", "secret");
+  EXPECT_EQ(call.await(call.submit("bo", {.kind = RequestKind::kDeleteChat})), Answer::kAcked);
+  say(call, "bo", "carried");
+  leave_in_turn(call, {"bo"});
+  meet_again({"ada", "bo"});
+  EXPECT_THAT(call.chats("ada"), ElementsAre("carried"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, Gathering,
+                         testing::Values(Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored));
+
+class ReopeningUnasked : public Gathering {};
+
+TEST_P(ReopeningUnasked, ALatecomerPassesOnEarlierMeetingsWithoutShowingThem) {
+  leave_in_turn(call, {"bo"});
+  say(call, "ada", "first meeting");
+  leave_in_turn(call, {"ada"});
+  call.restart("ada");
+  write_long_lines(call, "ada", kLinesForASnapshot);
+  call.join("cy");
+  EXPECT_EQ(call.await(call.transfer_host("ada", "cy")), Answer::kAcked);
+  suffer(call, GetParam());
+  say(call, "ada", "we go on", 15s);
+  leave_in_turn(call, {"ada", "cy"});
+  call.restart("bo");
+  say(call, "bo", "what did I miss?");
+  EXPECT_EQ(call.chats("bo").size(), kLinesForASnapshot + 3);
+  EXPECT_THAT(call.diary("bo").all<Forgotten>(), IsEmpty());
+  EXPECT_THAT(call.chats("cy"), testing::Not(Contains("first meeting")));
+}
+
+TEST_P(ReopeningUnasked, GoesAheadThoughAGuestOrTheHostHasRestarted) {
+  call.join("cy");
+  for (const bool is_host : {false, true}) {
+    call.run_for(12s);
+    const std::string host = call.host();
+    const std::string restarted = is_host ? host : host == "bo" ? "cy" : "bo";
+    call.set_server_up(0, false);
+    call.run_for(3s);
+    call.kill(restarted);
+    call.restart(restarted);
+    call.run_for(3s);
+    suffer(call, GetParam());
+    say(call, restarted, "still here", 20s);
+  }
+}
+
+TEST_P(ReopeningUnasked, IsTriedAgainIfTheServerFailsHalfway) {
+  call.mark();
+  suffer(call, GetParam());
+  ASSERT_TRUE(call.run_until([&] { return call.count("ada", TraceKind::kStood) > 0; }));
+  call.set_server_up(0, false);
+  call.run_for(15s);
+  call.set_server_up(0, true);
+  say(call, "bo", "still here", 20s);
+}
+
+TEST_P(ReopeningUnasked, IsTriedAgainIfTheReopenerFailsHalfway) {
+  call.mark();
+  suffer(call, GetParam());
+  call.when("ada", TraceKind::kElected, [&] { call.kill("ada"); });
+  ASSERT_TRUE(call.run_until([&] { return !call.is_up("ada"); }));
+  call.restart("ada");
+  say(call, "bo", "still here", 20s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, ReopeningUnasked, testing::Values(Loss::kLogs, Loss::kRestored));
+
+// Weekly meetings of whoever comes, on poor links. The server loses the call up to twice.
+// Then the moderator and the last to leave both come, so that no index is used twice.
+class RandomWeeks : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomWeeks, LoseNoLineThatSomeonePresentHeld) {
+  Random random(GetParam());
+  Setting setting = with_a_lone_server();
+  setting.seed = GetParam();
+  Story call(setting);
+  call.join_all({"ada", "archiver"});
+  leave_in_turn(call, {"archiver", "ada"});
+  std::set<std::string> known{"ada"};
+  std::set<std::string> owed;
+  std::string last = "ada";
+  int losses = 0;
+  for (int week = 0; week < 6 && !HasFailure(); ++week) {
+    call.run_for(random.between(0s, 15s));
+    const bool is_lost = random.below(2) == 0 && losses < 2;
+    losses += is_lost ? 1 : 0;
+    if (is_lost) suffer(call, static_cast<Loss>(random.below(3)));
+    Names present;
+    for (const std::string name : {"ada", "bo", "cy", "di", "ed"}) {
+      const bool is_needed =
+          is_lost ? name == "ada" || name == last : name == "ed" && present.empty();
+      if (is_needed || random.below(3) == 0) present.push_back(name);
+    }
+    std::set<std::string> held;
+    for (const std::string& name : present) {
+      known.insert(name).second ? call.arrive(name) : call.restart(name);
+      // A guest's folder offers nothing from before a gap that the first loss may have left in it.
+      if (losses == 2 && name != "ada") continue;
+      for (const std::string& line : call.chats(name)) held.insert(line);
+    }
+    if (is_lost) {
+      std::erase_if(owed, [&](const std::string& line) { return !held.contains(line); });
+      call.impair(present, {.loss = {0.05}});
+      reopen_when_told(call, "ada");
+      call.heal();
+    }
+    for (const std::string& name : present) {
+      for (uint64_t lines = 1 + 100 * (random.below(4) / 3); lines > 0; --lines) {
+        const std::string line = name + std::to_string(1000 * week + lines) + std::string(800, '.');
+        say(call, name, line, 30s);
+        owed.insert(line);
+      }
+    }
+    std::swap(present[random.below(present.size())], present.back());
+    last = present.back();
+    leave_in_turn(call, present);
+  }
+  call.restart("archiver");
+  say(call, "archiver", "what did I miss?", 30s);
+  for (const std::string& line : call.chats("archiver")) owed.erase(line);
+  EXPECT_EQ(owed.size(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomWeeks, testing::Range<uint64_t>(1, 13));
+
+TEST(ReopeningThreeServers, AMeetingGoesOnOnceTheSurvivorIsRestored) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  say(call, "bo", "before");
+  for (const size_t server : {1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
+  call.set_server_up(0, false);
+  call.run_for(8s);
+  call.keeper_config().restore = true;
+  call.set_server_up(0, true);
+  call.run_for(3s);
+  call.set_server_up(1, true);
+  say(call, "bo", "after", 20s);
+}
+
+TEST(AnUnconfirmedLine, ComesUnderTheHistoryThatConfirmedIt) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    say(call, "ada", "confirmed");
+    call.run_for(3s);
+    call.kill("cy");
+    call.partition({"ada"});
+    call.chat("ada", "can you hear me?");
+    say(call, "bo", "carried");
+    for (const char* name : {"ada", "bo"}) call.kill(name);
+    call.heal();
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    call.restart("cy");
+    EXPECT_TRUE(call.settle());
+    for (const char* name : {"ada", "cy"}) {
+      std::map<std::string, uint64_t> history_of;
+      uint64_t history = 0;
+      for (const Event& event : call.diary(name).events) {
+        if (const auto* began = std::get_if<HistoryBegan>(&event)) history = began->id;
+        if (const auto* applied = std::get_if<Applied>(&event)) history_of[applied->text] = history;
+      }
+      EXPECT_EQ(history_of["confirmed"], 0) << name;
+      EXPECT_NE(history_of["can you hear me?"], 0) << name;
+    }
+  });
+}
+
+TEST(AServersNewKey, IsFollowedUnderACouncilOfMembers) {
+  Story call(with_a_lone_server(CouncilPolicy::kMembers));
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(3s);
+  suffer(call, Loss::kLogsAndKey);
+  call.run_for(6s);
+  say(call, "ada", "see you next week");
+  leave_in_turn(call, {"bo", "cy", "di", "ada"});
+  call.restart("ada");
+  call.run_for(10s);
+  EXPECT_EQ(call.await(call.submit("ada", {.kind = RequestKind::kReopen})), Answer::kAcked);
+  for (const char* name : {"bo", "cy", "di"}) {
+    call.restart(name);
+    say(call, name, "hello", 20s);
+  }
+}
+
+TEST(AServersNewKey, IsFollowedByAMemberWhoMissedADeletedLine) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  leave_in_turn(call, {"bo"});
+  say(call, "ada", "secret");
+  EXPECT_EQ(call.await(call.submit("ada", {.kind = RequestKind::kDeleteChat})), Answer::kAcked);
+  call.kill("ada");
+  suffer(call, Loss::kLogsAndKey);
+  call.restart("ada");
+  reopen_when_told(call, "ada");
+  call.restart("bo");
+  say(call, "bo", "hello", 20s);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
