@@ -8,7 +8,8 @@ MIRROR ?=
 
 operating-test: deb $(MACHINE)/disk.img
 	$(call need,test operating)
-	$(call pytest,build) --timeout 3600 tests/operating/follow_the_page.py $(ARGS)
+	$(call pytest,build) --timeout 3600 tests/operating/follow_the_page.py \
+	  tests/operating/try_the_samples.py $(ARGS)
 
 # What the page tells an operator to install is only downloaded, since the machines are offline.
 $(MACHINE)/disk.img: | deb

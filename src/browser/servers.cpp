@@ -48,7 +48,7 @@ std::optional<gateway::Message> Servers::on_message(Time now, size_t server, Byt
   const auto* welcome = message ? std::get_if<gateway::Welcome>(&*message) : nullptr;
   if (welcome != nullptr && welcome->version == gateway::kVersion) {
     if (listed_.empty()) meet_others(now, *welcome);
-    take_ice_servers(*welcome);
+    take_ice_servers(server, *welcome);
   }
   return message;
 }
@@ -75,7 +75,7 @@ void Servers::meet_others(Time now, const gateway::Welcome& welcome) {
   on_timer(now);
 }
 
-void Servers::take_ice_servers(const gateway::Welcome& welcome) {
+void Servers::take_ice_servers(size_t server, const gateway::Welcome& welcome) {
   using nlohmann::json;
   const auto text_of = [](const json& value) {
     return value.dump(-1, ' ', true, json::error_handler_t::replace);
@@ -84,9 +84,14 @@ void Servers::take_ice_servers(const gateway::Welcome& welcome) {
   for (const Listed& one : listed_) stun["urls"].push_back("stun:" + one.name);
   ice_servers_.stun = text_of(json::array({stun}));
   if (!welcome.turn) return;
-  json turn{{"username", welcome.turn->user}, {"credential", welcome.turn->password}};
-  for (const std::string_view url : welcome.turn->urls) turn["urls"].push_back(url);
-  ice_servers_.with_turn = text_of(json::array({stun, turn}));
+  const auto& [urls, user, password] = *welcome.turn;
+  const Turn offered{{urls.begin(), urls.end()}, std::string(user), std::string(password)};
+  std::erase_if(turns_, [&](const auto& known) { return known.second.urls == offered.urls; });
+  turns_[server] = offered;
+  json all = json::array({stun});
+  for (const auto& [from, turn] : turns_)
+    all.push_back({{"urls", turn.urls}, {"username", turn.user}, {"credential", turn.password}});
+  ice_servers_.with_turn = text_of(all);
   // TURN over UDP answers STUN too, and it takes two witnesses to show a symmetric NAT.
   constexpr std::string_view kScheme = "turn:";
   for (const std::string_view url : welcome.turn->urls) {

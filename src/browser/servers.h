@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "browser/carrier/connections.h"
 #include "browser/gateway_client.h"
 #include "session/invite.h"
@@ -42,13 +44,18 @@ class Servers {
   Time deadline() const;
 
  private:
+  struct Turn {
+    std::vector<std::string> urls;
+    std::string user;
+    std::string password;
+  };
   struct Listed {
     std::string name;  // HOST:PORT
     size_t server = 0;
   };
 
   void meet_others(Time now, const gateway::Welcome& welcome);
-  void take_ice_servers(const gateway::Welcome& welcome);
+  void take_ice_servers(size_t server, const gateway::Welcome& welcome);
 
   WebSocket& socket_;
   std::string host_name_;
@@ -57,6 +64,7 @@ class Servers {
   std::vector<GatewayClient> clients_;
   std::vector<Listed> listed_;  // in the operator's order
   bool wants_token_ = false;
+  std::map<size_t, Turn> turns_;  // by the server that offers it, and may die with it
   IceServers ice_servers_;
 };
 

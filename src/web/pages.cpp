@@ -28,6 +28,25 @@ constexpr size_t kMostQueuedBytes = size_t{128} * 1024;
 constexpr Duration kNativeSignalCost = 10ms;
 constexpr size_t kMostNativesKnown = 64;
 
+// Beast reads empty fragments without telling anyone, so the socket itself has a limit too. It is
+// twice that of messages, and a page that sends only those never meets it.
+class ReadLimit {
+ public:
+  size_t available_read_bytes() const { return boot_time() < limit_.ready_at() ? 0 : SIZE_MAX; }
+  void transfer_read_bytes(size_t bytes) {
+    limit_.take(boot_time(), kByteCost / 2 * static_cast<int64_t>(bytes), kBurst);
+  }
+  static size_t available_write_bytes() { return SIZE_MAX; }
+  static void transfer_write_bytes(size_t /*bytes*/) {}
+  static void on_timer() {}
+
+ private:
+  RateLimit limit_;
+};
+
+using Stream =
+    beast::basic_stream<boost::asio::ip::tcp, beast::tcp_stream::executor_type, ReadLimit>;
+
 }  // namespace
 
 // Lives for as long as a read or a write of its socket is under way.
@@ -35,7 +54,10 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(Pages& pages, beast::tcp_stream stream, const Address& source,
              std::array<Quota::Place, 2> places)
-      : pages_(pages), socket_(std::move(stream)), source_(source), places_(std::move(places)) {}
+      : pages_(pages),
+        socket_(stream.release_socket()),
+        source_(source),
+        places_(std::move(places)) {}
   ~Connection() { unlist(); }
 
   void accept(const Request& upgrade) {
@@ -43,6 +65,10 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
     socket_.set_option(websocket::stream_base::timeout{kHelloWithin, kSilenceLimit, true});
     socket_.read_message_max(gateway::kMaxMessageBytes);
     socket_.binary(true);
+    // Pings and pongs cannot be read more slowly, and no browser sends many.
+    socket_.control_callback([this](websocket::frame_type, beast::string_view) {
+      if (!control_frames_.take(boot_time(), kLeastMessageCost, kBurst)) cut();
+    });
     timer_.expires_after(kHelloWithin);
     timer_.async_wait([weak = weak_from_this()](error_code error) {
       if (const auto self = weak.lock(); self && !error && !is_known(self->page_)) self->cut();
@@ -183,13 +209,14 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   Pages& pages_;
-  websocket::stream<beast::tcp_stream, /*deflateSupported=*/false> socket_;
+  websocket::stream<Stream, /*deflateSupported=*/false> socket_;
   boost::asio::steady_timer timer_{socket_.get_executor()};
   boost::asio::steady_timer greeter_{socket_.get_executor()};
   Address source_;
   std::array<Quota::Place, 2> places_;
   Address page_;  // unknown until its Hello
   RateLimit allowance_;
+  RateLimit control_frames_;
   RateLimit native_signals_;
   std::vector<Address> natives_;  // the latest last
   beast::flat_buffer incoming_;

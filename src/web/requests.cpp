@@ -101,7 +101,8 @@ Response plain_response(status code, std::string_view text) {
 std::string security_policy(const std::vector<std::string>& urls) {
   std::string policy(kPolicy);
   for (const std::string& url : urls) {
-    policy.insert(policy.find("; style-src"), " ws" + url.substr(std::strlen("http")));
+    policy.insert(policy.find("; style-src"),
+                  " ws" + url.substr(std::strlen("http")) + " " + url + "/ws");
   }
   return policy;
 }
@@ -117,6 +118,8 @@ Response respond(const Request& request, const Site& site, std::string_view poli
   Response response =
       request.target() == "/healthz" ? health_response(trouble()) : response_to_get(request, site);
   response.set("Content-Security-Policy", policy);
+  // A page asks there whether a WebSocket is worth trying.
+  if (request.target() == "/ws") response.set(field::access_control_allow_origin, "*");
   if (is_head) response.body() = {};
   return response;
 }

@@ -6,6 +6,7 @@ import hashlib
 import json
 import socket
 import subprocess
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from http.client import HTTPConnection, HTTPResponse
@@ -240,6 +241,28 @@ def test_a_page_that_sends_too_fast_is_slowed_and_loses_nothing(server: Server) 
         assert asyncio.get_running_loop().time() - began > 0.9
         await asyncio.gather(ada.close(), bo.close())
 
+    run(story)
+
+
+def test_a_flood_of_pongs_ends_the_connection(server: Server) -> None:
+    async def story() -> None:
+        ada = await page(server, b"a")
+        ada.transport.write(b"\x8a\x80\0\0\0\0" * 50_000)
+        with pytest.raises(ConnectionClosed):
+            await ada.send(SIGNAL + address_of(b"a") + b"echo")
+            await ada.recv()
+    run(story)
+
+
+def test_empty_fragments_are_read_no_faster_than_messages(server: Server) -> None:
+    async def story() -> None:
+        ada = await page(server, b"a")
+        signal = SIGNAL + address_of(b"a") + b"echo"
+        began = time.monotonic()
+        ada.transport.write(b"\2\x80\0\0\0\0" + b"\0\x80\0\0\0\0" * 600_000
+                            + bytes([0x80, 0x80 + len(signal), 0, 0, 0, 0]) + signal)
+        assert await ada.recv() == signal
+        assert time.monotonic() - began > 3
     run(story)
 
 

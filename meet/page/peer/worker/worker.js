@@ -13,6 +13,8 @@ const storage = new Storage();
 const frames = new Frames(input);
 /** @type {WebSocket[]} */
 const sockets = [];
+/** @type {(AbortController | undefined)[]} For each server whose last WebSocket has not opened. */
+const attempts = [];
 /** @type {MessagePort | undefined} */
 let media;
 
@@ -23,17 +25,30 @@ const tell = (message) => postMessage(message);
  * @param {number} server
  * @param {string} url
  */
-function openSocket(server, url) {
-  const socket = new WebSocket(`${(url || location.origin).replace("http", "ws")}/ws`);
+async function openSocket(server, url) {
+  const address = `${url || location.origin}/ws`;
+  const hasFailed = Boolean(attempts[server]);
+  const { signal } = (attempts[server] = new AbortController());
+  // Firefox puts off a WebSocket for longer with each one that has failed, up to a minute.
+  if (hasFailed) {
+    const answer = await fetch(address, { method: "HEAD", cache: "no-store", signal }).catch(() => undefined);
+    if (signal.aborted) return;
+    if (!answer || answer.status >= 500) return void input("socket_closed", server);
+  }
+  const socket = new WebSocket(address.replace("http", "ws"));
   sockets[server] = socket;
   socket.binaryType = "arraybuffer";
-  socket.onopen = () => input("socket_open", server);
+  socket.onopen = () => {
+    attempts[server] = undefined;
+    input("socket_open", server);
+  };
   socket.onmessage = ({ data }) => input("socket_message", server, new Uint8Array(data));
   socket.onclose = () => input("socket_closed", server);
 }
 
 /** @param {number} server */
 function closeSocket(server) {
+  attempts[server]?.abort();
   const socket = sockets[server];
   socket.onopen = socket.onmessage = socket.onclose = null;
   socket.close();
