@@ -29,19 +29,6 @@ std::runtime_error unusable(const fs::path& folder, const std::exception& error)
   return std::runtime_error(printable(words));
 }
 
-size_t place_among(const std::vector<Address>& servers, const Address& bound) {
-  const std::vector<Address> own = is_wildcard(bound) ? local_addresses(bound) : std::vector{bound};
-  const auto is_own = [&](const Address& server) {
-    return std::ranges::find(own, server) != own.end() ||
-           (is_wildcard(bound) && is_loopback(server) && server.port == bound.port);
-  };
-  if (std::ranges::count_if(servers, is_own) != 1) {
-    throw std::runtime_error(
-        "cannot tell which of --servers this is, from its address. Say so with --position");
-  }
-  return std::ranges::find_if(servers, is_own) - servers.begin();
-}
-
 std::vector<std::string> tokens_in(const std::string& file) {
   constexpr size_t kShortest = 12;
   std::ifstream lines(file);
@@ -62,25 +49,13 @@ std::vector<std::string> tokens_in(const std::string& file) {
   return tokens;
 }
 
-keeper::ServiceOptions service_options(const KeeperOptions& given, const Address& bound) {
+keeper::ServiceOptions service_options(const KeeperOptions& given) {
   keeper::ServiceOptions options{.key_file = given.key_file};
   options.limits.new_calls_per_hour = given.new_calls_per_hour;
   options.limits.records = given.max_stored_calls;
   if (!given.token_file.empty()) options.limits.tokens = tokens_in(given.token_file);
   options.limits.chat_days = given.keep_chat_days;
   if (given.max_state_mb > 0) options.max_bytes = given.max_state_mb * 1'000'000;
-  if (given.servers.empty()) return options;
-  for (const HostPort& server : parse_host_ports(given.servers)) {
-    const std::vector<Address> addresses = resolve(server);
-    const auto reachable = std::ranges::find_if(
-        addresses, [&](const Address& address) { return is_v4(address) == is_v4(bound); });
-    const Address& address = reachable != addresses.end() ? *reachable : addresses.front();
-    if (std::ranges::count(options.servers, address) == 0) options.servers.push_back(address);
-  }
-  if (options.servers.size() != keeper::kMaxServers) {
-    throw std::runtime_error("--servers needs three different addresses, this server's among them");
-  }
-  options.server = given.position > 0 ? given.position - 1 : place_among(options.servers, bound);
   return options;
 }
 
@@ -129,10 +104,17 @@ KeeperProgram::KeeperProgram(EventLoop& loop, ServerThreads& threads, const Keep
                              bool is_passing)
     : loop_(loop),
       threads_(threads),
-      options_(service_options(options, threads.address())),
+      options_(service_options(options)),
       path_(options.state_dir.empty() ? default_folder(threads.address(), is_passing)
                                       : fs::path(options.state_dir)),
       is_passing_(is_passing && options.state_dir.empty()) {
+  if (!options.servers.empty()) {
+    const PartnerNames& names =
+        partners_.emplace(loop, options.servers, options.position, threads.address());
+    options_.servers = names.addresses();
+    options_.server = names.own_place();
+    for (const std::string& failure : names.failures()) tell(failure + ". The keeper keeps trying");
+  }
   open();
 }
 
@@ -140,6 +122,7 @@ void KeeperProgram::open() {
   try {
     if (!folder_) folder_.emplace(path_).set_inheritable(is_passing_);
     if (folder_) opened_ = &service_.emplace(loop_, threads_, *folder_, options_, tell);
+    if (service_ && partners_) partners_->keep_informed(*service_);
     if (waits_for_room_) tell("the keeper can write again");
   } catch (const keeper::Copied& error) {
     // Members who need only to be introduced can go on meanwhile.

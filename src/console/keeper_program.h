@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "console/partner_names.h"
 #include "console/records_socket.h"
 
 namespace lanternhall {
@@ -54,6 +55,7 @@ class KeeperProgram {
   std::filesystem::path path_;
   std::optional<keeper::Folder> folder_;
   std::optional<keeper::Service> service_;
+  std::optional<PartnerNames> partners_;
   std::optional<RecordsSocket> records_;
   std::atomic<keeper::Service*> opened_ = nullptr;
   bool is_passing_ = false;  // and the folder is the default one

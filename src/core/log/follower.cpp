@@ -32,6 +32,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   replica_.attendance.on_released(append.released);
   const bool needed = append.regard == Regard::kNeeded;
   if (needed || append.begun) replica_.attendance.on_regard(needed, replica_.post.round_trip(from));
+  if (!append.servers.empty()) replica_.keeper.set_unnamed_servers(append.servers);
   if (append.absences) replica_.host.keep_absences(*append.absences);
   if (append.regard == Regard::kNone || append.regard == Regard::kNoChat)
     takes_chat_ = append.regard == Regard::kNone;

@@ -65,8 +65,9 @@ class Service::Shard {
   }
 
   void publish() {
-    const Status status{server_.condition(), server_.counters(), storage_.read_failure(),
-                        loop_.now()};
+    Status status{server_.condition(), server_.counters(), storage_.read_failure(), loop_.now()};
+    for (size_t server = 0; server < kMaxServers; ++server)
+      status.heard[server] = server_.hears(server);
     const std::lock_guard lock(mutex_);
     if (status.condition != status_.condition ||
         status.counters.times_forgotten != status_.counters.times_forgotten)
@@ -105,11 +106,7 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
             });
           },
           folder.is_to_be_restored()),
-      patience_(loop, [this] {
-        tell_(
-            "the keeper is waiting to catch up with the other two servers. All three need the same "
-            "key file and the same --servers, and must reach each other by UDP");
-      }) {
+      patience_(loop, [this] { tell_of_wait(); }) {
   patience_.set(has_partners_ ? loop.now() + kTellOfWaitAfter : kNever);
   const ServerConfig common = config_for(options);
   try {
@@ -151,6 +148,20 @@ bool Service::await_shards(Duration within, const std::function<bool(size_t)>& i
     });
     if (all_are || cannot_write_ || boot_time() >= patience) return all_are;
   }
+}
+
+void Service::move_server(size_t server, const Address& address) {
+  threads_.for_each_shard(
+      [&](size_t shard) { shards_[shard]->server().move_server(server, address); });
+}
+
+void Service::tell_of_wait() {
+  tell_(
+      status().counters.of_other_versions > 0
+          ? "the keeper is waiting for a server that runs another release. Upgrade all three"
+          : "the keeper is waiting to catch up with the other two servers. All three need the same "
+            "key file and the same --servers, and must reach each other by UDP. If one is gone for "
+            "good, replace it");
 }
 
 void Service::retire() {
@@ -243,6 +254,7 @@ Service::Status Service::status() const {
     const auto [least, most] = std::minmax({total.condition, one.condition});
     total.condition = most > Condition::kServing ? most : least;
     total.counters.add(one.counters);
+    total.heard |= one.heard;
     if (total.read_failure.empty()) total.read_failure = one.read_failure;
     total.polled_at = std::min(total.polled_at, one.polled_at);
   }
@@ -319,7 +331,7 @@ void Service::review_stalls() {
 }
 
 void Service::review_condition() {
-  const auto [condition, counters, cause, polled_at] = status();
+  const auto [condition, counters, cause, polled_at, heard] = status();
   if (condition == Condition::kDamaged) {
     throw std::runtime_error(fmt::format("{} cannot be read: {}. {}", folder_.database().native(),
                                          cause.empty() ? "it is damaged" : cause, kCureForDamage));
@@ -337,6 +349,8 @@ void Service::review_condition() {
   }
   if (condition == Condition::kServing) patience_.set(kNever);
   const Condition before = std::exchange(condition_, condition);
+  if (before == Condition::kServing && condition != before)
+    patience_.set(loop_.now() + kTellOfWaitAfter);
   if (before == Condition::kStarting && condition != before) folder_.set_to_be_restored(false);
   if (has_partners_ && condition == Condition::kServing && condition != before)
     tell_("the keeper has caught up");

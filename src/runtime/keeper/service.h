@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "core/keeper/server/server.h"
 #include "runtime/keeper/folder.h"
 #include "runtime/keeper/sqlite_storage.h"
@@ -40,7 +42,8 @@ class Service {
     Condition condition = Condition::kStarting;
     Counters counters;
     std::string read_failure;
-    Time polled_at = kNever;  // of the shard that has waited longest
+    Time polled_at = kNever;         // of the shard that has waited longest
+    std::bitset<kMaxServers> heard;  // by any
   };
 
   // Throws std::runtime_error, naming the cause. So does the loop, once the disk is found damaged.
@@ -56,6 +59,9 @@ class Service {
   // gives false. With `removes`, it removes those that nobody is using. Throws if it is not
   // serving.
   void list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell);
+
+  // As in Server.
+  void move_server(size_t server, const Address& address);
 
   // Before a stop, while the threads still hand it datagrams. See Server::retire().
   void retire();
@@ -76,6 +82,7 @@ class Service {
   void try_disk();
   // Leaves those that a quorum has removed, and gives what became of the others.
   std::string_view finish_removal(std::array<std::vector<Listing>, kShards>& found);
+  void tell_of_wait();
   void review_stalls();
   void purge();
   void review_room();

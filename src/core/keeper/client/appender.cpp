@@ -141,7 +141,43 @@ bool Appender::is_backed() const {
   const auto backs = [](const Connection* server) {
     return !server->is_silent() && server->following.state != kUnseated;
   };
-  return static_cast<size_t>(std::ranges::count_if(quorum_.members(), backs)) >= quorum_.needed();
+  for (const Connection* a : quorum_.members()) {
+    for (const Connection* b : quorum_.members()) {
+      const std::optional<Report>& first = a->report();
+      const std::optional<Report>& second = b->report();
+      const bool may_agree = a != b && (!first || !second || first->runs.agree_with(second->runs));
+      if (backs(a) && backs(b) && (quorum_.needed() == 1 || may_agree)) return true;
+    }
+  }
+  return false;
+}
+
+// One server can show that a later reign has a certificate. Any other reason takes a quorum's word.
+bool Appender::is_unseated() const {
+  size_t opinions = 0;
+  for (const Connection* server : quorum_.members()) {
+    if (server->following.state != kUnseated) continue;
+    if (quorum_.view().certified > reign() || ++opinions == quorum_.needed()) return true;
+  }
+  return false;
+}
+
+bool Appender::has_laggard() const {
+  return std::ranges::any_of(quorum_.members(), [this](const Connection* server) {
+    return !server->is_silent() && !held_by(server->following);
+  });
+}
+
+bool Appender::others_suffice_without(const Connection& server) const {
+  const auto is_prompt = [&](const Connection* other) {
+    const Following& following = other->following;
+    return other != &server && following.state == kFollows && following.stored == last_index() &&
+           other->can_send() &&
+           !(other->awaits_answer() &&
+             (following.retry.tries > 1 || following.retry.due <= context_.now));
+  };
+  return stored_index_ == last_index() && static_cast<size_t>(std::ranges::count_if(
+                                              quorum_.members(), is_prompt)) >= quorum_.needed();
 }
 
 // A higher term at once would undo a rival's election, and the rival would then do the same.
@@ -176,7 +212,6 @@ void Appender::on_progress(Connection& from, const Report& report, const Progres
     server.stored = 0;
   }
   if (follows) server.confirmed_at = std::max(server.confirmed_at, from.sent_at(report.serial));
-  if (progress.state == kUnseated) unseated_ = true;
   if (server.reached.index > before.reached.index && before.state == kFollows) {
     server.retry = {};
     if (server.sent > server.reached.index) from.back_off(server.retry, false);
@@ -250,6 +285,10 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   const bool is_drained = follows && held < last_index() && following.sent == held;
   const bool is_fresh = (has_news || is_drained) && !server.is_silent();
   if (!is_fresh && due > context_.now) return alarm.no_later_than(due);
+  // When a server dies, every host would otherwise repeat itself at once, and crowd out the writes.
+  const Time at_leisure = server.last_sent() + kHeartbeat / 2;
+  if (!is_fresh && follows && at_leisure > context_.now && others_suffice_without(server))
+    return alarm.no_later_than(at_leisure);
 
   // What is unanswered goes again with what is new, if they fit together.
   uint64_t after = send_items(server, held);

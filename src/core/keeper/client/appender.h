@@ -27,7 +27,9 @@ class Appender {
   Time confirmed_at() const;
   bool is_backed() const;
   bool is_outbid() const;
-  bool is_unseated() const { return unseated_; }
+  bool is_unseated() const;
+  // A server lacks items that this host cannot give it.
+  bool has_laggard() const;
 
   void on_progress(Connection& from, const Report& report, const Progress& progress);
   void poll(Alarm& alarm);
@@ -45,6 +47,7 @@ class Appender {
   void push_snapshot_part();
   void wrap_keys(std::vector<Change>& changes) const;
   bool is_outvoted() const;
+  bool others_suffice_without(const Connection& server) const;
   void advance_stored();
   // The index after which a server is to be sent items. Nothing if it gets only heartbeats.
   std::optional<uint64_t> held_by(const Following& server) const;
@@ -65,7 +68,6 @@ class Appender {
   std::optional<Snapshot> snapshot_;
   uint32_t next_part_ = 0;
   bool is_mute_ = false;
-  bool unseated_ = false;
   Time outvoted_since_ = kNever;
   Time stuck_since_ = kNever;
 };

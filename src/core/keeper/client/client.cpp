@@ -30,6 +30,7 @@ class Client::Parts {
     const std::optional<Header> header = header_of(datagram);
     const auto server = std::ranges::find(quorum.all(), from, &Connection::address);
     if (!header || server == quorum.all().end() || context.now - kLinger >= needed_at_) return;
+    if (header->type == Type::kPartner) return relay(*server, datagram);
     std::optional<Reply> reply = server->on_datagram(*header, datagram);
     quorum.review(settles(), alarm);
     const Quorum::Members& members = quorum.members();
@@ -116,6 +117,15 @@ class Client::Parts {
     needed_at_ = std::min(needed_at_, context.now);
     if (context.now < needed_at_ + kLinger) return alarm.no_later_than(needed_at_ + kLinger);
     quorum.forget();
+  }
+
+  // For a server that lacks some of this call's log, and cannot reach one that has it.
+  void relay(const Connection& from, ByteView datagram) {
+    if (!appender || !appender->has_laggard()) return;
+    for (const Connection* server : quorum.members()) {
+      if (server != &from && !server->is_silent())
+        context.listener.send(server->address(), datagram);
+    }
   }
 
   bool settles() const { return office == Office::kStanding && opens(candidacy_.purpose); }

@@ -80,7 +80,8 @@ struct View {
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
-  bool may_take_back = false;  // whoever reopened the record had no right to
+  bool may_take_back = false;                 // whoever reopened the record had no right to
+  ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
 };
 
 enum class Office : uint8_t {

@@ -80,6 +80,13 @@ Standing Quorum::standing() const {
   return said.size() == 2 && said[0] == said[1] ? said[0] : Standing::kUnknown;
 }
 
+bool Quorum::is_full() const {
+  const auto says_so = [](const Connection* one) { return one->report() && one->report()->full; };
+  const auto has_room = [&](const Connection* one) { return !says_so(one) && !one->is_silent(); };
+  return std::ranges::any_of(members_, says_so) &&
+         static_cast<size_t>(std::ranges::count_if(members_, has_room)) < needed();
+}
+
 void Quorum::review_log() {
   const Report* newest = nullptr;
   view_.newest = view_.certified = {};
@@ -105,7 +112,7 @@ void Quorum::review_log() {
   if (view_.history != newest->tip.reign.history) view_.kept = 0;
   view_.history = newest->tip.reign.history;
   view_.end = newest->end;
-  view_.full = newest->full;
+  view_.full = is_full();
   view_.may_take_back = newest->may_take_back;
   // A server that has promised a later reign may have copied the log too late for it to count.
   const auto runs_of = [&](const Connection& member) {
@@ -137,7 +144,7 @@ void Quorum::add_unlisted_servers(Alarm& alarm) {
   if (members_.empty() || members_.size() >= view_.servers ||
       std::ranges::any_of(connections_, is_awaited))
     return;
-  const auto addresses = members_.front()->welcome().value_or(Welcome{}).addresses;
+  const auto& addresses = view_.addresses;
   for (size_t server = 0; server < addresses.size() && connections_.size() < kMostConnections;
        ++server) {
     const auto is_it = [&](const Connection& one) {
@@ -175,6 +182,8 @@ void Quorum::review(bool settles, Alarm& alarm) {
       *same = &connection;
     }
   }
+  if (!members_.empty())
+    view_.addresses = members_.front()->welcome().value_or(Welcome{}).addresses;
   add_unlisted_servers(alarm);
   view_.standing = standing();
   view_.any_ban = std::ranges::any_of(

@@ -49,6 +49,7 @@ class Quorum {
   void add_unlisted_servers(Alarm& alarm);
   size_t count_servers() const;
   Standing standing() const;
+  bool is_full() const;
   void review_log();
 
   ClientContext& context_;

@@ -25,11 +25,15 @@ Connections::Connections(ServerContext& context, Quotas& quotas)
       quotas_(quotas),
       exchange_secret_(context.suite.derive(context.config.entropy, "keeper exchange")),
       cookie_secret_(context.suite.derive(context.config.entropy, "keeper cookies")) {
-  const SigningKey key = signing_key_of(context.suite, context.config.secret);
-  welcome_ = {key.key, context.suite.exchange_key(exchange_secret_), context.runs.server,
-              static_cast<uint8_t>(context.servers())};
-  for (const Address& server : context.config.servers) welcome_.addresses.push_back(server);
-  welcome_.signature = context.suite.sign(key, welcome_.signed_part());
+  renew_welcome();
+}
+
+void Connections::renew_welcome() {
+  const SigningKey key = signing_key_of(context_.suite, context_.config.secret);
+  welcome_ = {key.key, context_.suite.exchange_key(exchange_secret_), context_.runs.server,
+              static_cast<uint8_t>(context_.servers())};
+  for (const Address& server : context_.addresses) welcome_.addresses.push_back(server);
+  welcome_.signature = context_.suite.sign(key, welcome_.signed_part());
 }
 
 uint64_t Connections::cookie_for(const Address& from, const PublicKey& exchange, Time at) const {

@@ -48,6 +48,8 @@ class Connections {
   // Holds the reply until that batch is synced.
   void send_after(BatchId batch, ConnectionId to, const Reply& reply);
   size_t held_replies() const { return held_.size(); }
+  // Once a server's address has changed.
+  void renew_welcome();
   void poll(Alarm& alarm);
 
  private:

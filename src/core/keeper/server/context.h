@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/keeper/server/commons.h"
 #include "core/keeper/server/notary.h"
 #include "core/keeper/server/records.h"
@@ -17,7 +19,7 @@ struct ServerContext {
   Run era() const { return journal.meta().era; }
   // Whatever was read from a damaged journal may be wrong.
   void send(const Address& to, ByteView datagram) {
-    if (!journal.is_damaged()) output.send(to, datagram);
+    if (!journal.is_damaged() && is_known(to)) output.send(to, datagram);
   }
 
   const ServerConfig config;
@@ -35,6 +37,8 @@ struct ServerContext {
   Records records{suite, journal, now, seed};
   const Notary notary{suite, config.secret};
   Runs runs{static_cast<uint8_t>(config.server)};
+  std::vector<Address> addresses = config.servers;  // as their names resolve now
+  std::function<void(const RecordId& record, ByteView datagram)> send_to_host;
   Counters counters;
 };
 

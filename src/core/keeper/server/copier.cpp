@@ -36,14 +36,18 @@ std::optional<RowId> Copier::first_owed() const {
 
 bool Copier::is_busy() const { return jobs_.size() >= kMostJobs; }
 
-void Copier::on(const Fetch& fetch) {
+void Copier::on(const Fetch& fetch, bool is_relayed) {
+  const auto answer = [&](PartnerMessage::Body body) {
+    if (is_relayed) return link_.send_through_host(fetch.record, std::move(body));
+    link_.send(std::move(body));
+  };
   const Record* record = context_.records.find(fetch.record, context_.now);
-  if (!record) return link_.send(Unfetched{fetch});
+  if (!record) return answer(Unfetched{fetch});
   const Chain chain = record->chain();
   const Node last = chain.ancestor(record->log().node, fetch.target.index);
   const bool has_target = last.tip.link == fetch.target;
   if (!has_target || !chain.holds(last, fetch.after)) {
-    return link_.send(Unfetched{fetch, has_target, record->tip()});
+    return answer(Unfetched{fetch, has_target, record->tip()});
   }
   std::vector<uint32_t> ages;
   auto pages = chain.pages(last, fetch.after.index, kPagesPerFetch, record->head().deleted, &ages);
@@ -55,7 +59,7 @@ void Copier::on(const Fetch& fetch) {
       previous = next_link(context_.suite, previous, item);
       if (!item.text.empty()) fetched.ages.push_back(*age++);
     }
-    link_.send(std::move(fetched));
+    answer(std::move(fetched));
   }
 }
 
@@ -100,7 +104,9 @@ void Copier::poll(Alarm& alarm) {
         continue;
       }
       if (context_.journal.unwritten_bytes() > kMostUnwrittenBytes) return;
-      link_.send(Fetch{id, job.target.link, job.after});
+      const Fetch fetch{id, job.target.link, job.after};
+      link_.send(fetch);
+      if (context_.now >= link_.silent_at()) link_.send_through_host(id, fetch);
       job.due = context_.now + kFetchAgainAfter;
     }
     alarm.no_later_than(job.due);

@@ -18,7 +18,7 @@ class Copier {
   bool is_copying(const RecordId& record) const { return jobs_.contains(record); }
   void clear() { jobs_.clear(); }
 
-  void on(const Fetch& fetch);
+  void on(const Fetch& fetch, bool is_relayed);
   void on(const Fetched& fetched);
   void on(const Unfetched& unfetched);
   void poll(Alarm& alarm);

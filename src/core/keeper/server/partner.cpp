@@ -6,7 +6,6 @@
 namespace lanternhall::keeper {
 namespace {
 
-constexpr Duration kSilentAfter = 2s;
 constexpr Duration kFollowEvery = 500ms;
 constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up
 // By then the host's own copy has usually arrived, and nothing need be fetched.
@@ -19,8 +18,6 @@ constexpr RowId kMostRowsAtOnce = 2048;
 
 Partner::Partner(ServerContext& context, size_t index, std::deque<Partner>& all)
     : context_(context), all_(all), link_(context, index), taken_(stored().copied) {}
-
-Time Partner::silent_at() const { return heard_at() + kSilentAfter; }
 
 bool Partner::refuses_this_disk() const {
   return run() != 0 && context_.journal.meta().began_alone && !posture().is_distrusted &&
@@ -76,6 +73,7 @@ void Partner::on_datagram(const Header& header, ByteView datagram) {
   if (Pledge::withdraws(link_.their_pledge())) release();
   if (message.your_run == context_.journal.run())
     pledge().on_answer(message.your_pledge, message.holds_your_pledge);
+  is_relayed_ = message.is_relayed;
   era_ = std::max(era_, message.era);
   if (message.era > context_.era()) {
     if (message.posture.began_alone && !context_.journal.meta().distrusted) return;

@@ -20,7 +20,7 @@ class Partner {
   Copier& copier() { return copier_; }
 
   Time heard_at() const { return link_.heard_at(); }
-  Time silent_at() const;
+  Time silent_at() const { return link_.silent_at(); }
   // Just after a start it is neither.
   bool is_silent() const { return context_.now >= silent_at(); }
   bool is_heard() const { return run() != 0 && !is_silent(); }
@@ -58,6 +58,7 @@ class Partner {
   void on(const Greeting& /*greeting*/) {}
   void on(const Follow& follow);
   void on(const Notices& notices);
+  void on(const Fetch& fetch) { copier_.on(fetch, is_relayed_); }
   void on(const auto& message) { copier_.on(message); }
   void take(const Notices::Notice& notice);
   void tell(const Cursor& asked, Run third = 0);
@@ -71,6 +72,7 @@ class Partner {
   PartnerLink link_;
   Copier copier_{context_, link_};
   Run era_ = 0;
+  bool is_relayed_ = false;  // the last message
   Pledge::Number told_pledge_ = 0;
 
   // Of the partner's journal.

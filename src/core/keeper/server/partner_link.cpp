@@ -3,6 +3,7 @@
 namespace lanternhall::keeper {
 namespace {
 
+constexpr Duration kSilentAfter = 2s;
 constexpr size_t kClearBytes = Header::kBytes + 1;
 
 }  // namespace
@@ -32,11 +33,13 @@ void PartnerLink::renew_challenge() {
   challenge_ = context_.suite.short_hash(context_.config.entropy, encode(challenge_));
 }
 
+Time PartnerLink::silent_at() const { return heard_at_ + kSilentAfter; }
+
 void PartnerLink::close() {
   renew_challenge();
   opener_.reset();
   their_salt_ = {};
-  their_run_ = their_pledge_ = newest_ = 0;
+  their_run_ = their_pledge_ = newest_ = received_ = 0;
 }
 
 std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView datagram) {
@@ -50,6 +53,7 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
   if (!message) return ++context_.counters.malformed, std::nullopt;
   const bool is_greeting = std::holds_alternative<Greeting>(message->body);
   if (!is_known) {
+    if (message->is_relayed) return std::nullopt;
     if (message->echo != challenge_) {
       if (!is_greeting) send(Greeting{}, message->challenge);
       return std::nullopt;
@@ -59,13 +63,15 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
     opener_ = fresh;
     their_run_ = message->run;
   }
-  if (opened->number >= newest_) {
+  if (opened->number >= newest_ && !message->is_relayed) {
     newest_ = opened->number;
     their_pledge_ = message->pledge;
     their_posture_ = message->posture;
   }
   their_challenge_ = message->challenge;
-  heard_at_ = context_.now;
+  if (!is_known || (!message->is_relayed && message->received > received_))
+    heard_at_ = context_.now;
+  received_ = std::max(received_, message->received);
   if (message->your_run != context_.journal.run() && !is_greeting) {
     send(Greeting{});
     message->body = Greeting{};
@@ -73,22 +79,25 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
   return message;
 }
 
-void PartnerLink::send(PartnerMessage::Body body, uint64_t echo) {
+void PartnerLink::send(PartnerMessage::Body body, uint64_t echo, const RecordId* through) {
   // Nobody may learn of a run, or lose what shows this disk to be old, before the disk has that.
   if (!context_.journal.meta_is_durable()) return;
   const PartnerMessage message{context_.journal.run(),
                                their_run_,
                                challenge_,
                                echo,
+                               newest_,
                                context_.era(),
                                posture,
                                pledge.number(),
                                their_pledge_,
                                context_.journal.meta().pledges[partner_],
+                               through != nullptr,
                                std::move(body)};
-  context_.send(
-      context_.config.servers[partner_],
-      sealer_.seal(encode(Header{Type::kPartner, salt_}, context_.runs.server), encode(message)));
+  const Bytes datagram =
+      sealer_.seal(encode(Header{Type::kPartner, salt_}, context_.runs.server), encode(message));
+  if (through) return context_.send_to_host(*through, datagram);
+  context_.send(context_.addresses[partner_], datagram);
 }
 
 }  // namespace lanternhall::keeper

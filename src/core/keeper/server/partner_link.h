@@ -16,6 +16,7 @@ class PartnerLink {
   static size_t sender_of(ByteView datagram);
 
   size_t partner() const { return partner_; }
+  // A partner that only talks counts as silent.
   Time heard_at() const { return heard_at_; }
   // It differs for each of the partner's runs.
   ConnectionId their_salt() const { return their_salt_; }
@@ -28,6 +29,11 @@ class PartnerLink {
   // server is given as a greeting.
   std::optional<PartnerMessage> open(const Header& header, ByteView datagram);
   void send(PartnerMessage::Body body) { send(std::move(body), their_challenge_); }
+  // The host may reach a partner that this server cannot.
+  void send_through_host(const RecordId& record, PartnerMessage::Body body) {
+    send(std::move(body), their_challenge_, &record);
+  }
+  Time silent_at() const;
 
   // What this server tells of itself.
   Posture posture;
@@ -35,7 +41,7 @@ class PartnerLink {
 
  private:
   Secret secret_for(size_t from, size_t to, ConnectionId salt) const;
-  void send(PartnerMessage::Body body, uint64_t echo);
+  void send(PartnerMessage::Body body, uint64_t echo, const RecordId* through = nullptr);
   void renew_challenge();
 
   ServerContext& context_;
@@ -50,6 +56,7 @@ class PartnerLink {
   std::optional<Opener> opener_;
   uint64_t challenge_ = 0;
   uint64_t their_challenge_ = 0;
+  uint64_t received_ = 0;  // by the partner
   Time heard_at_;
 };
 

@@ -103,17 +103,20 @@ struct PartnerMessage {
   // A run is believed only once it has echoed a challenge that is newer than the run before it.
   uint64_t challenge = 0;
   uint64_t echo = 0;
+  uint64_t received = 0;  // the number of the other's newest datagram
   Run era = 0;
   Posture posture;
   Pledge::Number pledge = 0;
   Pledge::Number your_pledge = 0;
   bool holds_your_pledge = false;
+  bool is_relayed = false;  // by a call's host
   Body body;
 
   static void fields(auto& self, auto& codec) {
     codec(self.run, self.your_run);
     codec.fixed(self.challenge, self.echo);
-    codec(self.era, self.posture, self.pledge, self.your_pledge, self.holds_your_pledge, self.body);
+    codec(self.received, self.era, self.posture, self.pledge, self.your_pledge, self.body);
+    codec.flags(self.holds_your_pledge, self.is_relayed);
   }
 };
 

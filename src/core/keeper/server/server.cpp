@@ -34,6 +34,7 @@ class Server::Parts {
   Parts(const ServerConfig& config, Storage& storage, Output& output, Time now)
       : context(config, storage, output, now), misplaced_(is_misplaced(journal.meta(), context)) {
     if (misplaced_) return;
+    context.send_to_host = std::bind_front(&Parts::send_to_host, this);
     const bool is_empty = journal.meta().servers == 0;
     const Duration date = std::max(config.wall_clock, {});
     journal.chat_days = config.limits.chat_days;
@@ -85,6 +86,10 @@ class Server::Parts {
       return void(++context.counters.malformed);
     learn_from_other_shards();
     if (header->type == Type::kPartner) return on_partner_datagram(*header, datagram);
+    if (in_own_version(header->type) == Type::kPartner) {
+      ++context.counters.of_other_versions;
+      return void(++context.counters.malformed);
+    }
     // What is said while the first batch is written is held back until then.
     if (condition() > Condition::kServing || !trust.may_answer()) return;
     if (auto heard = connections.on_datagram(from, source, *header, datagram)) {
@@ -121,6 +126,12 @@ class Server::Parts {
     };
     return now - context.started >= kHostsReturnWithin &&
            std::ranges::all_of(partners_, is_followed);
+  }
+
+  bool hears(size_t index) const {
+    return std::ranges::any_of(partners_, [&](const Partner& partner) {
+      return partner.index() == index && partner.is_heard();
+    });
   }
 
   ServerContext context;
@@ -177,6 +188,14 @@ class Server::Parts {
       return trust.review(alarm);
     }
     ++context.counters.malformed;
+  }
+
+  void send_to_host(const RecordId& id, ByteView datagram) {
+    const Record* record = context.records.find(id, context.now);
+    for (const Visitor* visitor : connections.of(id)) {
+      if (record && visitor->holder == record->promises().host.holder)
+        return context.send(visitor->address, datagram);
+    }
   }
 
   Record* record_of(Visitor& visitor) {
@@ -258,6 +277,12 @@ class Server::Parts {
     } else if (bytes > 0) {
       ++context.counters.shed;
       ++context.counters.shed_writes;
+    }
+    // No partner tells it what it lacks, and the host keeps only the latest items.
+    if (std::ranges::all_of(partners_, &Partner::is_silent) &&
+        append.previous.index > std::max(record->tip().link.index, host.base.link.index)) {
+      for (Partner& partner : partners_)
+        partner.copier().want(record->id(), {reign, append.previous}, std::nullopt);
     }
     if (const std::optional<Link> reached = record->reached()) return {reign, kFollows, *reached};
     for (Partner& partner : partners_) partner.copier().want(record->id(), host.base, std::nullopt);
@@ -349,6 +374,13 @@ bool Server::has_synced(uint64_t batch) const { return parts_->journal.durable_b
 
 bool Server::knows_what_is_idle(Time now) const { return parts_->knows_what_is_idle(now); }
 
+void Server::move_server(size_t server, const Address& address) {
+  parts_->context.addresses.at(server) = address;
+  parts_->connections.renew_welcome();
+}
+
+bool Server::hears(size_t partner) const { return parts_->hears(partner); }
+
 void Server::retire(Time now) {
   parts_->set_time(now);
   parts_->trust.retire();
@@ -369,6 +401,7 @@ void Counters::add(const Counters& other) {
         &Counters::connections,   &Counters::journal_bytes}) {
     this->*counter += other.*counter;
   }
+  of_other_versions += other.of_other_versions;
   times_forgotten = std::max(times_forgotten, other.times_forgotten);
 }
 

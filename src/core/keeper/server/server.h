@@ -52,6 +52,7 @@ struct ServerConfig {
 struct Counters {
   uint64_t datagrams = 0;
   uint64_t malformed = 0;
+  uint64_t of_other_versions = 0;  // of those, the ones from a server of another release
   uint64_t handshakes = 0;
   uint64_t votes = 0;
   uint64_t objections = 0;
@@ -122,6 +123,10 @@ class Server {
 
   // While the disk is nearly full it takes no new calls, and little from the largest old ones.
   void set_short_of_room(bool is_short);
+
+  // That server's name has come to stand for another address.
+  void move_server(size_t server, const Address& address);
+  bool hears(size_t partner) const;
 
   // The next record by its id.
   std::optional<Listing> listing_after(Time now, const RecordId& record);

@@ -30,6 +30,9 @@ enum class Type : uint8_t {
 };
 
 constexpr uint8_t version_of(Type type) { return static_cast<uint8_t>(type) >> 4; }
+constexpr Type in_own_version(Type type) {
+  return static_cast<Type>(kProtocolVersion << 4 | (static_cast<uint8_t>(type) & 0xf));
+}
 
 enum class ConnectionId : uint64_t {};
 // Its lowest bits name a shard, so that a server can sort datagrams without opening them.

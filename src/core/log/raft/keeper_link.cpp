@@ -14,6 +14,12 @@ std::optional<PublicKey> KeeperLink::own_keeper() const {
   return key == kAnyKeeper ? std::nullopt : std::optional(key);
 }
 
+std::vector<Address> KeeperLink::servers() const {
+  std::vector<Address> all = context_.config.rendezvous;
+  all.insert(all.end(), unnamed_.begin(), unnamed_.end());
+  return all;
+}
+
 keeper::Client& KeeperLink::open() {
   if (client_) return *client_;
   const PeerConfig& config = context_.config;
@@ -22,7 +28,7 @@ keeper::Client& KeeperLink::open() {
            .identity = suite.signing_key(config.identity),
            .boot = transport_.self().boot,
            .entropy = suite.derive(config.entropy, "keeper " + std::to_string(++opened_)),
-           .servers = config.rendezvous,
+           .servers = servers(),
            .record = record_of(config),
            .secret = config.call_secret,
            .code = config.invite_code,
@@ -59,7 +65,12 @@ void KeeperLink::poll(Alarm& alarm) {
   if (told_.secret != config.call_secret || told_.code != config.invite_code)
     client_->set_invite(told_.secret = config.call_secret, told_.code = config.invite_code);
   if (told_.keeper != own_keeper()) client_->set_keeper(told_.keeper = own_keeper());
-  if (told_.servers != config.rendezvous) client_->set_servers(told_.servers = config.rendezvous);
+  const keeper::View& view = client_->view();
+  const auto named =
+      std::span(config.rendezvous).first(config.rendezvous.size() - config.spare_rendezvous);
+  if (std::ssize(view.addresses) > std::ranges::count_if(named, is_known))
+    unnamed_ = view.addresses;
+  if (told_.servers != servers()) client_->set_servers(told_.servers = servers());
   client_->poll(context_.now);
   alarm.no_later_than(client_->deadline());
 }

@@ -7,6 +7,7 @@
 
 #include "core/keeper/client/client.h"
 #include "core/link/transport.h"
+#include "core/log/raft/messages.h"
 #include "core/log/store/log_store.h"
 
 namespace lanternhall::control {
@@ -63,11 +64,16 @@ class KeeperLink final : private keeper::Client::Listener {
   // What came before that, each up to a gap. All of it is committed.
   std::deque<Reading>& before_gaps() { return before_gaps_; }
 
+  // Each member must know them before the one that the invite names dies, so the host tells them.
+  const UnnamedServers& unnamed_servers() const { return unnamed_; }
+  void set_unnamed_servers(const UnnamedServers& servers) { unnamed_ = servers; }
+
   // Whether this peer, as the host, objects to a candidate that so many members support.
   std::function<bool(const Seat& candidate, uint32_t supporters)> objects;
 
  private:
   std::optional<PublicKey> own_keeper() const;
+  std::vector<Address> servers() const;
   void send(const Address& to, ByteView datagram) override;
   void on_snapshot(const keeper::Snapshot& snapshot) override;
   void on_entry(Position position, Term term, ByteView body) override;
@@ -77,6 +83,7 @@ class KeeperLink final : private keeper::Client::Listener {
   Transport& transport_;
   const LogStore& store_;
   RetiredSecrets retired_secrets_;
+  UnnamedServers unnamed_;
   std::unique_ptr<keeper::Client> client_;
   keeper::ClientConfig told_;  // to the client, of what may change
   uint64_t opened_ = 0;

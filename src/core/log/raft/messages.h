@@ -50,6 +50,9 @@ enum class Regard : uint8_t {
   kNoChat,   // the keeper has room only for joins and orders
 };
 
+// The keeper's servers, if it has grown since the invite was made.
+using UnnamedServers = ShortList<Address, 3>;
+
 // Leader to member: heartbeat, and for a voter entries.
 struct Append {
   static constexpr MessageType kType = MessageType::kAppend;
@@ -71,12 +74,13 @@ struct Append {
   uint64_t released = 0;    // the receiver's rest, in which the council no longer counts on it
   Duration minority_for{};  // see KnownHost::minority_since(); 0 if the leader is in none
   TermTag earlier_tag{};    // of `previous`, if that is of an earlier term
+  UnnamedServers servers;   // where there is room
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.close, self.majority_age, self.host_root, self.begun,
           self.take_over, self.commit, self.incarnation, self.notice, self.succession,
-          self.previous, self.entries, self.regard, self.absences, self.released,
-          self.minority_for);
+          self.previous, self.entries, self.regard, self.absences, self.released, self.minority_for,
+          self.servers);
     if (self.previous.term != self.term) codec(self.earlier_tag);
   }
 };

@@ -415,6 +415,7 @@ Position Replication::send_entries(const Progress& member, Position after, Posit
   append.entries = entries.written();
   const bool is_short = entries.size() < kShortEntries;
   if (member.close && is_short) append.absences = absences();
+  if (is_short) append.servers = replica_.keeper.unnamed_servers();
   const MemberId id = member.run.member;
   replica_.post.send(id, append, member.urgent && is_short ? replica_.post.copies_for(id) : 1);
   return position;

@@ -1,0 +1,171 @@
+#include "core/base/rate_limit.h"
+#include "core/keeper/wire/channel.h"
+#include "keeper/three_servers.h"
+
+// One of three servers that fails in any way does no more harm than a dead one.
+namespace lanternhall::keeper::testing {
+namespace {
+
+enum class Ailment : uint8_t {
+  kDead,
+  kFailingDisk,
+  kShortOfRoom,
+  kCutFromPartners,
+  kCutFromNext,
+  kCutFromPrevious,
+  kCutFromMembers,
+  kDeaf,
+  kDumb,
+  kCount
+};
+
+class SickServer : public ThreeServers,
+                   public ::testing::WithParamInterface<std::tuple<int, size_t>> {
+ protected:
+  void SetUp() override {
+    ThreeServers::SetUp();
+    // A server that is short of room takes no chat of so large a call.
+    for (int line = 0; line < 1200; ++line) ada.append(std::string(900, '.'));
+    ASSERT_TRUE(ada.say("large"));
+    if (ailment == Ailment::kDead) bed.server(sick).stop();
+    if (ailment == Ailment::kFailingDisk) bed.server(sick).set_disk_failing(true);
+    if (ailment == Ailment::kShortOfRoom) bed.server(sick).server()->set_short_of_room(true);
+    bed.tap = [this](const Address& from, const Address& to, Bytes& /*datagram*/) {
+      if (to == Bed::address_of(sick)) return ailment != Ailment::kDeaf && reaches(from);
+      return from != Bed::address_of(sick) || (ailment != Ailment::kDumb && reaches(to));
+    };
+    ASSERT_TRUE(ada.say("one"));
+    bed.run_for(3s);
+  }
+
+  bool reaches(const Address& other) const {
+    const bool is_next = other == Bed::address_of(next);
+    if (!is_next && other != Bed::address_of(previous)) return ailment != Ailment::kCutFromMembers;
+    return ailment != Ailment::kCutFromPartners &&
+           ailment != (is_next ? Ailment::kCutFromNext : Ailment::kCutFromPrevious);
+  }
+
+  const Ailment ailment = static_cast<Ailment>(std::get<0>(GetParam()));
+  const size_t sick = std::get<1>(GetParam());
+  const size_t next = (sick + 1) % 3;
+  const size_t previous = (sick + 2) % 3;
+};
+
+INSTANTIATE_TEST_SUITE_P(EachAilmentAndPlace, SickServer,
+                         ::testing::Combine(::testing::Range(0, static_cast<int>(Ailment::kCount)),
+                                            ::testing::Range(size_t{0}, kMaxServers)));
+
+TEST_P(SickServer, NeitherSlowsNorRefusesChat) {
+  for (int line = 0; line < 20; ++line) {
+    const Time began = bed.now;
+    ASSERT_TRUE(ada.say("more"));
+    EXPECT_LE(bed.now - began, 60ms);
+    ASSERT_FALSE(bed.run_until([&] { return ada.client.view().full; }, 500ms));
+  }
+}
+
+TEST_P(SickServer, LetsAnotherRestart) {
+  bed.restart(next);
+  const Time began = bed.now;
+  ASSERT_TRUE(comes_to_serve(next));
+  EXPECT_TRUE(ada.say("two"));
+  EXPECT_LE(bed.now - began, 3500ms);
+}
+
+// It alone has the host's last line, and its vote is among the first two.
+TEST_P(SickServer, LetsAnotherMemberHost) {
+  Member& bo = bed.add(2);
+  bo.log = ada.log;
+  bo.commit = bo.last();
+  cut(ada, next);
+  cut(ada, previous);
+  ada.append("last words");
+  bed.run_for(100ms);
+  ada.is_up = false;
+  ASSERT_TRUE(bo.look());
+  const Time began = bed.now;
+  cut(bo, previous);
+  bo.stand(Purpose::kElect);
+  bed.run_for(100ms);
+  bed.heal();
+  ASSERT_TRUE(bed.run_until([&] { return bo.client.office() == Office::kElected; }));
+  bo.lead();
+  EXPECT_TRUE(bo.say("two"));
+  EXPECT_LE(bed.now - began, 1s);
+}
+
+TEST_F(ThreeServers, AFullOneBesideADeadOneRefusesChat) {
+  for (int line = 0; line < 1200; ++line) ada.append(std::string(900, '.'));
+  ASSERT_TRUE(ada.say("large"));
+  bed.server(0).stop();
+  bed.server(2).server()->set_short_of_room(true);
+  EXPECT_TRUE(bed.run_until([&] { return ada.client.view().full; }));
+}
+
+TEST_F(ThreeServers, OneThatHasForgottenDoesNotUnseatTheHostByItself) {
+  bed.server(1).stop();
+  bed.server(2).stop();
+  bed.server(0).config().restore = true;
+  bed.restart(0);
+  bed.run_for(10s);
+  EXPECT_EQ(ada.client.office(), Office::kHosting);
+  bed.restart(1, kLongAgo);
+  EXPECT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+}
+
+class TwoServersApart : public ThreeServers {
+ protected:
+  void SetUp() override {
+    ThreeServers::SetUp();
+    cut(ada, 2);
+    cut_off(2);
+    for (int line = 0; line < 100; ++line) ada.append(std::string(400, '.'));
+    ASSERT_TRUE(ada.say("the third lacks these"));
+    bed.server(0).stop();
+    bed.set_cut(ada.address, Bed::address_of(2), false);
+  }
+};
+
+TEST_F(TwoServersApart, CopyThroughTheHost) { EXPECT_TRUE(ada.say("more")); }
+
+TEST_F(TwoServersApart, CopyThroughANewHost) {
+  ada.is_up = false;
+  bed.run_for(3s);
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.host());
+  EXPECT_EQ(bo.texts(), ada.texts());
+  EXPECT_TRUE(bo.say("more"));
+}
+
+// The hosts share a link that has twice the room that their heartbeats take.
+TEST_F(ThreeServers, ADeathDoesNotMakeHostsCrowdOutTheirOwnWrites) {
+  std::vector<Member*> hosts;
+  for (uint8_t call = 1; call <= 100; ++call) {
+    hosts.push_back(&bed.add(bed.config_of(1, call)));
+    ASSERT_TRUE(hosts.back()->create());
+  }
+  RateLimit link;
+  int sent = 0;
+  bed.tap = [&](const Address& /*from*/, const Address& /*to*/, ByteView datagram) {
+    const Type type = header_of(datagram).value_or(Header{}).type;
+    if (type != Type::kRequest && type != Type::kHello && type != Type::kEnter) return true;
+    ++sent;
+    return link.take(bed.now, 1666us, 50ms);
+  };
+  bed.run_for(15s);
+  bed.server(0).stop();
+  sent = 0;
+  Duration longest{};
+  const Time died = bed.now;
+  for (size_t turn = 0; bed.now < died + 12s; ++turn) {
+    const Time began = bed.now;
+    ASSERT_TRUE(hosts[turn % hosts.size()]->say("more"));
+    longest = std::max(longest, bed.now - began);
+    bed.run_for(50ms);
+  }
+  std::printf("LONGEST %ld sent %d\n", longest / 1ms, sent / 12);
+  EXPECT_LT(longest, 250ms);
+}
+
+}  // namespace
+}  // namespace lanternhall::keeper::testing
