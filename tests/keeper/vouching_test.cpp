@@ -105,6 +105,15 @@ TEST_F(Vouching, LeavesNoPledgeBehindOnceAServerServesAgain) {
   }
 }
 
+TEST_F(Vouching, TakesNoRestartedServerForASilentOne) {
+  bed.run_for(1min);
+  bed.restart(1);
+  bed.restart(2);
+  bed.run_for(10s);
+  bed.server(2).stop();
+  EXPECT_TRUE(ada.say("one"));
+}
+
 TEST_F(Vouching, PassesOnWhatTheServerBeyondABadLinkHas) {
   store_without_the_third();
   bed.restart(1, backup);

@@ -69,10 +69,11 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
     their_posture_ = message->posture;
   }
   their_challenge_ = message->challenge;
-  if (!is_known || (!message->is_relayed && message->received > received_))
-    heard_at_ = context_.now;
-  received_ = std::max(received_, message->received);
-  if (message->your_run != context_.journal.run() && !is_greeting) {
+  const bool is_for_this_run = message->your_run == context_.journal.run();
+  const bool hears = is_for_this_run && !message->is_relayed && message->received > received_;
+  if (hears) received_ = message->received;
+  if (hears || !is_known) heard_at_ = context_.now;
+  if (!is_for_this_run && !is_greeting) {
     send(Greeting{});
     message->body = Greeting{};
   }
