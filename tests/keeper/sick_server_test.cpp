@@ -145,16 +145,13 @@ TEST_F(ThreeServers, ADeathDoesNotMakeHostsCrowdOutTheirOwnWrites) {
     ASSERT_TRUE(hosts.back()->create());
   }
   RateLimit link;
-  int sent = 0;
   bed.tap = [&](const Address& /*from*/, const Address& /*to*/, ByteView datagram) {
     const Type type = header_of(datagram).value_or(Header{}).type;
     if (type != Type::kRequest && type != Type::kHello && type != Type::kEnter) return true;
-    ++sent;
     return link.take(bed.now, 1666us, 50ms);
   };
   bed.run_for(15s);
   bed.server(0).stop();
-  sent = 0;
   Duration longest{};
   const Time died = bed.now;
   for (size_t turn = 0; bed.now < died + 12s; ++turn) {
@@ -163,7 +160,6 @@ TEST_F(ThreeServers, ADeathDoesNotMakeHostsCrowdOutTheirOwnWrites) {
     longest = std::max(longest, bed.now - began);
     bed.run_for(50ms);
   }
-  std::printf("LONGEST %ld sent %d\n", longest / 1ms, sent / 12);
   EXPECT_LT(longest, 250ms);
 }
 
