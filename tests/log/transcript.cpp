@@ -41,6 +41,7 @@ struct Printer {
   void put(const Rejoin& rejoin) { Rejoin::fields(rejoin, *this); }
   void put(const Tenants& /*runs*/) {}
   void require(bool /*holds*/) {}
+  void put(const control::UnnamedServers& servers) { out << servers.size() << " servers"; }
   void put(auto value) { out << static_cast<uint64_t>(value); }
 
   std::ostringstream out;
