@@ -27,6 +27,7 @@ class Three:
     def start(self, name: str, listen: str = "0.0.0.0") -> subprocess.Popen[bytes]:
         command = [PROGRAM, "rendezvous", "--threads", 2, "--listen", f"{listen}:{PORTS[name]}",
                    "--state-dir", self.folder / name, "--key-file", self.folder / "key",
+                   "--position", list(PORTS).index(name) + 1,
                    "--servers", ",".join(f"{host}:{port}" for host, port in PORTS.items())]
         with (self.folder / f"{name}.log").open("wb") as log:
             process = self.internet.spawn(command, stdout=subprocess.PIPE, stderr=log)
