@@ -8,7 +8,7 @@ constexpr uint8_t kFormat = 2;
 constexpr size_t kLeastBytesToRewrite = 64 << 10;
 
 // An entry is the format, then any of these parts, each as its tag and its fields.
-enum class Tag : uint8_t { kIdentity, kProfile, kWrite, kStart };
+enum class Tag : uint8_t { kIdentity, kProfile, kWrite, kStart, kFork };
 
 class Entry {
  public:
@@ -46,6 +46,10 @@ class Entry {
       tag(Tag::kStart);
       number(start.covers);
       blob(start.bytes);
+    }
+    for (const Bytes& fork : member.forks) {
+      tag(Tag::kFork);
+      blob(fork);
     }
   }
 
@@ -102,6 +106,9 @@ bool read_part(Reader& in, KeptMember& member) {
     }
     case Tag::kWrite:
       return member.apply(read_write(in));
+    case Tag::kFork:
+      member.forks.push_back(read_blob(in));
+      return in.ok();
     case Tag::kStart:
       member.starts.push_back({.covers = in.varint(), .bytes = read_blob(in)});
       return in.ok();
@@ -118,6 +125,12 @@ bool KeptMember::apply(DiskWrite write) {
   std::erase_if(starts, [&](const StoredSnapshot& start) { return start.covers > write.keep; });
   if (write.snapshot && write.skip > 0) starts.push_back(*write.snapshot);
   return state.apply(std::move(write));
+}
+
+void KeptMember::set_log_aside() {
+  Entry entry;
+  entry.add(KeptMember{identity, profile, std::exchange(state, {}), std::exchange(starts, {})});
+  forks.push_back(entry.bytes());
 }
 
 Result<KeptMember> read_entries(std::span<const Bytes> entries) {

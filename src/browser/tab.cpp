@@ -186,6 +186,7 @@ void Tab::run(Time now) {
 }
 
 void Tab::start(Time now, KeptMember kept) {
+  if (kept.profile.forked) kept.set_log_aside();
   // The member itself goes through the log from its snapshot on.
   Recollection past(kept, name_, room::Room::kEarlierMeetings, kept.state.snapshot.covers);
   Result<Membership> membership = membership_of({.invite = invite_,
@@ -202,9 +203,9 @@ void Tab::start(Time now, KeptMember kept) {
   membership->config.is_tab = true;
   // Tabs vanish, and so does their storage, so they hold no seats.
   membership->config.council = CouncilPolicy::kServers;
-  store_.emplace(
-      browser_.database, static_cast<PageStore::Listener&>(*this),
-      KeptMember{kept.identity, membership->profile, membership->stored, std::move(kept.starts)});
+  store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
+                 KeptMember{kept.identity, membership->profile, membership->stored,
+                            std::move(kept.starts), std::move(kept.forks)});
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
                   [this](const Event& event) { report(event); });
   if (!session().failure().empty()) return fail(session().failure());

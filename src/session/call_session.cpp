@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/boundary/fork.h"
 #include "core/crypto/members_code.h"
 #include "session/text.h"
 
@@ -309,6 +310,8 @@ void CallSession::end(const Event& last) {
   StoredProfile profile = saver_.profile();
   const auto* change = std::get_if<StateChanged>(&last);
   profile.kicked = change != nullptr && change->state == PeerState::kKicked;
+  const auto* refusal = std::get_if<JoinRefused>(&last);
+  profile.forked = refusal != nullptr && refusal->why == kCallHasForked;
   // Members who are away know only their own invites' servers, so one that answers is kept.
   const auto is_former = [this](const HostPort& server) {
     return std::ranges::count(given_rendezvous_, server) == 0 && platform_.is_gone(server);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "core/crypto/cipher_suite.h"
 #include "session/text.h"
 
@@ -50,6 +52,11 @@ Result<Membership> membership_of(Applicant applicant) {
     profile = {.member = member, .switches = profile.switches};
     applicant.stored = {};
   }
+  const bool has_forked = std::exchange(profile.forked, false);
+  if (has_forked) {
+    applicant.stored = {};
+    profile.switched_on_after = profile.microphone_muted_at = 0;  // as indexes are used again
+  }
   const Invite invite = profile.brought_up_to_date(applicant.invite);
   if (!was_let_in) {
     profile.name = *name;
@@ -68,8 +75,14 @@ Result<Membership> membership_of(Applicant applicant) {
                     .region = *region,
                     .wall_clock = applicant.wall_clock,
                     .folders_code = profile.invite.code};
-  return Membership{!returning, std::move(profile), std::move(applicant.stored),
-                    invite,     std::move(config),  invite.rendezvous};
+  return Membership{!returning || has_forked,
+                    std::move(profile),
+                    std::move(applicant.stored),
+                    invite,
+                    std::move(config),
+                    invite.rendezvous,
+                    {},
+                    has_forked};
 }
 
 }  // namespace lanternhall

@@ -33,6 +33,7 @@ struct Membership {
   // The servers that the user named. The invite may also name those that were stored.
   std::vector<HostPort> given_rendezvous;
   std::vector<std::string> warnings;  // for the session to pass on
+  bool has_forked = false;  // so it starts over, and the platform first sets the stored log aside
 };
 
 Result<Membership> membership_of(Applicant applicant);

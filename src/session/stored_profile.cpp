@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxBytesWithoutSecrets = 8192;
 // Earlier releases noted other endings of a run with lower numbers.
 constexpr uint64_t kKicked = 3;
+constexpr uint64_t kForked = 4;
 
 bool holds(const std::vector<Secret>& secrets, const Secret& secret) {
   return std::ranges::find(secrets, secret) != secrets.end();
@@ -56,7 +57,7 @@ Bytes encode(const StoredProfile& profile) {
   writer.fixed(profile.member);
   writer.text(to_string(profile.invite));
   write_secrets(writer, profile.retired);
-  writer.varint(profile.kicked ? kKicked : 0);
+  writer.varint(profile.kicked ? kKicked : profile.forked ? kForked : 0);
   writer.flag(profile.switches.microphone);
   writer.flag(profile.switches.camera);
   write_secrets(writer, profile.retired_codes);
@@ -71,7 +72,9 @@ Result<StoredProfile> decode_profile(ByteView bytes) {
   StoredProfile profile{std::string(reader.text()), reader.fixed<MemberId>()};
   const std::string_view invite = reader.text();
   profile.retired = read_secrets(reader);
-  profile.kicked = reader.varint_up_to(kKicked) == kKicked;
+  const uint64_t ending = reader.varint_up_to(kForked);
+  profile.kicked = ending == kKicked;
+  profile.forked = ending == kForked;
   // Releases up to 0.2 end here, and 0.3 after the switches.
   if (reader.remaining() > 0) profile.switches = {reader.flag(), reader.flag()};
   if (reader.remaining() > 0) profile.retired_codes = read_secrets(reader);

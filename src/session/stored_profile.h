@@ -24,6 +24,7 @@ struct StoredProfile {
   std::vector<Secret> retired_codes;
   uint64_t switched_on_after = 0;    // the last event known when a device was last switched on
   uint64_t microphone_muted_at = 0;  // the last event that switched the microphone off
+  bool forked = false;  // its last run found that the call has gone on without events of its log
 
   // The call has this invite now, so the stored one is of the past.
   void confirm(const Invite& current);

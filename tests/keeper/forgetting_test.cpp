@@ -285,6 +285,15 @@ TEST_F(TakingBack, ButNotFromAModeratorWhoReopenedInGoodFaith) {
   EXPECT_TRUE(ada.say("more"));
 }
 
+TEST_F(TakingBack, NorFromOneWhoseBanWasLifted) {
+  ASSERT_TRUE(cy.say("pardon", {ada.endorsed(Change::unban(bo.id()))}));
+  cy.is_up = false;
+  bed.restart(0, kLongAgo);
+  ASSERT_TRUE(next_run_of(2, bo).reopen(list()));
+  cy.is_up = true;
+  EXPECT_FALSE(cy.win(Purpose::kReopen));
+}
+
 TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
   cy.is_up = ada.is_up = false;
   bed.restart(0, kLongAgo);

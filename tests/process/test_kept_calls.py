@@ -100,6 +100,13 @@ def test_a_moderator_reopens_a_call_whose_server_lost_its_folder(call: Call) -> 
     assert len({history["id"] for history in guest.events("history")}) == 2
 
 
+def lose_logs(call: Call) -> None:
+    call.rendezvous.kill()
+    for file in (call.folder / "rendezvous.state").rglob("keeper.db*"):
+        file.unlink()
+    call.rendezvous.launch()
+
+
 def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> None:
     def leave(peer: Peer) -> None:
         peer.stop()
@@ -119,15 +126,65 @@ def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> No
     leave(creator)
     host.request("kick", target=other.name).acked()
     leave(host)
-    call.rendezvous.kill()
-    for file in (call.folder / "rendezvous.state").rglob("keeper.db*"):
-        file.unlink()
-    call.rendezvous.launch()
+    lose_logs(call)
     assert reopen(other)["event"] == "acked"
     leave(other)
 
     assert reopen(host)["event"] == "acked"
     host.chat().acked()
+
+
+def test_a_call_is_taken_back_at_once_though_the_kicked_one_hosts_it(call: Call) -> None:
+    chair = call.add()
+    (other,) = call.gather(1)
+    chair.request("promote", target=other.name).acked()
+    other.stop()
+    other.run.process.wait()
+    chair.request("kick", target=other.name).acked()
+    chair.stop()
+    chair.run.process.wait()
+    lose_logs(call)
+    for peer in other, chair:
+        call.restart(peer)
+        peer.request("reopen").acked()
+
+    chair.chat().acked()
+
+
+def test_a_moderator_needs_no_token_to_reopen_at_a_new_key(call: Call) -> None:
+    (call.folder / "tokens").write_text("the-operators-token\n")
+    call.rendezvous.options = ("--token-file", call.folder / "tokens")
+    lose_logs(call)
+    founder = call.add(council="servers", token="the-operators-token")
+    (heir,) = call.gather(1)
+    founder.request("promote", target=heir.name).acked()
+    founder.stop()
+    founder.run.process.wait()
+    call.rendezvous.kill()
+    shutil.rmtree(call.folder / "rendezvous.state")
+    call.rendezvous.launch()
+
+    heir.wait_for("state", needs_reopening=True)
+    heir.request("reopen").acked()
+
+
+def test_a_member_with_later_events_sets_them_aside_and_joins_again(call: Call) -> None:
+    chair = call.add()
+    (guest,) = call.gather(1)
+    for peer in chair, guest:
+        peer.request("chat", text=f"good night from {peer.name}").acked()
+        peer.stop()
+        peer.run.process.wait()
+    lose_logs(call)
+    call.restart(chair)
+    chair.request("reopen").acked()
+    call.restart(guest)
+    wait_until(lambda: not guest.alive, "the guest to hear of the fork")
+
+    call.restart(guest)
+    chair.wait_for("applied", index=guest.chat().acked()["index"])
+    (kept,) = call.folder.rglob("forked-1/state.db")
+    assert f"good night from {guest.name}".encode() in kept.read_bytes()
 
 
 def test_a_guest_comes_first_to_a_call_that_was_reopened_under_a_new_key(call: Call) -> None:

@@ -141,6 +141,50 @@ TEST(ARestoredServer, TellsNobodyThatTheyAreKicked) {
   });
 }
 
+TEST(AHealthyServer, IsNotReopenedByAModeratorWhoAskedWhileOffline) {
+  for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
+    Story call(with_a_lone_server(council));
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(5s);
+    call.partition({"ada"});
+    call.run_for(8s);
+    const Ticket reopen = call.submit("ada", {.kind = RequestKind::kReopen});
+    call.run_for(5s);
+    call.heal();
+    EXPECT_EQ(call.await(reopen), Answer::kRefused);
+    EXPECT_TRUE(call.settle());
+    EXPECT_EQ(call.diary("bo").all<HistoryBegan>().size(), 1);
+  }
+}
+
+TEST(ALineThatALaterHostReplaced, IsNoForkAfterAReopening) {
+  Story call(with_a_lone_server(CouncilPolicy::kMembers));
+  call.join_all({"ada", "bo", "cy"});
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+  call.run_for(5s);
+  call.partition({"ada"});
+  call.chat("ada", "can you hear me?");
+  say(call, "bo", "she is gone");
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+  call.heal();
+  call.restart("bo");
+  call.run_for(5s);
+  EXPECT_EQ(call.await(call.submit("bo", {.kind = RequestKind::kReopen})), Answer::kAcked);
+  call.restart("ada");
+  say(call, "ada", "hello", 10s);
+}
+
+TEST(ACreatorThatStopsBeforeAnythingIsStored, CreatesTheCallInItsNextRun) {
+  Story call(with_a_lone_server());
+  call.when("ada", TraceKind::kElected, [&] { call.set_server_up(0, false); });
+  call.arrive("ada");
+  call.run_for(1s);
+  call.kill("ada");
+  call.set_server_up(0, true);
+  call.restart("ada");
+  say(call, "ada", "hello");
+}
+
 class ALeafWhoModerates : public testing::Test {
  protected:
   void SetUp() override {

@@ -244,6 +244,29 @@ TEST_F(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
   EXPECT_TRUE(tabs[0]->view["unsaved"].empty());
 }
 
+TEST_F(KeptMeeting, LetsATabWithLaterLinesJoinAgainAfterAReopening) {
+  const Tabs tabs = gather(2);
+  const std::string chair = tabs[0]->view["name"];
+  leave(*tabs[0]);
+  tabs[1]->chat("good night");
+  time.run_for(2s);
+  leave(*tabs[1]);
+  site.set_up(false);
+  site.empty_disk();
+  site.set_up(true);
+  FakeTab& ada = open(chair);
+  ASSERT_TRUE(time.run_until([&] { return ada.view["needs_reopening"] == true; }, 30s));
+  ada.ask({{"do", "reopen"}});
+  time.run_for(5s);
+  FakeTab& refused = open("guest1");
+  time.run_for(10s);
+  EXPECT_NE(refused.view["state"], "connected");
+  refused.crash();
+  FakeTab& again = open("guest1");
+  EXPECT_TRUE(time.run_until([&] { return again.view["state"] == "connected"; }, 10s));
+  EXPECT_TRUE(all_chat({&ada, &again}, 3s));
+}
+
 TEST_F(KeptMeeting, InAnOutageMarksOrdersAsWaitingAndBlamesNoConnection) {
   const Tabs tabs = gather(3);
   site.set_up(false);

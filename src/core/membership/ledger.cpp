@@ -1,6 +1,7 @@
 #include "core/membership/ledger.h"
 
 #include "core/boundary/config.h"
+#include "core/boundary/fork.h"
 
 namespace lanternhall::control {
 namespace {
@@ -70,9 +71,7 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kLeft:
       return "left the call";
     case Verdict::kForked:
-      return "the call has forked: another member's events cannot be fitted to those in this state "
-             "folder. Nothing was deleted. To join that member's call, use a new state folder with "
-             "this one's identity";
+      return kCallHasForked;
     case Verdict::kStaleIncarnation:
       return "another process has joined the call with this identity, and took its place";
     default:

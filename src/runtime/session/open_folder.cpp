@@ -206,6 +206,11 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   membership.stored.mark = mark_of(folder, invite.call, membership.profile.member);
   SwitchFile switch_file(folder.path(), switches);
   const Bytes encoded = encode(membership.profile);
+  if (membership.has_forked) {
+    warnings.push_back(
+        printable(fmt::format("the events that the call went on without are kept in {}",
+                              folder.keep_copy(encoded).native())));
+  }
   membership.starts_over ? folder.start_over(encoded) : folder.set_profile(encoded);
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
 

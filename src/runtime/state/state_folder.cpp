@@ -240,6 +240,18 @@ void StateFolder::set_profile(ByteView profile) {
   });
 }
 
+std::filesystem::path StateFolder::keep_copy(ByteView profile) {
+  return guarded("write to", [&] {
+    std::filesystem::path copy;
+    for (int number = 1; copy.empty() || exists(copy / kFileName); ++number)
+      copy = folder_ / fmt::format("forked-{}", number);
+    make_private_folder(copy);
+    write_private_file(copy / kFileName, database_->as_file(), IfPresent::kKeep, Lasting::kYes);
+    StateFolder(copy).set_profile(profile);
+    return copy;
+  });
+}
+
 void StateFolder::start_over(ByteView profile) {
   change([&] {
     database_->execute("DELETE FROM entries");

@@ -41,6 +41,8 @@ class StateFolder {
   // The driver's own note of who this is and in which call. Empty in a new folder.
   Bytes profile();
   void set_profile(ByteView profile);
+  // Copies the database into a new folder inside this one, with that profile. Gives that folder.
+  std::filesystem::path keep_copy(ByteView profile);
   // Leaves nothing but this profile.
   void start_over(ByteView profile);
 

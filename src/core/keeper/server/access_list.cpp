@@ -92,6 +92,10 @@ void AccessList::apply_unchecked(const Change& change) {
       return;
     case Change::Kind::kUnban:
       if (role == Role::kBanned) set_role(change.member, Role::kStranger);
+      bans_ = {};
+      for (const Person& one : people_) {
+        if (one.role == Role::kBanned) bans_.add(one.member);
+      }
       return;
     case Change::Kind::kDoor:
       door_ = change.door;

@@ -51,7 +51,13 @@ bool is_of_another_branch(const keeper::Snapshot& snapshot, const Replica& repli
 }  // namespace
 
 bool KeeperElection::creates() const {
-  return replica_.store.is_kept() && replica_.store.seating().keeper == kAnyKeeper && !call_exists_;
+  const LogStore& store = replica_.store;
+  if (!store.is_kept() || call_exists_) return false;
+  // An earlier run may have had the votes, and stopped before the keeper had stored anything.
+  const Position last_try = store.council_position();
+  return store.seating().keeper == kAnyKeeper ||
+         (store.voted_for() == replica_.id() && replica_.settled() < last_try &&
+          store.seating_at(last_try - 1).keeper == kAnyKeeper);
 }
 
 // ---- Whose turn it is ----
@@ -715,8 +721,9 @@ std::string KeeperElection::why_waiting() const {
              "operator's token, which was missing or wrong. Give the token, or wait for a member "
              "who has it";
     case Obstacle::kForked:
-      return std::string(explain(Verdict::kForked)) +
-             ". Or `reopen` the call from this folder, in place of the other branch";
+      return "the call has forked: it has gone on without events of this state folder. Nothing was "
+             "deleted. To join it, use a new state folder with this one's identity. Or `reopen` "
+             "the call from this folder, in place of the other branch";
     case Obstacle::kNone:
       if (!client || !replica_.store.is_kept() || creates()) break;
       if (has_lost_call(client->view().standing)) return std::string(kKeeperForgot);

@@ -105,7 +105,8 @@ class KeeperElection {
   };
   // Whether the keeper has really lost anything, before a moderator reopens the call.
   struct Checking {
-    Time ends;
+    Time began;
+    bool has_read = false;
   };
   // What those present hold, before it stands to reopen.
   struct Salvaging {

@@ -25,6 +25,17 @@ bool resumes_alone(const Replica& replica) {
          store.council().size() == 1 && seat_of(store.council(), replica.id());
 }
 
+// The keeper has that entry after `shared`. If it begins a later term of the same voters, they
+// elected its host without the rest of this log, which was therefore never committed.
+bool was_replaced_by_successor(const LogStore& store, Position shared, const keeper::Entry& next) {
+  const std::optional<Entry> entry = decode(next.body);
+  const Seating before = store.seating_at(shared);
+  return entry && entry->kind == EntryKind::kCouncil && next.term > store.end().term &&
+         before.members() > 1 && start_of(entry->seating.history) == start_of(before.history) &&
+         std::ranges::is_permutation(entry->seating.council, before.council, {}, &Seat::member,
+                                     &Seat::member);
+}
+
 }  // namespace
 
 // A keeper has an imported log only together with the entries of whoever imported it.
@@ -144,6 +155,7 @@ bool KeeperElection::would_lose_events() const {
     const bool differs = position >= store.base() && position < store.last() &&
                          (store.term_at(position + 1) != entry.term ||
                           !is_same_entry(store.body_at(position + 1), entry.body));
+    if (differs && was_replaced_by_successor(store, position, entry)) return false;
     if (differs) break;
     ++position;
   }

@@ -20,7 +20,7 @@ void KeeperElection::reopen_if_lost() {
   if (is_reopening()) return;
   replica_.keeper.close();  // its view may be from before the loss
   replica_.keeper.open().stay_connected(true);
-  state_ = Checking{replica_.now() + kOwnKeeperWithin};
+  state_ = Checking{replica_.now()};
 }
 
 bool KeeperElection::keeper_has_everything() {
@@ -39,11 +39,30 @@ KeeperElection::Outcome KeeperElection::give_up_reopening(std::string_view why, 
 }
 
 KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& alarm) {
-  const keeper::View& view = replica_.keeper.open().view();
-  if (view.standing == keeper::Standing::kUnknown && replica_.now() < checking.ends) {
-    alarm.no_later_than(checking.ends);
+  const Time now = replica_.now();
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const Time ends = checking.began + (hears_only_others(view) ? kOwnKeeperWithin : kReopenWithin);
+  if (view.standing == keeper::Standing::kUnknown || client.is_reading()) {
+    if (now < ends) {
+      alarm.no_later_than(ends);
+      return {};
+    }
+    if (!hears_only_others(view)) return give_up_reopening("the rendezvous does not answer", alarm);
+  }
+  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  if (is_admitted && view.may_take_back && !checking.has_read && replica_.store.is_kept()) {
+    client.read(read_after());
+    state_ = Checking{now, true};
+    alarm.no_later_than(now);
     return {};
   }
+  if (view.may_take_back &&
+      (!is_admitted || !take_reading() || view.end.position < replica_.settled()))
+    obstacle_ = Obstacle::kForked;
+  if (is_admitted && seats_members() && obstacle_ != Obstacle::kForked &&
+      view.host.member != replica_.id() && view.host_silence < kOwnKeeperWithin)
+    return give_up_reopening("another member hosts it", alarm);
   // One branch is to replace another, or may be one of several that release 0.3 left.
   if (obstacle_ == Obstacle::kForked || replica_.store.imported()) {
     stand(keeper::Purpose::kReopen, replica_.now() + kReopenWithin);
@@ -61,7 +80,7 @@ bool KeeperElection::tries_unasked(Alarm& alarm) {
   keeper::Client* client = replica_.keeper.client();
   const bool hosted_last = store.is_kept() && store.seating().keeper != kAnyKeeper &&
                            store.voted_for() == replica_.id() && store.end().term == store.term();
-  if (!hosted_last || !client || !may_be_reopened(client->view())) return false;
+  if (!hosted_last || creates() || !client || !may_be_reopened(client->view())) return false;
   if (replica_.now() < next_unasked_try_) {
     alarm.no_later_than(next_unasked_try_);
     return false;
