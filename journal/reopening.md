@@ -27,8 +27,11 @@ A host used to stay in office until every run on its roster had answered, and th
 ## What cannot be had
 
 - An absent member with later events looks like one without. So a reopening either waits for ever, or may use those indexes again under a new history.
+- A disk that is rolled back in place looks like one that stopped earlier. Until a witness comes, it lets in whoever was kicked since.
 - At an empty server, signatures cannot order two moderators' kicks of each other.
 
 ## What is left
 
 A folder keeps only its newest snapshot. A reader from before a gap skips to the earliest that anyone had, which may be well past the gap. One of those 18 seeds, 56, still fails in this way. After a second loss, a folder that has skipped a gap offers only what follows its last one. The reopener's also offers what precedes its first.
+
+The reopener is still trusted with the access list. A restored server could keep its own, and check each appended order's signature. But nobody has the orders in a gap, and snapshots keep no signatures, so a guest could then no longer carry a meeting on. It was designed, and not built. Nor are a branch's kicks given again when it is set aside.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -307,6 +308,27 @@ TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
   Member& kicked = next_run_of(2, bo);
   ASSERT_TRUE(kicked.look());
   EXPECT_EQ(kicked.client.view().standing, Standing::kBanned);
+}
+
+// Each of these fails once it is mended. journal/reopening.md says what that would take.
+class KnownIssue : public Forgetting {};
+
+TEST_F(KnownIssue, ADiskThatIsRolledBackUnseenKeepsAKickedGuestOut) {
+  ASSERT_TRUE(bo.say("kick", {Change::ban(cy.id())}));
+  bo.is_up = false;
+  bed.restart(0, backup);
+  const bool hosts = cy.host();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hosts), "hosts");
+}
+
+TEST_F(KnownIssue, AGuestWithAlteredSoftwareCannotReopenABackupWithAListOfItsOwn) {
+  bed.server().config().restore = true;
+  bed.restart(0, backup);
+  bo.reopen({Change::promote(bo.id()), Change::ban(ada.id())});
+  Member& moderator = bed.add(1);
+  ASSERT_TRUE(moderator.look());
+  const bool is_banned = moderator.client.view().standing == Standing::kBanned;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_banned), "is_banned");
 }
 
 TEST_F(Forgetting, ADamagedRowSilencesTheServer) {

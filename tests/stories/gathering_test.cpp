@@ -234,6 +234,39 @@ TEST_P(RandomWeeks, LoseNoLineThatSomeonePresentHeld) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomWeeks, testing::Range<uint64_t>(1, 13));
 
+TEST(AModeratorWhoReturnsToReopen, EndsNoMeetingThatTheOthersNeverLeft) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.set_server_up(0, false);
+  call.kill("ada");
+  call.run_for(40s);
+  suffer(call, Loss::kLogsAndKey);
+  call.run_for(40s);
+  call.restart("ada");
+  reopen_when_told(call, "ada");
+  say(call, "bo", "still here");
+  EXPECT_EQ(std::ranges::count(call.diary("bo").all<Applied>(), true, &Applied::begins_meeting), 1);
+}
+
+TEST(AMemberWhoMissedWhatNobodyHas, IsToldSoAndJoinsTheMeeting) {
+  for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
+    Story call(with_a_lone_server(council));
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, {"bo"});
+    say(call, "ada", "unheard");
+    leave_in_turn(call, {"ada"});
+    call.restart("ada");
+    call.join("cy");
+    leave_in_turn(call, {"ada"});
+    suffer(call, Loss::kLogs);
+    call.run_for(10s);
+    call.restart("bo");
+    say(call, "bo", "hello", 10s);
+    EXPECT_EQ(call.diary("bo").all<Forgotten>().size(), 1);
+  }
+}
+
 TEST(ReopeningThreeServers, AMeetingGoesOnOnceTheSurvivorIsRestored) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});

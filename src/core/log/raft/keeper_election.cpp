@@ -277,7 +277,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                           view.end.position < replica_.settled();
   client.stand({purpose, reign, is_shorter ? view.end.position - 1 : read_after(), supporters(),
                 solitude_.is_meeting()});
-  gathering_.reset();
+  if (purpose != Purpose::kReopen) gathering_.reset();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   state_ = Standing{purpose, reign, out_of_turn_until};
 }
@@ -465,6 +465,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
       .begins_meeting = begins_meeting,
       .silence = std::min(silence, client.view().uptime)};
   state_ = Waiting{};
+  gathering_.reset();
   obstacle_ = Obstacle::kNone;
   refusals_ = 0;
   return mandate;
@@ -478,6 +479,8 @@ void KeeperElection::note_outage() {
 }
 
 bool KeeperElection::finds_meeting_over() const {
+  const auto is_meeting = [](const auto& answer) { return answer.second.is_meeting; };
+  if (gathering_ && std::ranges::any_of(gathering_->answers(), is_meeting)) return false;
   const keeper::Client& client = *replica_.keeper.client();
   return solitude_.finds_meeting_over(
       replica_.attendance.has_joined() ? client.vacancy() : client.view().host_silence,
