@@ -27,3 +27,5 @@ Both waits end when the missing server returns, or when an empty one replaces it
 **One server is away for over 2 s, a second fails, and only the first returns.** This is the price of restarting beside a dead server. Say that C was away and A has fallen silent. If B and C went on, C could then die and B be rolled back. A, which was only cut off, would see nothing but B's restart beside the dead C, and would vouch.
 
 One bad link gives no pledge, since the server in the middle would become a single point of failure. That server passes on what the far one has instead.
+
+A pledge goes only to a partner whose disk has just worked, since [one that cannot write](bugs/a-pledge-to-a-failing-disk.md) could never release it.

@@ -8,6 +8,6 @@
 
 **Fix.** A partner vouches only if it has all that the server confirmed together with the third. See [pledges](../pledges.md).
 
-**Test.** `Vouching.IsNotForAServerThatWasAway` and its neighbours, and `models/keeper_pledges.pml`. The random test no longer mends the servers after a short rollback.
+**Test.** `Vouching.IsNotForAServerThatWasAway` and its neighbours, and `models/keeper_pledges.pml`. A second random test does not mend the servers after a short rollback.
 
 **Cost.** Two kinds of double failure now wait for the third server or its replacement. A stop takes two round trips to a partner.

@@ -14,7 +14,8 @@ constexpr size_t kMembers = 4;
 
 class Trial {
  public:
-  Trial(size_t servers, uint64_t seed) : servers_(servers), bed_(servers, seed) {}
+  Trial(size_t servers, uint64_t seed, bool mends_at_once = true)
+      : servers_(servers), mends_at_once_(mends_at_once), bed_(servers, seed) {}
 
   void play() {
     Member& creator = bed_.add(1);
@@ -95,6 +96,9 @@ class Trial {
       return bed_.restart(server, random_.chance(0.5) ? kLongAgo : backups_[server]);
     }
     bed_.restart(server, bed_.now - random_.between({}, 3s));
+    if (!mends_at_once_) return;
+    mend_servers();
+    EXPECT_TRUE(bed_.run_until([this] { return attend(), !bad_; }, 60s));
   }
 
   void mend_servers() {
@@ -163,6 +167,7 @@ class Trial {
   }
 
   size_t servers_;
+  bool mends_at_once_;  // after a disk is put back by a few seconds or less
   Bed bed_;
   Random& random_ = bed_.random;
   std::vector<Member*> members_;
@@ -180,6 +185,10 @@ TEST(RandomKeeper, OneServerLosesNothing) {
 
 TEST(RandomKeeper, ThreeServersLoseNothingWithOneBadDiskAtATime) {
   for_each_seed(100, [](uint64_t seed) { Trial(3, seed).play(); });
+}
+
+TEST(RandomKeeper, ThreeServersLoseNothingToAShortRollbackDuringOutages) {
+  for_each_seed(100, [](uint64_t seed) { Trial(3, seed, false).play(); });
 }
 
 }  // namespace

@@ -72,6 +72,17 @@ TEST_P(SickServer, LetsAnotherRestart) {
   EXPECT_LE(bed.now - began, 3500ms);
 }
 
+TEST_P(SickServer, LetsAnotherReboot) {
+  for (const bool is_orderly : {true, false}) {
+    is_orderly ? stop_in_good_order(next) : bed.server(next).stop();
+    bed.run_for(10s);
+    bed.restart(next);
+    EXPECT_TRUE(comes_to_serve(next, 3s));
+    ASSERT_TRUE(ada.say("two"));
+    bed.run_for(3s);
+  }
+}
+
 // It alone has the host's last line, and its vote is among the first two.
 TEST_P(SickServer, LetsAnotherMemberHost) {
   Member& bo = bed.add(2);

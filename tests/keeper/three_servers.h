@@ -24,6 +24,13 @@ class ThreeServers : public ::testing::Test {
   bool comes_to_serve(size_t server, Duration within = 10s) {
     return bed.run_until([&] { return bed.serves(server); }, within);
   }
+  void stop_in_good_order(size_t index) {
+    Server& server = *bed.server(index).server();
+    server.retire(bed.now);
+    server.poll(bed.now);
+    EXPECT_TRUE(bed.run_until([&] { return server.has_retired(); }, 1s));
+    bed.server(index).stop();
+  }
   // By a newcomer who cannot reach that server.
   Texts inherited_without(size_t server) {
     ada.is_up = false;

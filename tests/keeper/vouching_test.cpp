@@ -10,13 +10,6 @@ using ::testing::ElementsAre;
 
 class Vouching : public ThreeServers {
  protected:
-  void stop_in_good_order(size_t index) {
-    Server& server = *bed.server(index).server();
-    server.retire(bed.now);
-    server.poll(bed.now);
-    EXPECT_TRUE(bed.run_until([&] { return server.has_retired(); }, 1s));
-    bed.server(index).stop();
-  }
   // The first two servers store a line that the third never hears of.
   void store_without_the_third() {
     cut_off(2);

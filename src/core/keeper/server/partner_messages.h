@@ -87,11 +87,13 @@ struct Posture {
   bool began_alone = false;
   bool misses_third = false;
   bool counts_you = false;  // its answers name the partner's run
+  bool is_retiring = false;
+  bool takes_pledge = false;  // it sees the need, and its disk has worked since
 
   friend bool operator==(const Posture&, const Posture&) = default;
   static void fields(auto& self, auto& codec) {
     codec.flags(self.serves, self.is_restored, self.is_distrusted, self.began_alone,
-                self.misses_third, self.counts_you);
+                self.misses_third, self.counts_you, self.is_retiring, self.takes_pledge);
   }
 };
 

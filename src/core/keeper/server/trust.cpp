@@ -28,11 +28,6 @@ bool Trust::is_stranded() const {
   });
 }
 
-void Trust::retire() {
-  retiring_since_ = context_.now;
-  for (Partner& partner : partners_) partner.hurry();
-}
-
 bool Trust::has_retired() const {
   return !may_answer() || std::ranges::none_of(partners_, &Partner::is_heard) ||
          std::ranges::any_of(partners_, [](const Partner& one) {
@@ -71,16 +66,31 @@ void Trust::grant() {
 // While a pledge stands, the loss of its holder stops all calls. So none is given for one bad link.
 void Trust::review_pledge(Partner& partner) {
   Partner& third = partner.third();
-  const bool is_retiring = retiring_since_ != kNever;
   const bool is_needed =
-      is_retiring ? partner.heard_at() > retiring_since_
-                  : third.is_silent() && partner.is_heard() && partner.posture().misses_third;
+      (is_retiring_ || third.is_silent()) && partner.is_heard() && partner.posture().takes_pledge;
+  const bool third_is_back = third.is_heard() || (partner.is_heard() && partner.serves() &&
+                                                  !partner.posture().misses_third);
   if (is_needed && may_answer() && !third.pledge().binds()) {
     partner.pledge().give();
     third.release();
-  } else if (!partner.pledge().is_given() || (third.is_heard() && !is_retiring)) {
+  } else if (!partner.pledge().is_given() || (third_is_back && !is_retiring_)) {
     partner.pledge().withdraw();
   }
+}
+
+// A holder whose disk fails could never release it.
+bool Trust::takes_pledge_of(const Partner& partner) {
+  Journal& journal = context_.journal;
+  std::optional<BatchId>& trial = trial_batches_[partner.index()];
+  const Posture& theirs = partner.posture();
+  if (!partner.is_heard() ||
+      !(theirs.is_retiring || (theirs.misses_third && partner.third().is_silent()))) {
+    trial.reset();
+  } else if (!trial) {
+    journal.hurry();
+    trial = journal.open_batch();
+  }
+  return trial && journal.durable_batch() >= *trial;
 }
 
 void Trust::publish(Partner& partner) {
@@ -98,7 +108,9 @@ void Trust::publish(Partner& partner) {
                            .is_distrusted = meta.distrusted,
                            .began_alone = meta.began_alone,
                            .misses_third = third.is_silent(),
-                           .counts_you = counts});
+                           .counts_you = counts,
+                           .is_retiring = is_retiring_,
+                           .takes_pledge = takes_pledge_of(partner)});
 }
 
 void Trust::review(Alarm& alarm) {

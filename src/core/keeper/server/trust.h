@@ -20,7 +20,7 @@ class Trust {
   // The one partner that it hears answers too, but a pledge to the third keeps the two apart.
   bool is_stranded() const;
   // Before a stop, so that the next run needs only one partner.
-  void retire();
+  void retire() { is_retiring_ = true; }
   bool has_retired() const;
 
   // After each message from a partner, and in each poll.
@@ -33,12 +33,15 @@ class Trust {
   void take_vouching(Partner& partner);
   void review_pledge(Partner& partner);
   void grant();
+  bool takes_pledge_of(const Partner& partner);
   void publish(Partner& partner);
 
   ServerContext& context_;
   std::deque<Partner>& partners_;
   const Run first_era_ = context_.era();
-  Time retiring_since_ = kNever;
+  bool is_retiring_ = false;
+  std::array<std::optional<BatchId>, kMaxServers>
+      trial_batches_;  // by the partner that would pledge
 };
 
 }  // namespace lanternhall::keeper
