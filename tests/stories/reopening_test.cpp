@@ -158,6 +158,32 @@ TEST(ReopeningFromASnapshot, AMemberWhoWasAwayResumesAndIsToldWhatItLacks) {
   say(call, "bo", "four");
 }
 
+TEST(ReopeningFromASnapshot, AMemberWhoHadNoVoteKeepsItsEventsAndSkipsNoneUntold) {
+  Story call(seated_members({.servers = 1}));
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.join("di");
+  say(call, "ada", "one");
+  call.run_for(1s);
+  ASSERT_THAT(call.voters(), testing::Not(testing::Contains("di")));
+  for (const char* name : {"di", "cy", "bo", "ada"}) {
+    call.leave(name);
+    call.run_for(4s);
+  }
+  call.join("ed");
+  call.set_server_up(0, false, DiskFate::kEmpty);
+  call.set_server_up(0, true);
+  say(call, "ed", "two", 10s);
+  call.leave("ed");
+  call.run_for(500ms);
+  call.restart("di");
+  say(call, "di", "three", 15s);
+
+  const std::vector<Forgotten> told = call.diary("di").all<Forgotten>();
+  ASSERT_EQ(told.size(), 1);
+  EXPECT_EQ(told[0].first, 7);
+}
+
 // The checker is right that her event's index is used again, so its findings are set aside.
 std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const Names& hosts) {
   testing::TestPartResultArray violations;

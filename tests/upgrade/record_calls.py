@@ -72,6 +72,20 @@ def three_with_a_snapshot(call: Call) -> None:
         peers[number % 3].request("chat", text=f"line {number} ".ljust(800, ".")).acked()
 
 
+def latecomer_leaves_last(call: Call) -> None:
+    """The folder that resumes the call begins at a snapshot, and bo's ends before that."""
+    ada, bo, *regulars = call.gather(4)
+    bo.chat().acked()
+    leave(bo)
+    for number in range(250):
+        ada.request("chat", text=f"line {number} ".ljust(900, ".")).acked()
+    late = call.add("late")
+    call.settle()
+    for peer in ada, *regulars, late:
+        leave(peer)
+    assert not any(b"line 0 " in file.read_bytes() for file in late.state_dir.glob("state.db*"))
+
+
 def three_with_a_successor(call: Call) -> None:
     ada, *_ = call.gather(4)
     ada.request("mute", target="cy").acked()
@@ -189,6 +203,8 @@ def main() -> None:
         stories += [pair_cut_short_in_a_write, meetings_without_the_last_leaver,
                     three_with_a_log_set_aside, three_with_a_carried_kick,
                     second_call_in_one_folder]
+    if Path(sys.argv[2]).name.startswith("4cbda33-latecomer"):
+        stories = [latecomer_leaves_last]
     with tempfile.TemporaryDirectory() as scratch, tarfile.open(sys.argv[2], "w:xz") as archive:
         for story in stories:
             record(story, Path(sys.argv[1]), Path(scratch, story.__name__))

@@ -164,6 +164,38 @@ def chat_and_leave(peer: Peer, lines: int) -> None:
     peer.run.process.wait()
 
 
+def folder_holds(peer: Peer, text: str) -> bool:
+    with closing(sqlite3.connect(peer.state_dir / "state.db")) as database:
+        return any(text.encode() in row for row, in database.execute("SELECT bytes FROM entries"))
+
+
+def test_a_latecomer_who_resumes_the_call_costs_nobody_the_earlier_events(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = unpack("4cbda33-latecomer", "latecomer_leaves_last", call)
+    for name in "late", "ada", "bo":
+        call.add(name).chat().acked()
+
+    for peer in call.peers["bo"], call.peers["ada"]:
+        assert applied(peer)[:len(notes["events"])] == notes["events"]
+        chat_and_leave(peer, 0)
+        assert folder_holds(peer, "line 0 ")
+
+
+def test_a_guest_keeps_his_own_events_and_is_told_of_those_that_the_latecomer_lacks(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = unpack("4cbda33-latecomer", "latecomer_leaves_last", call)
+    for name in "late", "bo":
+        call.add(name).chat().acked()
+
+    bo = call.peers["bo"]
+    (gap,) = bo.events("forgotten")
+    held = [event for event in applied(bo) if event["index"] < gap["first"]]
+    assert held == notes["events"][:gap["first"] - 1] and held[-1]["kind"] == "leave"
+    assert applied(bo)[len(held)]["index"] == gap["last"] + 1
+
+
 def test_a_kick_that_was_carried_over_holds(call: Call, network: ImpairedNetwork) -> None:
     resume(call, unpack("91dfc48", "three_with_a_carried_kick", call))
     kicked = call.add("dee")

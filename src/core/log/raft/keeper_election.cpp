@@ -48,6 +48,11 @@ bool is_of_another_branch(const keeper::Snapshot& snapshot, const Replica& repli
   return replica.store.differs(shared, Summary::of(snapshot.bytes).lineage.tag_at(shared));
 }
 
+// Where members vote, a folder need not have noted how much of its log is committed.
+bool holds_no_events(const Replica& replica) {
+  return replica.settled() == 0 && (replica.store.last() == 0 || replica.store.is_kept());
+}
+
 }  // namespace
 
 bool KeeperElection::creates() const {
@@ -551,15 +556,21 @@ bool KeeperElection::skip_what_the_keeper_lacks() {
 
 bool KeeperElection::skip_to(const std::optional<keeper::Snapshot>& given) {
   LogStore& store = replica_.store;
-  if (!given || replica_.settled() == 0 || given->covers.position <= replica_.settled() ||
+  if (!given || holds_no_events(replica_) || given->covers.position <= replica_.settled() ||
       store.holds({given->covers.term, given->covers.position}) ||
       is_of_another_branch(*given, replica_)) {
     return true;
+  }
+  if (!store.is_kept()) {
+    if (given->covers.position <= store.last()) return true;
+    // Only a voter is sent entries before they are committed.
+    if (!replica_.has_seat(replica_.id())) replica_.commit_through(store.last());
   }
   if (!replica_.apply_settled()) return false;
   const StoredSnapshot snapshot{given->covers.position, given->bytes};
   Ledger later(replica_.transport);
   if (!later.restore(snapshot)) return true;
+  if (!store.is_kept()) store.set_kept(store.last(), {});  // so that the disk keeps a voter's too
   replica_.skip_to(snapshot);
   return true;
 }
@@ -677,7 +688,7 @@ bool KeeperElection::take_reading() {
 
 bool KeeperElection::take(const KeeperLink::Reading& reading) {
   LogStore& store = replica_.store;
-  if (const auto& snapshot = reading.snapshot; snapshot && replica_.settled() == 0) {
+  if (const auto& snapshot = reading.snapshot; snapshot && holds_no_events(replica_)) {
     const StoredSnapshot stored{snapshot->covers.position, snapshot->bytes};
     if (!replica_.restore(stored)) return true;
     replica_.raise_term(snapshot->covers.term);

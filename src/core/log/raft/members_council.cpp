@@ -190,8 +190,12 @@ KeeperElection::Outcome KeeperElection::take_news(bool may_skip) {
   // With no host, no member would give this peer what the keeper lacks.
   if ((may_skip || view.host_silence >= kIdlePatience) && !skip_what_the_keeper_lacks()) {
     read_through_ = {0, keeper::LogEnd{}};
+    next_read_ = replica_.now();
     return {};
   }
+  // The host that could fill the gap may yet turn out to be gone.
+  if (reading.snapshot && reading.after > store.last() && store.last() > 0)
+    read_through_ = {0, keeper::LogEnd{}};
   if (!take_reading()) return was_reopened ? Outcome{Verdict::kForked} : Outcome{};
   if (!store.holds({view.end.term, view.end.position})) {
     if (was_reopened) store.follow_history(view.history);  // a member may have what lies between
