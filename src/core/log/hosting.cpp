@@ -14,6 +14,8 @@ void ControlLog::lead(const Mandate& mandate) {
 }
 
 std::string ControlLog::awaited() const {
+  if (keeper_election_.is_catching_up())
+    return "this peer is still reading the events that it missed, and joins when it has them";
   if (fetcher_.hopeless()) {
     return "nobody in the call still has the events that this state folder has missed, so it waits "
            "for a member who has. To join without them, leave, delete state.db* from it, keep the "

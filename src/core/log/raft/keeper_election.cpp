@@ -280,7 +280,8 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   // A shorter log may end in another branch.
   const bool is_shorter = purpose == Purpose::kReopen && view.end.position > store.base() + 1 &&
                           view.end.position < replica_.settled();
-  client.stand({purpose, reign, is_shorter ? view.end.position - 1 : read_after(), supporters(),
+  const Position after = purpose == Purpose::kElect ? resume_after() : read_after();
+  client.stand({purpose, reign, is_shorter ? view.end.position - 1 : after, supporters(),
                 solitude_.is_meeting()});
   if (purpose != Purpose::kReopen) gathering_.reset();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
@@ -577,6 +578,17 @@ bool KeeperElection::skip_to(const std::optional<keeper::Snapshot>& given) {
 
 // ---- Reading ----
 
+// One short of where the last reading ended, so that a difference shows.
+Position KeeperElection::resume_after() const {
+  return std::max(read_after() + 1, std::min(taken_through_, replica_.store.last())) - 1;
+}
+
+bool KeeperElection::is_catching_up() const {
+  const KeeperLink::Reading& read = replica_.keeper.reading();
+  return std::holds_alternative<Reading>(state_) && !read.snapshot &&
+         read.after + read.entries.size() > replica_.store.last();
+}
+
 void KeeperElection::catch_up(bool may_skip) {
   if (replica_.now() < next_read_) return;
   // Its ballot will never be answered.
@@ -587,7 +599,7 @@ void KeeperElection::catch_up(bool may_skip) {
   replica_.keeper.take_reading();
   keeper::Client& client = replica_.keeper.open();
   if (reads_whole_log_) client.read_whole_log();
-  client.read(read_after());
+  client.read(resume_after());
   state_ = Reading{replica_.now() + kLongestRead, may_skip};
 }
 
@@ -601,6 +613,11 @@ void KeeperElection::read_abroad() {
 KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alarm) {
   const Time now = replica_.now();
   keeper::Client& client = replica_.keeper.open();
+  if (const size_t count = replica_.keeper.reading().entries.size(); count > reading.entries) {
+    state_ = Reading{now + kLongestRead, reading.may_skip, reading.is_abroad, count};
+    alarm.no_later_than(now);
+    return {};
+  }
   const bool has_just_begun = now < reading.ends - kLongestRead + kOwnKeeperWithin;
   // Members have told of a reopening, so the keeper that this log names need not be waited for.
   const bool has_moved = !has_just_begun || !replica_.store.reaches_history(replica_.store.last());
@@ -700,11 +717,18 @@ bool KeeperElection::take(const KeeperLink::Reading& reading) {
     return snapshot->covers.position > replica_.settled();
   }
   Position position = reading.after;
+  // What was read before may never have been committed.
+  if (std::exchange(taken_through_, 0) > replica_.settled() && !reading.snapshot &&
+      position >= replica_.settled() &&
+      (reading.entries.empty() || !store.holds({reading.entries.front().term, position + 1}))) {
+    return true;
+  }
   for (const keeper::Entry& entry : reading.entries) {
     if (position > store.last() || entry.term < store.term_at(position) || !decode(entry.body))
       return position >= replica_.settled() || entry.term >= store.term_at(position);
     if (!replica_.take({entry.term, ++position}, entry.body)) return false;
     replica_.raise_term(entry.term);
+    taken_through_ = position;
   }
   return true;
 }

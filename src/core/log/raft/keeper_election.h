@@ -77,6 +77,8 @@ class KeeperElection {
   std::string take_reopening_failure() { return std::exchange(reopening_failure_, {}); }
   // In words for a user, or empty if the keeper is not known to be the cause.
   std::string why_waiting() const;
+  // The keeper is sending events that this peer has missed.
+  bool is_catching_up() const;
 
  private:
   // Most who join have been shown the host by then.
@@ -116,6 +118,7 @@ class KeeperElection {
     Time ends;
     bool may_skip = false;
     bool is_abroad = false;  // at a keeper that this peer's log does not name
+    size_t entries = 0;      // each puts the end off
   };
 
   // It has the keeper's vote, which counts beside those of members once it has written there.
@@ -151,6 +154,7 @@ class KeeperElection {
 
   // One short of what is committed, so that a fork shows.
   Position read_after() const { return replica_.settled() - (replica_.settled() > 1 ? 1 : 0); }
+  Position resume_after() const;
   bool creates() const;
   Time missed_since() const;
   Time turn() const;
@@ -197,6 +201,7 @@ class KeeperElection {
   int refusals_ = 0;  // since it last had a host
   bool call_exists_ = false;
   bool reads_whole_log_ = false;
+  Position taken_through_ = 0;  // by the last reading, which the next goes on from
   Term wanted_term_ = 0;
   Time next_look_ = kLongAgo;
   std::pair<HistoryId, keeper::LogEnd>
