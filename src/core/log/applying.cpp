@@ -152,10 +152,8 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     begin_leaving();
     requests_.refuse_queued(explain(Verdict::kMeetingOver));
   }
-  if (entry.kind == EntryKind::kExpire && outcome.event->after_meeting)
-    replica_.snapshots.on_signed_off(outcome.subject);
-  if (entry.kind == EntryKind::kJoin)
-    replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
+  if (entry.kind == EntryKind::kJoin && outcome.event)
+    replica_.snapshots.on_arrival(outcome.subject, outcome.is_first_join);
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     // A kick from before this run may have been undone. If not, this peer is told so.
     if (about_self && caught_up_) return stop(Standing::kKicked, explain(Verdict::kKicked), true);

@@ -312,7 +312,8 @@ Outcome Ledger::apply_join(const Entry& join) {
   if (joined.member.appointed()) end_stand_in();
   if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
   if (joined.member.muted) last_mutes_[joined.member.id] = applied_;
-  if (joined.incarnation == 0) joined.reads_after = meeting_began_;
+  outcome.is_first_join = joined.incarnation == 0;
+  if (outcome.is_first_join) joined.reads_after = meeting_began_;
   joined.key = join.key;
   joined.incarnation = applied_;
   joined.presence = Presence::kPresent;

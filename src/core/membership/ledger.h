@@ -116,6 +116,7 @@ struct Outcome {
   Verdict verdict = Verdict::kAccepted;
   MemberId subject = kNobody;  // whom it is about
   std::optional<Applied> event;
+  bool is_first_join = false;
 };
 
 // The state that committed entries build. Every peer reaches the same verdict on each entry, so a

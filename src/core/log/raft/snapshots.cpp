@@ -21,7 +21,6 @@ size_t Snapshots::bytes_since(const Snapshot& snapshot) const {
 
 void Snapshots::on_applied() {
   if (bytes_since(newest_) < kOfferedEveryBytes) return;
-  signed_off_.clear();
   offered_ = std::exchange(newest_, std::make_shared<StoredSnapshot>(
                                         ledger_.snapshot(store_.term_at(ledger_.applied()))));
   if (bytes_since(next_stored_) < kStoredEveryBytes) return;
@@ -41,15 +40,11 @@ void Snapshots::store_those_due(const Driver& driver) {
   }
 }
 
-void Snapshots::on_join(MemberId member, bool arrives) {
-  std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.roster().find(kept.first); });
-  if (offered_ && arrives) from_before_[member] = offered_;
-  const auto earlier = signed_off_.extract(member);
-  if (earlier && earlier.mapped()->covers >= ledger_.withheld_from(member))
-    from_before_[member] = earlier.mapped();
+void Snapshots::on_arrival(MemberId member, bool is_first) {
+  std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.account(kept.first); });
+  Arrivals& arrivals = from_before_[member];
+  arrivals = {is_first ? offered_ : arrivals.latest, offered_};
 }
-
-void Snapshots::on_signed_off(MemberId member) { signed_off_.insert(from_before_.extract(member)); }
 
 Snapshot Snapshots::no_later_than(Position position) const {
   for (const Snapshot* snapshot : {&newest_, &offered_, &stored_, &first_}) {
@@ -61,7 +56,7 @@ Snapshot Snapshots::no_later_than(Position position) const {
 Snapshot Snapshots::offer_for(MemberId member) const {
   if (!ledger_.roster().find(member)) return offered_;  // its arrival is yet to be applied
   const auto kept = from_before_.find(member);
-  return kept == from_before_.end() ? nullptr : kept->second;
+  return kept == from_before_.end() ? nullptr : kept->second.previous;
 }
 
 }  // namespace lanternhall::control

@@ -32,11 +32,9 @@ class Snapshots {
   Position meeting_began() const { return start_of_meeting_ ? start_of_meeting_->covers : 0; }
   // The next run starts from the stored snapshot, so that trails what the application has taken.
   void store_those_due(const Driver& driver);
-  // A member that `arrives` has entered the roster. It is owed every event from there on, in
-  // however many runs and however far the log moves on before it asks.
-  void on_join(MemberId member, bool arrives);
-  // It was dropped only as the next meeting began, and may be on its way there with no folder.
-  void on_signed_off(MemberId member);
+  // The member has entered the roster. With no folder, it is owed every event since the time
+  // before, in however many runs and however far the log moves on before it asks.
+  void on_arrival(MemberId member, bool is_first);
   // Null if that member has to start from the first entry.
   Snapshot offer_for(MemberId member) const;
   // The newest at hand that covers no more than that. Null for the empty ledger.
@@ -46,6 +44,11 @@ class Snapshots {
   struct Due {
     Snapshot snapshot;
     uint64_t after_index = 0;
+  };
+
+  struct Arrivals {
+    Snapshot previous;
+    Snapshot latest;
   };
 
   size_t bytes_since(const Snapshot& snapshot) const;
@@ -59,8 +62,7 @@ class Snapshots {
   Snapshot next_stored_;
   Snapshot start_of_meeting_;
   std::deque<Due> due_;
-  std::map<MemberId, Snapshot> from_before_;  // each member arrived
-  std::map<MemberId, Snapshot> signed_off_;   // the same, early in the next meeting
+  std::map<MemberId, Arrivals> from_before_;
 };
 
 }  // namespace lanternhall::control
