@@ -231,8 +231,11 @@ void ChatView::show(const Applied& event) {
     case EventKind::kLeave:
       return notice(event.from + " left");
     case EventKind::kMute:
+      if (event.from == event.target) return notice(event.target + " is muted");
       return notice(event.from + " muted " + event.target);
     case EventKind::kUnmute:
+      // Also how a mute ends with its meeting.
+      if (event.from == event.target) return notice(event.target + " is no longer muted");
       return notice(event.from + " unmuted " + event.target);
     case EventKind::kKick:
       return notice(event.from + " kicked " + event.target);

@@ -221,9 +221,11 @@ void JsonView::on_line(std::string_view text) {
 void JsonView::carry_out(const Line& line, RequestId number) {
   const std::string name = text_field(line, "do");
   if (const Verb* verb = verb_of(line, name)) {
-    if (verb->argument == "to" && line.contains("target")) {
+    if (verb->argument == "to" && !line.value("target", Line()).is_null()) {
       throw std::invalid_argument(fmt::format("'{}' takes 'to', not 'target'", name));
     }
+    if (verb->argument.empty() && !line.value("to", Line()).is_null())
+      throw std::invalid_argument(fmt::format("'{}' takes no 'to'", name));
     // The session refuses a target where none can be.
     const std::string argument = verb->argument.empty()
                                      ? text_field(line, "target", true)

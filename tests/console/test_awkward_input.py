@@ -69,7 +69,9 @@ def test_an_order_for_everyone_is_refused_if_it_names_someone(call: Call) -> Non
     ada, _ = call.gather(2)
     for order in "delete_chat", "mute_all", "replace_invite", "end":
         assert "takes no target" in ada.request(order, target="bo").answer().get("why", "")
+        assert "takes no 'to'" in ada.request(order, to="bo").answer().get("why", "")
     ada.request("mute_all", target=None).acked()
+    ada.request("door", to="lobby", target=None).acked()
 
 
 def test_a_wrapped_moderators_link_opens_and_no_part_of_a_damaged_one_is_shown(call: Call) -> None:

@@ -115,3 +115,17 @@ def test_a_command_with_words_left_over_does_nothing(call: Call, terminal: Termi
     ada.wait_for("applied", text="still here")
     assert {event["kind"] for event in ada.events("applied")} == {"join", "chat"}
     assert not ada.events("chat_deleted")
+
+
+def test_nobody_is_said_to_lift_a_mute_that_ended_with_its_meeting(
+    call: Call, terminal: Terminal
+) -> None:
+    ada = call.peers["ada"]
+    ada.request("mute", target="bo").acked()
+    ada.request("end").acked()
+    assert terminal.process.wait(PATIENCE_S) == 0
+
+    back = Terminal(call, "bo")
+    back.expect("bo is no longer muted")
+    os.close(back.keyboard)
+    os.close(back.device)

@@ -50,3 +50,4 @@ def test_a_keeper_of_another_version_is_named_as_such(
                 server.sendto(welcome + bytes(140), sender)
 
     assert words in ada.events("state")[-1]["why"]
+    wait_until(lambda: words not in ada.events("state")[-1]["why"], "the server to be missed")

@@ -26,6 +26,10 @@ std::optional<Secret> Connection::log_key() const {
   return std::nullopt;
 }
 
+uint8_t Connection::version() const {
+  return context_.now - version_told_at_ <= kGiveUpAfter ? version_ : kProtocolVersion;
+}
+
 bool Connection::shows_present_invite() const {
   return !session_ ||
          (session_->secrets == context_.secrets() && session_->code == context_.config.code);
@@ -153,7 +157,10 @@ void Connection::on_report(const Report& report) {
 
 std::optional<Reply> Connection::on_datagram(const Header& header, ByteView datagram) {
   if (!secret_ || header.connection != id()) return std::nullopt;
-  if (!session_) version_ = version_of(header.type);
+  if (!session_) {
+    version_ = version_of(header.type);
+    version_told_at_ = context_.now;
+  }
   if (header.type == Type::kWelcome) {
     if (const auto welcome = decode<Welcome>(datagram.subspan(Header::kBytes)))
       on_welcome(*welcome);

@@ -32,8 +32,8 @@ class Connection {
   const Address& address() const { return address_; }
   // From the last handshake, even if the connection has ended since.
   const std::optional<Welcome>& welcome() const { return welcome_; }
-  // Of the protocol in which the server last answered.
-  uint8_t version() const { return version_; }
+  // Of the protocol in which the server answers, or this one's if it does not.
+  uint8_t version() const;
   bool can_send() const { return session_.has_value(); }
   // Since the handshake.
   const std::optional<Report>& report() const { return report_; }
@@ -88,6 +88,7 @@ class Connection {
   std::optional<Secret> secret_;  // of the exchange, from the first Hello on
   PublicKey exchange_{};
   uint8_t version_ = kProtocolVersion;
+  Time version_told_at_ = kLongAgo;
   std::optional<Welcome> welcome_;
   std::optional<Session> session_;
   std::optional<Report> report_;
