@@ -74,6 +74,20 @@ TEST(ASnapshotOfAnotherBranch, IsNotTakenForTheRestOfAMembersLog) {
   });
 }
 
+TEST(AMemberWhoseSnapshotLiesBeyondTheFork, IsToldOfItWhileTheMeetingRuns) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, {"bo", "ada"});
+    call.restart("bo");
+    for (int line = 0; line < 400; ++line) say(call, "bo", std::string(890, '.'));
+    leave_in_turn(call, {"bo"});
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    expect_to_be_told_of_a_fork(call, "bo");
+  });
+}
+
 // Bo has never reached the server, and so reopens with no receipt.
 TEST(AHealthyServer, AsksNoEarlierHostToReopenAgain) {
   play_unchecked(with_a_lone_server(), [](Story& call) {

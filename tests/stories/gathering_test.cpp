@@ -155,6 +155,15 @@ TEST_P(ReopeningUnasked, GoesAheadThoughAGuestOrTheHostHasRestarted) {
   }
 }
 
+TEST_P(ReopeningUnasked, GoesAheadThoughTheHostNappedInTheOutage) {
+  call.join("cy");
+  call.set_server_up(0, false);
+  call.pause("ada", 33s);
+  call.run_for(48s);
+  suffer(call, GetParam());
+  say(call, "bo", "is it back?", 15s);
+}
+
 TEST_P(ReopeningUnasked, IsTriedAgainIfTheServerFailsHalfway) {
   call.mark();
   suffer(call, GetParam());
@@ -265,6 +274,27 @@ TEST(AMemberWhoMissedWhatNobodyHas, IsToldSoAndJoinsTheMeeting) {
     say(call, "bo", "hello", 10s);
     EXPECT_EQ(call.diary("bo").all<Forgotten>().size(), 1);
   }
+}
+
+// Cy's folder has the lines, but no snapshot from before them for Bo to go on from.
+TEST(KnownIssue, AMemberFromBeforeAGapGetsEveryLineAfterIt) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  leave_in_turn(call, {"bo", "ada"});
+  call.restart("ada");
+  call.join("cy");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
+  leave_in_turn(call, {"ada"});
+  write_long_lines(call, "cy", kLinesBeyondMemory);
+  leave_in_turn(call, {"cy"});
+  suffer(call, Loss::kLogs);
+  call.restart("cy");
+  reopen_when_told(call, "cy");
+  leave_in_turn(call, {"cy"});
+  call.restart("bo");
+  say(call, "bo", "what did I miss?", 15s);
+  const size_t lines = call.chats("bo").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lines, kLinesBeyondMemory + 1), "lines");
 }
 
 TEST(ReopeningThreeServers, AMeetingGoesOnOnceTheSurvivorIsRestored) {

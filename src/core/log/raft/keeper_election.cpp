@@ -151,7 +151,7 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
       client && client->view().standing == keeper::Standing::kRemoved)
     return Verdict::kCallRemoved;
   // By value, since a step may change the state.
-  const Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
+  Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
   const auto* verdict = std::get_if<Verdict>(&outcome);
   if (!verdict || *verdict != Verdict::kForked || !replica_.keeper.open().view().may_take_back ||
       !is_moderator(replica_.whole_ledger(), replica_.id()))
