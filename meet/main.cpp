@@ -83,6 +83,8 @@ void meet(const Options& options) {
     media.flush();
     std::optional<CallEvent> event = call.next_event(kLookEvery);
     if (!event) continue;
+    if (event->type == Type::kEnded && event->text == lanternhall::kMeetingEnded)
+      event->text.clear();  // it is no failure
     media.on_event(*event);
     room.on_event(*event);
     reporter.on_event(*event);

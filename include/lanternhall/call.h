@@ -63,6 +63,9 @@ enum class Action {
 };
 
 // Each type lists the fields that it sets.
+// The text of a kEnded that follows a moderator's end for all.
+inline constexpr std::string_view kMeetingEnded = "the meeting has ended";
+
 struct CallEvent {
   enum class Type {
     // The call's log: every member gets these in one order, and `index` rises by 1.

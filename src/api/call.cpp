@@ -154,6 +154,8 @@ class Call::Engine final : CallSession::Listener {
       session_.hold_media_until(muted_at_ + kReadsMuteWithin);
     }
     if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
+    if (outer.state == CallState::kLeft && !is_leaving_ && why_ended_.empty())
+      why_ended_ = kMeetingEnded;
     if (outer.type != Type::kMembers || outer.since_switched_on)
       push(std::move(outer), session_.is_inherited(event));
     if (changes_members) note_members();
@@ -183,6 +185,7 @@ class Call::Engine final : CallSession::Listener {
   void on_warning(const std::string& text) override {
     events_.push({.type = Type::kWarning, .text = text});
   }
+  void on_leaving() override { is_leaving_ = true; }
   void on_ready_to_sleep() override { answer_sleeper(true); }
   void on_staying_awake() override { answer_sleeper(false); }
   void answer_sleeper(bool ready) {
@@ -211,6 +214,7 @@ class Call::Engine final : CallSession::Listener {
   std::optional<std::promise<bool>> sleep_ready_;
   std::shared_future<bool> sleep_future_;
   std::string why_ended_;
+  bool is_leaving_ = false;  // as the application asked
   bool ended_ = false;
   bool closing_ = false;
   std::jthread thread_;

@@ -388,6 +388,16 @@ TEST_F(Library, TheLastEventSaysWhyAndThenTheDescriptorIsQuiet) {
   EXPECT_FALSE(bo->next_event(std::chrono::milliseconds::max()));
 }
 
+TEST_F(Library, AnEndForAllDoesNotLookLikeOnesOwnLeave) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  const auto cy = enter("cy");
+  cy->leave();
+  EXPECT_EQ(await(*cy, Type::kEnded).text, "");
+  ada->request(Action::kEnd);
+  EXPECT_EQ(await(*bo, Type::kEnded).text, kMeetingEnded);
+}
+
 TEST_F(Library, ARotationArrivesUnderTheListenersIdAndTheSenderHasItsReport) {
   const auto ada = enter("ada");
   const auto bo = enter("bo");
