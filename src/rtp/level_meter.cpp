@@ -42,7 +42,7 @@ uint8_t level_of_power(double power) {
 
 void LevelMeter::Destroy::operator()(OpusDecoder* decoder) const { opus_decoder_destroy(decoder); }
 
-// Undeclared, only the usual id counts, and not while it is one digit or letter, as a MID would be.
+// Undeclared, only the usual id counts, and not while it is a digit or small letter, as MIDs are.
 bool LevelMeter::has_sure_label(const Packet& packet) {
   bool has_usual = false;
   for_each_extension(packet, [&](uint8_t id, ByteView value) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <opus.h>
 
 #include <cmath>
@@ -55,6 +56,10 @@ TEST(LoudSound, IsSentWhateverAnUndeclaredExtensionSays) {
     EXPECT_EQ(packets_sent_of({.extension = value, .id = 4}), kPackets) << value;
   EXPECT_EQ(packets_sent_of({.extension = 'a'}), kPackets);
   EXPECT_EQ(packets_sent_of({.extension = '9'}), kPackets);
+}
+
+TEST(LoudSound, KnownIssueIsSentWithACapitalMidUnderTheUsualId) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_sent_of({.extension = 'A'}), kPackets), "kPackets");
 }
 
 TEST(LoudSound, SilenceStillRests) {
