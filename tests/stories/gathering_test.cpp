@@ -297,6 +297,15 @@ TEST(KnownIssue, AMemberFromBeforeAGapGetsEveryLineAfterIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lines, kLinesBeyondMemory + 1), "lines");
 }
 
+TEST(ACallOfOverSixty, IsReopenedWithAllOfThemListed) {
+  Story call(with_a_lone_server());
+  call.join("ada");
+  for (int guest = 0; guest < 62; ++guest) call.arrive("guest" + std::to_string(guest));
+  ASSERT_TRUE(call.settle());
+  suffer(call, Loss::kLogs);
+  say(call, "ada", "we go on", 15s);
+}
+
 TEST(ReopeningThreeServers, AMeetingGoesOnOnceTheSurvivorIsRestored) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});

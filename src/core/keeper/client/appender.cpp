@@ -68,7 +68,8 @@ void Appender::open(Opening opening) {
   for (Change& change : opening.access) {
     change.endorsement.reset();
     listing.changes.push_back(change);
-    const bool is_full = encode(listing).size() + kLongestListedChange > kMaxItemBytes;
+    const bool is_full = encode(listing).size() + kLongestListedChange > kMaxItemBytes ||
+                         listing.changes.size() == kMaxChangesPerListing;
     if (is_full || &change == &opening.access.back()) {
       push(listing);
       listing.changes.clear();

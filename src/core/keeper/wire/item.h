@@ -10,6 +10,7 @@ namespace lanternhall::keeper {
 // An encoded item, with its text, fits in any message that carries items.
 inline constexpr size_t kMaxItemBytes = 1006;
 inline constexpr size_t kMaxChangesPerEntry = 4;
+inline constexpr size_t kMaxChangesPerListing = kMaxItemBytes / sizeof(MemberId);
 
 // Names an item and, by its hash, all that came before it. The empty chain has index 0.
 struct Link {
@@ -63,7 +64,7 @@ struct Item {
     if (self.kind == Kind::kSnapshotPart) codec(self.part, self.parts);
     if (self.kind == Kind::kBegin) codec(self.founding);
     if (self.kind == Kind::kEntry) list(codec, self.changes, kMaxChangesPerEntry);
-    if (self.kind == Kind::kListing) list(codec, self.changes, kMaxItemBytes / sizeof(MemberId));
+    if (self.kind == Kind::kListing) list(codec, self.changes, kMaxChangesPerListing);
     if (self.kind <= Kind::kSnapshotPart) blob(codec, self.sealed);
     codec.require(self.kind <= Kind::kGap);
   }
