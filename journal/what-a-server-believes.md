@@ -15,6 +15,10 @@ Expiry and `records --idle-days` need ages that span restarts, and both destroy 
 - A step ahead during a run counts for nothing.
 - A step back, during a run or between two, shortens the latest stops by as much. Stamps never fall, so the calendar notes which part of a stop was disproved.
 - A leap ahead between runs that mostly undoes an earlier step back is no stop. The first design lacked this, and would have erased everything when an operator stopped a server to set its old date right.
-- For 100 s after a start, a stop of over a day withholds what seems to have expired, but erases no more than a day would. The unit file also waits for `time-sync.target`.
+- For 100 s after a start, a stop of over a day withholds what seems to have expired, but erases none of it. Removals wait that long, and reads for 12 s. The unit file also waits for `time-sync.target`.
+
+A test from outside broke the first version in five ways, all because the doubt lived in one run's memory and only erasing asked it. A second start ended it, `--remove` ignored it, a partner copied withheld lines as erased,
+a member took them for forgotten, and the step that ended a leap later cancelled a real stop. The calendar now stores the doubt, and everything that cannot be undone asks it.
+A member who reads between the 12 s and NTP's step still gets `forgotten`.
 
 Two stories stay alike: a server that was off for 60 days, and one whose clock gained 60 days while it was off and is not set. The first must erase, so the second does.

@@ -6,7 +6,7 @@
 
 **Cause.** A disk was presumed whole, and a run that had left the list of 128 was presumed covered.
 
-**Fix.** The store holds its own file's time of birth, or its inode where there is none. On a copy, a lone server serves no log until the operator says `--restore` or `--moved`, and one of three asks both partners. The process stays up, so that it still introduces members and `/healthz` can name the cause. Older runs move into rows of the journal.
+**Fix.** The store holds its own file's time of birth, or its inode where there is none. On a copy, a lone server serves no log until the operator says `--restore` or `--moved`. One of three catches up as after any start: having it wait for both partners was tried, and stopped a server that was moved beside a dead one. The process stays up, so that it still introduces members and `/healthz` can name the cause. Older runs move into rows of the journal.
 
 **What is left.** A snapshot of the disk, or files that are overwritten in place, equal an honest earlier stop until a receipt comes. A store of 0.5.0 is trusted once.
 

@@ -1,4 +1,4 @@
-# A full rendezvous locked out a member that had missed a new invite (open in part)
+# A full rendezvous locked out a member that had missed a new invite
 
 **Found by** independent testing on real processes, 4 of 4.
 
@@ -11,10 +11,11 @@
 
 **Fix.** A member that moves already names its next room. The server now remembers which id a call moved to, and an id counts as held while one of its next 16 is. The bound on all rooms is unchanged.
 
-**What is left.** A server that has restarted since the move, or has seen 16,384 moves, has forgotten it. If it is full too, the member needs the new invite.
-
 **A second fix.** One waiting stranger could hold the last spare room for good. A server cannot tell a stranger from a member, and must bound its rooms, so those who wait at a held call's door now
 take turns: a new room displaces the oldest that never had an anchor. The test is `MissedInvite.AFullRendezvousLetsInAMemberThoughAStrangerHoldsItsSpareRoom`.
+
+**A third fix.** A server that had restarted since the move had forgotten it. Members look under replaced invites every few seconds anyway, and now name the call's present id as they do, in 17 bytes.
+A server that has refused someone under the old id notes the move again. The test is `MissedInvite.AFullRendezvousLetsItInAfterARestartToo`.
 
 **Tests.** `MissedInvite.AFullRendezvousLetsInAMemberThatMissedANewInvite`, which was an expected failure, and two more of `FullRendezvous.*`.
 

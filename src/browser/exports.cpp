@@ -62,6 +62,8 @@ struct JsWebSocket final : WebSocket {
   void close(size_t server) override { js_close_socket(server); }
 };
 
+Duration from_ms(double ms) { return Duration{static_cast<Duration::rep>(ms * 1e3)}; }
+
 struct JsPage final : Page, Database {
   void list(std::string_view prefix) override { js_list(prefix.data(), prefix.size()); }
   void load(std::string_view key) override { js_load(key.data(), key.size()); }
@@ -72,9 +74,8 @@ struct JsPage final : Page, Database {
   void post(std::string_view message) override { js_post(message.data(), message.size()); }
   void post_media(ByteView message) override { js_post_media(message.data(), message.size()); }
   void report(std::string_view line) override { js_report(line.data(), line.size()); }
+  std::optional<Duration> date() const override { return from_ms(js_wall_ms()); }
 };
-
-Duration from_ms(double ms) { return Duration{static_cast<Duration::rep>(ms * 1e3)}; }
 
 struct Worker {
   JsWebRtc web_rtc;

@@ -24,6 +24,8 @@ class Page {
   virtual void post_media(ByteView message) = 0;
   // An event as `lanternhall --json` prints it. Requests are numbered from 1 in each run.
   virtual void report(std::string_view line) = 0;
+  // As in Driver.
+  virtual std::optional<Duration> date() const { return std::nullopt; }
 };
 
 struct Browser {
@@ -93,6 +95,7 @@ class Tab final : private Platform, private PageStore::Listener {
   };
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
+  std::optional<Duration> date() const override { return browser_.page.date(); }
   link::MakeCarrier make_carrier() override;
   void write(DiskWrite write) override { store_->write(std::move(write)); }
   void read(const DiskRead& read) override { store_->read(read); }

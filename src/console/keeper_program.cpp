@@ -36,7 +36,7 @@ std::vector<std::string> tokens_in(const std::string& file) {
   size_t number = 1;
   for (std::string line; std::getline(lines, line); ++number) {
     const std::string_view token = trimmed(line);
-    if (token.empty()) continue;
+    if (token.find_first_not_of("#-=*") == std::string_view::npos) continue;  // or a ruled line
     if (!is_utf8(token) || token.find('\0') != std::string_view::npos)
       throw std::runtime_error("--token-file must be saved as UTF-8");
     if (token.size() < kShortest || token.find_first_of(" \t\r") != std::string_view::npos) {
@@ -167,7 +167,8 @@ std::string KeeperProgram::metrics() const {
   const keeper::Service::Status status = service_ ? service_->status() : keeper::Service::Status{};
   const keeper::Counters& total = status.counters;
   const bool serves = status.condition == keeper::Condition::kServing && trouble().empty();
-  const bool is_short = service_ ? service_->is_short_of_room() : waits_for_room_.load();
+  const bool is_short = total.records >= options_.limits.records ||
+                        (service_ ? service_->is_short_of_room() : waits_for_room_.load());
   const std::array figures{
       figure("", "serving", "1 while it has caught up and its disk works", serves ? 1 : 0),
       figure("", "short_of_room", "1 while it refuses new calls for want of room",

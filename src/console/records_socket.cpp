@@ -82,7 +82,7 @@ void RecordsSocket::answer(const Descriptor& caller, const std::stop_token& stop
   if (!query) return;
   const bool removes = query->removes;
   try {
-    service_.list(query->idle_days * 24h, removes, [&](const keeper::Listing& one) {
+    service_.list(query->idle_days * 24h, removes, stop, [&](const keeper::Listing& one) {
       return say(line_of({{"record", fmt::format("{:02x}", fmt::join(one.record, ""))},
                           {"idle_days", one.idle / 24h},
                           {"in_use", one.is_in_use},

@@ -132,6 +132,7 @@ class CallSession final : private Driver {
   }
   void put_away(MemberId camera) override { incoming_.put_away(camera); }
   void notify(const Event& event) override;
+  std::optional<Duration> date() const override { return platform_.date(); }
   uint64_t taken_through() const override { return listener_.taken_through(); }
   void confirm_entry() override { entered_ = confirmed_ = true; }
 

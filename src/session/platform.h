@@ -26,6 +26,8 @@ class Platform {
   // CallSession::handle_save_done.
   virtual void save(ProfilePart part, const StoredProfile& profile) = 0;
 
+  // As in Driver.
+  virtual std::optional<Duration> date() const { return std::nullopt; }
   // What the links send by, if that is not plain UDP alone.
   virtual link::MakeCarrier make_carrier() { return {}; }
 

@@ -147,9 +147,10 @@ void Device::tick() {
 }
 
 World::World(CouncilPolicy council, size_t max_calls)
-    : server_(cheap_suite(), {}, *this, max_calls, kShards),
+    : max_calls_(max_calls),
       keeper_({.suite = &cheap_suite(), .secret = {2}}, *this),
       council_(council) {
+  restart_rendezvous();
   keeper_.start(now_ - 1min);
   while (keeper_.deadline() < now_) keeper_.handle_timer(std::max(keeper_.deadline(), now_ - 1min));
 }
@@ -158,6 +159,12 @@ void World::empty_the_keepers_disk() {
   keeper_.stop();
   keeper_.roll_back_to(kLongAgo);
   keeper_.start(now_);
+}
+
+void World::restart_rendezvous() {
+  RendezvousServer::Output& output = *this;
+  server_ =
+      std::make_unique<RendezvousServer>(cheap_suite(), Secret{}, output, max_calls_, kShards);
 }
 
 Device& World::add(const std::string& name) {
@@ -205,7 +212,7 @@ void World::run_for(Duration length) {
       if (datagram.to == rendezvous() && keeper::is_keeper_datagram(datagram.bytes)) {
         keeper_.handle_datagram(now_, datagram.from, datagram.bytes);
       } else if (datagram.to == rendezvous()) {
-        server_.handle_datagram(now_, datagram.from, datagram.bytes);
+        server_->handle_datagram(now_, datagram.from, datagram.bytes);
       }
       for (Device& device : devices_) {
         if (datagram.to == device.address()) device.receive(datagram.from, datagram.bytes);

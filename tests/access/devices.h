@@ -128,7 +128,9 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   Device& host();
 
   void empty_the_keepers_disk();
-  RendezvousCounters server_counters() const { return server_.counters(); }
+  RendezvousCounters server_counters() const { return server_->counters(); }
+  // It forgets every room. The keeper runs on.
+  void restart_rendezvous();
   Time now() const { return now_; }
   void run_for(Duration length);
   [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration within = 10s);
@@ -151,7 +153,8 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   Time now_{1h};
   uint8_t runs_ = 0;
   uint32_t addresses_ = 0;
-  RendezvousServer server_;
+  size_t max_calls_;
+  std::unique_ptr<RendezvousServer> server_;
   keeper::ModelServer keeper_;
   CouncilPolicy council_;
   std::deque<Device> devices_;

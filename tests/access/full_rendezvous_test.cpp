@@ -111,6 +111,19 @@ TEST(MissedInvite, AFullRendezvousLetsInAMemberThatMissedANewInvite) {
   EXPECT_TRUE(call[3].connects(40s));
 }
 
+TEST(MissedInvite, AFullRendezvousLetsItInAfterARestartToo) {
+  World call{kDefaultCouncilPolicy, 1};
+  call.gather(4);
+  call[3].kill();
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
+  call.run_for(60s);
+  call.restart_rendezvous();
+  call.run_for(10s);
+  call[3].start();
+
+  EXPECT_TRUE(call[3].connects(40s));
+}
+
 // The server has two rooms for each call that it may hold.
 TEST(MissedInvite, AFullRendezvousLetsInAMemberThoughAStrangerHoldsItsSpareRoom) {
   World call{kDefaultCouncilPolicy, 1};

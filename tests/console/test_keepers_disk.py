@@ -4,6 +4,7 @@ import json
 import shutil
 import sqlite3
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -134,6 +135,24 @@ def test_setting_the_clock_makes_no_call_idle(call: Call, monkeypatch: pytest.Mo
     assert {json.loads(line)["idle_days"] for line in server.records().stdout.splitlines()} == {0}
 
 
+def test_a_removal_waits_for_ntp_after_a_leap(call: Call, monkeypatch: pytest.MonkeyPatch) -> None:
+    right = call.folder / "right"
+    right.touch()
+    preload(monkeypatch, call.folder, YEAR_BEHIND, WRONG_WHILE=right)
+    server = Watched(call)
+    server.start()
+    hosts = Hosts(call, server)
+    hosts.store_more()
+    assert hosts.lost() == 0
+    server.kill()
+    right.unlink()
+    server.start()
+    time.sleep(8)  # after which it knows who is connected
+    threading.Timer(2, right.touch).start()
+    removal = server.records("--idle-days", 180, "--remove")
+    assert (removal.returncode, removal.stdout) == (0, "")
+
+
 def test_a_disk_that_hangs_is_no_secret(call: Call, monkeypatch: pytest.MonkeyPatch) -> None:
     hangs = call.folder / "hangs"
     preload(monkeypatch, call.folder, HANGING_SYNC, HANG_WHILE=hangs)
@@ -156,6 +175,15 @@ def test_a_start_on_a_full_disk_shows_in_health_and_metrics(call: Call) -> None:
     assert not server.is_healthy() and server.shows("serving 0") and server.shows("short_of_room 1")
     (disk / "fill").unlink()
     wait_until(server.is_healthy, "the keeper to open")
+
+
+def test_a_server_with_its_most_calls_says_that_it_is_short_of_room(call: Call) -> None:
+    server = Watched(call)
+    server.options += ["--max-stored-calls", 10]
+    server.start()
+    assert server.shows("short_of_room 0")
+    Hosts(call, server).store_more()
+    assert server.shows("short_of_room 1")
 
 
 def test_a_removal_that_a_full_disk_refused_stays_undone(call: Call) -> None:

@@ -203,6 +203,35 @@ TEST(Room, AGuestWhoFillsARecordLeavesAModeratorRoomToKickIt) {
   EXPECT_TRUE(ada.say("kick", {Change::ban(pest.id())}));
 }
 
+TEST(Room, AModeratorMakesRoomHoweverFullTheRecordIs) {
+  Bed bed(1);
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  for (int n = 0; n < 20; ++n) ASSERT_TRUE(ada.say(std::string(900, 'x')));
+  ada.is_up = false;
+  bed.server().config().limits = {.record_bytes = 5000, .reserve_bytes = 2000};
+  bed.restart();
+  Member& back = bed.add(1);
+  ASSERT_TRUE(back.host());
+  ASSERT_TRUE(back.say("delete", {back.endorsed(Change::deletion())}));
+  EXPECT_FALSE(back.client.view().full);
+}
+
+TEST(Room, AGuestWithNoRoomGivesWayOnceAModeratorComes) {
+  Bed bed(3, 1, {.record_bytes = 5000, .reserve_bytes = 2000});
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  ada.is_up = false;
+  Member& guest = bed.add(2);
+  ASSERT_TRUE(guest.host());
+  while (guest.say(std::string(900, 'x'))) ASSERT_LT(guest.last(), 20);
+  bed.run_for(1min);
+  ASSERT_FALSE(guest.client.is_outbid());
+
+  ASSERT_TRUE(bed.add(1).look());
+  EXPECT_TRUE(bed.run_until([&] { return guest.client.is_outbid(); }, 4s));
+}
+
 TEST(Room, OneAddressWritesNoFasterThanItsRation) {
   Bed bed(1, 1, {.bytes_per_second = 2000});
   Member& ada = bed.add(1);

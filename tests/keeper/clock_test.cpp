@@ -79,6 +79,37 @@ TEST_F(WrongDate, AFutureOneThatIsSetSoonAfterTheStartErasesNothing) {
   EXPECT_THAT(lines(), ElementsAre(">", ">"));
 }
 
+TEST_F(WrongDate, NorDoesItAfterASecondStart) {
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  stop_for(60 * kDay);
+  stop_for(1s);
+  set_clock(-60 * kDay);
+  EXPECT_THAT(lines(), ElementsAre(">before"));
+}
+
+TEST_F(WrongDate, NorDoesItHideChatFromAMemberWhoComesAtOnce) {
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  bed.server().config().wall_clock += 60 * kDay;
+  bed.restart();
+  Member& reader = bed.add(1);
+  reader.client.read(0);
+  bed.run_for(10s);
+  set_clock(-60 * kDay);
+  bed.run_for(10s);
+  EXPECT_THAT(reader.texts(), ElementsAre("first", ">before"));
+}
+
+TEST_F(WrongDate, NorDoesItCancelALaterStop) {
+  stop_for(60 * kDay);
+  set_clock(-60 * kDay);
+  ASSERT_TRUE(ada.create());
+  chat("private");
+  stop_for(40 * kDay);
+  EXPECT_THAT(lines(), ElementsAre(">"));
+}
+
 TEST_F(WrongDate, AFutureOneMakesNoCallIdleOnceItIsSet) {
   ASSERT_TRUE(ada.create());
   ada.is_up = false;

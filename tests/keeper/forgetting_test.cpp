@@ -227,6 +227,18 @@ TEST_F(Forgetting, ALongLogIsReopenedFromItsSnapshotThroughLossAndARestart) {
   EXPECT_EQ(reader.texts(), bo.texts());
 }
 
+TEST(Restoring, OneServersBackupWillDoAtAnotherOfThree) {
+  Bed bed(3);
+  ASSERT_TRUE(bed.add(1).create());
+  bed.run_for(1s);
+  bed.server().config().server = 1;
+  bed.restart();
+  ASSERT_EQ(bed.server().server()->condition(), Condition::kMisplaced);
+  bed.server().config().restore = true;
+  bed.restart();
+  EXPECT_NE(bed.server().server()->condition(), Condition::kMisplaced);
+}
+
 // Bo has been kicked, and Cy hosts.
 class TakingBack : public Forgetting {
  protected:
@@ -348,6 +360,13 @@ TEST_F(Forgetting, AServerWithAnotherKeyIsNotTakenForTheKeeper) {
   EXPECT_EQ(bed.counters().handshakes, 0);
   bo.client.set_keeper(std::nullopt);
   EXPECT_TRUE(bo.reopen(list()));
+}
+
+// Without tokens, a server cannot tell one who starts many calls from many who start one each.
+TEST_F(KnownIssue, AStrangerWhoStartsManyCallsLeavesRoomForOthers) {
+  Bed small(1, 1, {.records = 20});
+  for (uint8_t call = 1; call <= 20; ++call) small.add(small.config_of(9, call)).create();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(small.add(1).create()), "create()");
 }
 
 }  // namespace

@@ -42,6 +42,14 @@ TEST_F(Removal, ReachesEveryServerThroughRestartsAndOldDisks) {
   }
 }
 
+TEST_F(Removal, ARefilledServerKnowsHowLongACallHasBeenIdle) {
+  bed.run_for(30min);
+  bed.restart(0, kLongAgo);
+  bed.run_for(10s);
+  EXPECT_GE(listing(0).idle, 30min);
+  EXPECT_LE(listing(0).idle, listing(1).idle);
+}
+
 TEST_F(Removal, IsNotForAServerThatIsCutOff) {
   EXPECT_TRUE(bed.server(0).server()->knows_what_is_idle(bed.now));
   bed.set_cut(Bed::address_of(0), Bed::address_of(1));

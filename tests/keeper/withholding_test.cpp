@@ -160,6 +160,30 @@ TEST_P(Withholding, ExpiryMakesRoomThoughTheServersRestartAtOnce) {
   EXPECT_FALSE(ada.client.view().full);
 }
 
+TEST_P(Withholding, MeetingsAloneFillNoRecord) {
+  Member& early = bed.add(1);
+  for (uint8_t meeting = 0; meeting < 30; ++meeting) {
+    ASSERT_TRUE(ada.say("mark", {Change::meeting()}));
+    ada.client.offer({{ada.reign.term, ada.last()}, Bytes(30'000, meeting)});
+    bed.run_for(5s);
+    if (meeting > 0) continue;
+    early.client.read(0);
+    ASSERT_TRUE(bed.run_until([&] { return bed.counters().pages_read > 0; }));
+    bed.run_for(bed.delay + 1ms);
+    early.is_up = false;  // half way through that snapshot
+  }
+  EXPECT_FALSE(ada.client.view().full);
+  bed.restart(0, GetParam() == 1 ? kNever : kLongAgo);
+  bed.run_for(10s);
+  EXPECT_LT(bed.counters().journal_bytes, 160'000);
+  if (GetParam() > 1) bed.server(1).stop();
+  chat(ada, "hello");
+  EXPECT_THAT(lines_for(1), ElementsAre(">hello"));
+  early.is_up = true;
+  ASSERT_TRUE(bed.run_until([&] { return !early.client.is_reading(); }));
+  EXPECT_EQ(early.snapshot.value_or(Snapshot{}).bytes, Bytes(30'000, 29));
+}
+
 INSTANTIATE_TEST_SUITE_P(Servers, Withholding, ::testing::Values(1, 3));
 
 class WithholdingAtThree : public Withholding {
@@ -203,6 +227,30 @@ TEST_P(WithholdingAtThree, AServerThatWasAwayErasesThoughAnElectionCameToNothing
   bed.restart(0);
   bed.run_for(3min);
   EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
+TEST_P(WithholdingAtThree, AServerThatDoubtsItsDateHandsAPartnerAllItsChat) {
+  bed.server(2).stop();
+  chat(ada, "minute");
+  bed.server(0).config().wall_clock += 60 * 24h;
+  bed.restart(0);
+  bed.set_cut(Bed::address_of(1), Bed::address_of(2));
+  ada.is_up = false;
+  bed.restart(2);
+  bed.run_for(4s);
+  bed.server(0).shift_date(bed.now, -60 * 24h);
+  bed.heal();
+  bed.run_for(3min);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+}
+
+TEST_P(WithholdingAtThree, ARefilledServerStoresALongOpeningOnce) {
+  for (int n = 0; n < 100; ++n) chat(ada, std::string(500, '.'));
+  ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
+  bed.run_for(1s);
+  bed.restart(0, kLongAgo);
+  bed.run_for(10s);
+  EXPECT_LT(bed.counters().journal_bytes, 100 * 700);
 }
 
 TEST_P(WithholdingAtThree, ARefilledServerCountsTheDaysFromWhenEachLineWasWritten) {

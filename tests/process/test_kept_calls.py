@@ -11,6 +11,7 @@ import pytest
 
 from harness import Call, Peer, wait_until
 from harness.meeting import Meeting
+from harness.preload import YEAR_BEHIND, preload
 
 
 def texts(peer: Peer) -> list[tuple[int, str]]:
@@ -225,3 +226,20 @@ def test_a_moderators_link_moves_her_to_a_second_device_while_she_hosts_alone(ca
     events = (json.loads(line) for line in second.stdout)
     assert next(event for event in events if "request" in event)["event"] == "acked"
     assert "took its place" in first.wait_for("error")["why"]
+
+
+def test_events_follow_the_hosts_clock_when_it_is_set(
+    call: Call, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wrong = call.folder / "wrong"
+    wrong.touch()
+    preload(monkeypatch, call.folder, YEAR_BEHIND, WRONG_WHILE=wrong)
+    host = call.add()
+
+    def days_behind() -> int:
+        line = host.wait_for("applied", index=host.chat().acked()["index"])
+        return int(round((time.time() - line["time_ms"] / 1000) / 86400))
+
+    assert days_behind() == 365
+    wrong.unlink()
+    assert days_behind() == 0

@@ -42,6 +42,8 @@ class Driver {
   virtual void notify(const Event& event) = 0;
   // The index of the last Applied event that the application has really taken in this run.
   virtual uint64_t taken_through() const { return UINT64_MAX; }
+  // Unix time, from a clock that may have been set since the start.
+  virtual std::optional<Duration> date() const { return std::nullopt; }
   // The log holds this run's join. So its name is right, and so is its invite, but for what an
   // InviteReplaced says. It may be repeated.
   virtual void confirm_entry() {}

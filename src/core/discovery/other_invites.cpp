@@ -71,13 +71,13 @@ void OtherInvites::ask(const Lookup& lookup, size_t server, bool introduce) {
   const Bytes sealed_identity = letters_.sealed_identity(lookup.invite, lookup.token);
   std::array<uint8_t, rendezvous::kMaxBytes> buffer{};
   Writer out(buffer);
-  write(out,
-        rendezvous::Request{.call = lookup.invite.call(),
-                            .token = lookup.token,
-                            .serial = serial_of(round_, server, servers.size()),
-                            .seeking = introduce,
-                            .note = note.written(),
-                            .warrant = rendezvous::Warrant{.sealed_identity = sealed_identity}});
+  write(out, rendezvous::Request{.call = lookup.invite.call(),
+                                 .token = lookup.token,
+                                 .serial = serial_of(round_, server, servers.size()),
+                                 .seeking = introduce,
+                                 .note = note.written(),
+                                 .warrant = rendezvous::Warrant{.sealed_identity = sealed_identity},
+                                 .moved_to = identity_.call()});
   sender_.send_raw(servers[server], buffer, Priority::kRoutine);
 }
 

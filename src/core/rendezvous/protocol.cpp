@@ -44,6 +44,7 @@ uint64_t handle_of(const CipherSuite& suite, uint64_t token) {
 void write(Writer& out, const Request& request) {
   Encoder{out}(DatagramKind::kRendezvousRequest, request);
   if (request.warrant) Encoder{out}(request.warrant);
+  if (request.warrant && request.moved_to) Encoder{out}(request.moved_to);
   if (request.seeking) std::ranges::fill(out.extend(kMaxBytes - out.size()), 0);
 }
 
@@ -78,6 +79,7 @@ std::optional<Request> read_request(ByteView datagram) {
   Reader in = after_kind(datagram, DatagramKind::kRendezvousRequest);
   auto request = read_as<Request>(in);
   if (in.remaining() > 0) Decoder{in}(request.warrant);  // padding reads as none
+  if (request.warrant && in.remaining() > 0) Decoder{in}(request.moved_to);
   return if_ok(in, request);
 }
 

@@ -69,6 +69,8 @@ struct Request {
   bool seeking = false;  // asks to be introduced; padded to earn a full reply unproven
   ByteView note;
   std::optional<Warrant> warrant;  // follows the fields, where an earlier server ignores it
+  // Of a member that looks under a replaced invite: the call's id now. It follows the warrant.
+  std::optional<CallId> moved_to;
 
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.call, self.token, self.serial, self.cookie);

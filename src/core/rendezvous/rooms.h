@@ -105,6 +105,7 @@ class Rooms {
   void note_move(const CallId& from, const CallId& to);
   // False if it is known already, since a call's members keep asking.
   bool note_refusal(const CallId& call);
+  bool was_refused(const CallId& call) { return shard_of(call).refused.contains(call); }
 
  private:
   struct Shard {

@@ -187,6 +187,9 @@ class RendezvousServer::Desk {
       if (room != nullptr) withdraw(hold, *room, now, from, request);
       return;
     }
+    // A server that has restarted knows of no earlier move.
+    if (request.moved_to && rooms_.was_refused(request.call))
+      rooms_.note_move(request.call, *request.moved_to);
     Reply reply{request.token, request.serial, cookie(now, from)};
     const bool has_cookie = request.cookie == reply.cookie || proves(request.cookie, now, from);
     if (room != nullptr &&

@@ -68,6 +68,7 @@ class Service::Shard {
     Status status{server_.condition(), server_.counters(), storage_.read_failure(), loop_.now()};
     for (size_t server = 0; server < kMaxServers; ++server)
       status.heard[server] = server_.hears(server);
+    status.doubts_date = server_.doubts_date();
     const std::lock_guard lock(mutex_);
     if (status.condition != status_.condition ||
         status.counters.times_forgotten != status_.counters.times_forgotten)
@@ -198,12 +199,14 @@ std::string_view Service::finish_removal(std::array<std::vector<Listing>, kShard
       return true;
     });
   });
-  return is_undone ? "the server cannot write, so no further call was removed"
+  return is_undone ? "the server cannot write. Some further calls may be removed if it restarts "
+                     "before it can"
                    : "neither of the other servers has confirmed it. Some further calls are "
                      "removed once one does, unless they meet again first";
 }
 
-void Service::list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell) {
+void Service::list(Duration idle, bool removes, const std::stop_token& stop,
+                   const std::function<bool(const Listing&)>& tell) {
   // So few that live calls hardly wait.
   constexpr size_t kAtOnce = 64;
   if (status().condition != Condition::kServing)
@@ -213,6 +216,9 @@ void Service::list(Duration idle, bool removes, const std::function<bool(const L
     throw std::runtime_error(
         "one of three servers removes only calls that have been idle for a day");
   if (removes) try_disk();
+  for (; removes && status().doubts_date; std::this_thread::sleep_for(100ms)) {
+    if (stop.stop_requested()) return;
+  }
   std::vector<std::optional<RecordId>> cursors(kShards, RecordId{});
   while (std::ranges::any_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) {
     std::array<std::vector<Listing>, kShards> found;
@@ -256,6 +262,7 @@ Service::Status Service::status() const {
     total.counters.add(one.counters);
     total.heard |= one.heard;
     if (total.read_failure.empty()) total.read_failure = one.read_failure;
+    total.doubts_date |= one.doubts_date;
     total.polled_at = std::min(total.polled_at, one.polled_at);
   }
   return total;
@@ -284,7 +291,9 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   const Secret secret = load_secret(file, "lanternhall-keeper-1 ", "key");
   const PublicKey key = key_of(real_suite(), secret);
   if (owner && owner != key && !restore) throw refuse("is another keeper's");
-  if (writer_.was_copy() && !has_partners_) throw Copied();
+  // One of three catches up whatever its disk is.
+  if (writer_.is_copy() && !restore && !has_partners_) throw Copied();
+  writer_.adopt();
   if (owner != key) writer_.set_owner(key);
   // So that each thread spends the same share of its time on them, however many shards it has.
   Limits limits = options.limits;
@@ -296,13 +305,11 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
           .servers = options.servers,
           .server = options.server,
           .restore = restore,
-          .is_copy = writer_.was_copy(),
           .limits = limits,
           .commons = std::make_shared<Commons>()};
 }
 
 void Service::purge() {
-  if (writer_.was_copy() && condition_ != Condition::kStarting) writer_.adopt();
   writer_.purge_erased();
   purger_.set(loop_.now() + kPurgeEvery);
 }
@@ -331,7 +338,7 @@ void Service::review_stalls() {
 }
 
 void Service::review_condition() {
-  const auto [condition, counters, cause, polled_at, heard] = status();
+  const auto [condition, counters, cause, polled_at, heard, doubts_date] = status();
   if (condition == Condition::kDamaged) {
     throw std::runtime_error(fmt::format("{} cannot be read: {}. {}", folder_.database().native(),
                                          cause.empty() ? "it is damaged" : cause, kCureForDamage));

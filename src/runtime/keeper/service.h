@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <stop_token>
 
 #include "core/keeper/server/server.h"
 #include "runtime/keeper/folder.h"
@@ -44,6 +45,7 @@ class Service {
     std::string read_failure;
     Time polled_at = kNever;         // of the shard that has waited longest
     std::bitset<kMaxServers> heard;  // by any
+    bool doubts_date = false;
   };
 
   // Throws std::runtime_error, naming the cause. So does the loop, once the disk is found damaged.
@@ -58,7 +60,8 @@ class Service {
   // From a thread of its own. Tells of each record that has been idle for so long, until `tell`
   // gives false. With `removes`, it removes those that nobody is using. Throws if it is not
   // serving.
-  void list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell);
+  void list(Duration idle, bool removes, const std::stop_token& stop,
+            const std::function<bool(const Listing&)>& tell);
 
   // As in Server.
   void move_server(size_t server, const Address& address);

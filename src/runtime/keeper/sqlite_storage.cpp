@@ -21,7 +21,6 @@ void put(Database::Statement& statement, Key key, ByteView body) {
 SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change, bool is_restored)
     : file_(std::move(file)),
       database_(open_store(file_, is_restored)),
-      was_copy_(!is_restored && is_copy(database_, file_)),
       drop_row_(database_.prepare("DELETE FROM journal WHERE row = ?")),
       // A batch that failed after it was committed comes again.
       put_row_(database_.prepare("INSERT OR REPLACE INTO journal VALUES(?, ?)")),
@@ -30,9 +29,7 @@ SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change, bool
           "INSERT INTO heads VALUES(?, ?) ON CONFLICT DO UPDATE SET body = excluded.body")),
       put_fact_(database_.prepare("INSERT OR REPLACE INTO facts VALUES(?, ?)")),
       on_change_(std::move(on_change)),
-      free_bytes_(free_bytes_in(database_)) {
-  if (!was_copy_) keeper::adopt(database_, file_);
-}
+      free_bytes_(free_bytes_in(database_)) {}
 
 std::optional<PublicKey> SqliteWriter::owner() {
   Database::Statement query = database_.prepare("SELECT body FROM facts WHERE fact = ?");
@@ -63,12 +60,6 @@ void SqliteWriter::run(std::function<void()> work) {
 std::optional<uint64_t> SqliteWriter::work_under_way() const {
   const uint64_t steps = steps_;
   return steps % 2 == 1 ? std::optional(steps) : std::nullopt;
-}
-
-void SqliteWriter::adopt() {
-  run([this] {
-    if (is_copy(database_, file_)) keeper::adopt(database_, file_);
-  });
 }
 
 void SqliteWriter::purge_erased() {

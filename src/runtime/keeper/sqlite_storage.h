@@ -22,17 +22,16 @@ class SqliteWriter {
   SqliteWriter(std::filesystem::path file, OnWritten on_change, bool is_restored = false);
 
   const std::filesystem::path& file() const { return file_; }
-  // The key of the keeper that has used it, if any has. Both are for before the first write().
+  // The key of the keeper that has used it, if any has. These are for before the first write().
   std::optional<PublicKey> owner();
   void set_owner(const PublicKey& key);
-  bool was_copy() const { return was_copy_; }
+  bool is_copy() { return keeper::is_copy(database_, file_); }
+  void adopt() { keeper::adopt(database_, file_); }
 
   // From any thread.
   void write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written);
   // Erased text stays in the file and in its write-ahead log until this is done.
   void purge_erased();
-  // The file is no copy any more, since every shard has recorded what follows from that.
-  void adopt();
   // Within the file, which the disk's own figure lacks.
   uint64_t free_bytes() const { return free_bytes_; }
   // Names the work that the disk has yet to finish, if any.
@@ -51,7 +50,6 @@ class SqliteWriter {
 
   std::filesystem::path file_;
   Database database_;
-  const bool was_copy_;  // and is not being restored
   Database::Statement drop_row_;
   Database::Statement put_row_;
   Database::Statement put_head_;

@@ -45,6 +45,7 @@ class NativeSession final : private Platform {
 
  private:
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
+  std::optional<Duration> date() const override { return unix_time(); }
   link::MakeCarrier make_carrier() override;
   void write(DiskWrite write) override { storage_->write(std::move(write)); }
   void read(const DiskRead& read) override;

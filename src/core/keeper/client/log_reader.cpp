@@ -95,6 +95,7 @@ void LogReader::on_page(const Connection& from, Page page) {
     early_.erase(next);
     for (const Stamped& stamped : items) {
       if (cursor_ != target_) take(*key, stamped);
+      if (!cursor_) return;
     }
     retry_ = {context_.now + 2 * from.round_trip() + 15ms};
   }
@@ -113,6 +114,9 @@ void LogReader::take(const Secret& key, const Stamped& stamped) {
     next_part_ = 0;
     is_past_gap_ = true;
   }
+  if (item && item->kind == Item::Kind::kSpent && snapshot_at_ != 0 &&
+      cursor_->index >= snapshot_at_)
+    return start_again();
   if (!item || item->kind > Item::Kind::kSnapshotPart) return;
   if (item->kind == Item::Kind::kSnapshotPart) {
     if (snapshot_at_ == 0 || cursor_->index < snapshot_at_) return;

@@ -8,6 +8,8 @@ namespace {
 
 // Stamps are stored in minutes.
 constexpr Duration kLeastStep = 1min;
+constexpr Duration kShortestDoubtedStop = 25h;  // a server may rest for a day
+constexpr Duration kDateIsSetWithin = 100s;
 
 }  // namespace
 
@@ -24,9 +26,9 @@ Duration Calendar::ago(Duration age) const {
   return std::max(stamp, {});
 }
 
-Duration Calendar::start(Duration date) {
+void Calendar::start(Duration date) {
   Duration length = date - std::exchange(date_, date).value_or(date);
-  if (length < Duration{}) return go_back(-length), Duration{};
+  if (length < Duration{}) return go_back(-length);
   // A date that is nearer to the one from before it was set back has been put right.
   if (2 * length >= set_back_) {
     const Duration regained = std::min(length, set_back_);
@@ -34,17 +36,19 @@ Duration Calendar::start(Duration date) {
     length -= regained;
   }
   now_ += length;
+  if (length >= kShortestDoubtedStop) doubted_ += length;
   if (length >= kLeastStep) stops_.push_back({now_, length});
   if (stops_.size() > kMostStops) {
     stops_.erase(std::ranges::min_element(
         stops_.begin(), stops_.end() - 1, {},
         [](const Stop& one) { return std::pair(one.disproved / 1h, one.length); }));
   }
-  return length;
 }
 
 void Calendar::advance(Duration time) {
   now_ += time;
+  uptime_ += time;
+  if (uptime_ >= kDateIsSetWithin) doubted_ = {};
   if (date_) *date_ += time;
 }
 
@@ -61,7 +65,9 @@ bool Calendar::set_date(Duration date) {
 }
 
 void Calendar::go_back(Duration step) {
-  set_back_ += step;
+  const bool ends_a_leap = doubted_ > Duration{} && step <= doubted_ + kLeastStep;
+  if (!ends_a_leap) set_back_ += step;
+  doubted_ -= std::min(step, doubted_);
   for (auto stop = stops_.rbegin(); stop != stops_.rend(); ++stop) {
     const Duration part = std::min(step, stop->length - stop->disproved);
     stop->disproved += part;

@@ -21,14 +21,17 @@ class Calendar {
   // The stamp that has that age.
   Duration ago(Duration age) const;
 
-  // Gives how long the server seems to have been stopped.
-  Duration start(Duration date);
+  // A machine may boot with any date. This much of every age may yet be disproved, since NTP has
+  // not had time to set the clock after a long stop.
+  Duration doubted() const { return doubted_; }
+
+  void start(Duration date);
   void advance(Duration time);
   // False if the date is as expected.
   bool set_date(Duration date);
 
   static void fields(auto& self, auto& codec) {
-    codec(self.now_, self.date_, self.set_back_);
+    codec(self.now_, self.date_, self.set_back_, self.doubted_);
     list(codec, self.stops_, kMostStops);
   }
   static constexpr size_t kMostBytes = 512;
@@ -48,7 +51,9 @@ class Calendar {
 
   Duration now_ = 30 * 365 * 24h;  // so that what is copied from a partner can be older
   std::optional<Duration> date_;
-  Duration set_back_{};      // how far the date is behind where it has been
+  Duration set_back_{};  // how far the date is behind where it has been
+  Duration doubted_{};
+  Duration uptime_{};
   std::vector<Stop> stops_;  // the longest, in their order
 };
 

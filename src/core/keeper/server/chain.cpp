@@ -57,7 +57,8 @@ std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after,
     const Node last = ancestor(from, after + kItemsPerStretch);
     for (RowId next = last.row; after + stretch.size() < last.tip.link.index;) {
       ItemRow row = row_at(next);
-      if (row.node.end.position <= blank_through || journal_.has_expired(row.minute))
+      if (row.node.end.position <= blank_through ||
+          (ages ? journal_.has_expired(row.minute) : journal_.seems_expired(row.minute)))
         row.text.clear();
       stretch.push_back(
           {{row.node.tip.reign, std::move(row.item), std::move(row.text)}, row.minute});
@@ -72,7 +73,7 @@ std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after,
       }
       cost += cost_of(item);
       if (ages && !item.text.empty()) {
-        ages->push_back(static_cast<uint32_t>(std::max(journal_.age_of(minute + 1), {}) / 1min));
+        ages->push_back(journal_.whole_minutes_since(minute));
         cost += sizeof(uint32_t);
       }
       result.back().push_back(std::move(item));
@@ -98,6 +99,7 @@ bool Chain::accepts(const Branch& branch, const Reign& reign, const Item& item) 
     case Item::Kind::kOpened:
       return summary.opening && (summary.start == 0 || summary.snapshot.index != 0);
     case Item::Kind::kClaim:
+    case Item::Kind::kSpent:
       return !summary.opening;
     case Item::Kind::kGap:
       return summary.opening && item.end.position > end.position;
@@ -156,6 +158,7 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
       return;
     case Item::Kind::kClaim:
     case Item::Kind::kGap:
+    case Item::Kind::kSpent:
       return;
   }
 }

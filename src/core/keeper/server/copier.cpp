@@ -10,13 +10,16 @@ constexpr size_t kMostUnwrittenBytes = 2'000'000;  // so that live calls' commit
 
 }  // namespace
 
-void Copier::aim(Job& job, const Record& record, const Tip& target) {
+void Copier::aim(Job& job, Record& record, const Tip& target) {
   const Node guess = record.chain().ancestor(record.log().node, target.link.index);
-  job = {target, job.owed_after, guess.tip.link};
+  job = {.target = target,
+         .owed_after = job.owed_after,
+         .after = guess.tip.link,
+         .draft = record.draft_of(target.reign)};
 }
 
 void Copier::want(const RecordId& id, const Tip& target, std::optional<RowId> owed_after) {
-  const Record& record = context_.records.find_or_make(id, context_.now);
+  Record& record = context_.records.find_or_make(id, context_.now);
   if (!record.wants(target) || (!owed_after && (is_busy() || is_copying(id)))) return;
   const auto [found, is_new] = jobs_.try_emplace(id);
   Job& job = found->second;
@@ -55,6 +58,7 @@ void Copier::on(const Fetch& fetch, bool is_relayed) {
   auto age = ages.begin();
   for (const std::vector<Stamped>& items : pages) {
     Fetched fetched{fetch.record, previous, &items != &pages.back(), items};
+    fetched.idle = context_.journal.whole_minutes_since(record->head().minute);
     for (const Stamped& item : items) {
       previous = next_link(context_.suite, previous, item);
       if (!item.text.empty()) fetched.ages.push_back(*age++);
@@ -71,8 +75,9 @@ void Copier::on(const Fetched& fetched) {
   if (!fetched.more_follow) job.due = kLongAgo;
   if (fetched.previous != job.after || !record.wants(job.target)) return;
   if (const auto reached =
-          record.copy(job.draft, job.after, fetched.items, fetched.ages, job.target)) {
-    record.confirm_deletion();
+          record.copy(*job.draft, job.after, fetched.items, fetched.ages, job.target)) {
+    if (*reached == record.tip().link) record.set_idle(int64_t{fetched.idle} * 1min);
+    context_.records.tidy(record);
     job.after = *reached;
     ++context_.counters.pages_copied;
   } else {
@@ -86,7 +91,7 @@ void Copier::on(const Unfetched& unfetched) {
   if (found == jobs_.end()) return;
   Job& job = found->second;
   if (asked.target != job.target.link || asked.after != job.after) return;
-  const Record& record = context_.records.find_or_make(asked.record, context_.now);
+  Record& record = context_.records.find_or_make(asked.record, context_.now);
   // What is owed is the partner's log, whichever that has become.
   if (!unfetched.has_target) return aim(job, record, unfetched.tip);
   const uint64_t index = job.after.index - std::min(job.after.index, job.step);

@@ -29,11 +29,11 @@ class Copier {
     std::optional<RowId> owed_after;
     Link after;         // a guess, until a page has followed it
     uint64_t step = 1;  // by which the next guess goes back
-    Record::Draft draft;
+    std::shared_ptr<Record::Draft> draft;
     Time due = kLongAgo;
   };
 
-  void aim(Job& job, const Record& record, const Tip& target);
+  void aim(Job& job, Record& record, const Tip& target);
 
   ServerContext& context_;
   PartnerLink& link_;

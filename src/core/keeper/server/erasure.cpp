@@ -3,7 +3,7 @@
 
 #include "core/keeper/server/record.h"
 
-// The part of Record that erases: deleted and expired chat, and what the operator removes.
+// The part of Record that erases: deleted and expired chat, old snapshots, and removed logs.
 namespace lanternhall::keeper {
 namespace {
 
@@ -63,13 +63,18 @@ void Record::apply(const Deletion& deletion) {
   sweep.next = head_.last_item;
 }
 
-void Record::erase_text(ItemRow row) {
+void Record::shorten(const ItemRow& row, const ItemRow& left) {
   const size_t before = encode(Row{id_, row}).size();
-  if (std::exchange(row.text, {}).empty()) return;
-  const Bytes left = encode(Row{id_, row});
-  journal_.rewrite(row.node.row, left, before - left.size());
-  head_.bytes -= std::min<uint64_t>(before - left.size(), head_.bytes);
+  const Bytes bytes = encode(Row{id_, left});
+  const size_t freed = before - std::min(bytes.size(), before);
+  journal_.rewrite(row.node.row, bytes, freed);
+  head_.bytes -= std::min<uint64_t>(freed, head_.bytes);
   if (row.node.row > head_.sweep.before) head_.charged -= std::min<uint64_t>(before, head_.charged);
+}
+
+void Record::erase_text(const ItemRow& row) {
+  ItemRow left = row;
+  if (!std::exchange(left.text, {}).empty()) shorten(row, left);
 }
 
 void Record::set_fate(const Fate& fate) {
@@ -88,11 +93,12 @@ bool Record::is_removed_by_quorum() const {
 }
 
 bool Record::has_more_to_erase() const {
-  return head_.to_erase != 0 || head_.sweep.next != 0 ||
+  return head_.to_erase != 0 || head_.sweep.next != 0 || head_.to_spend != 0 ||
          (is_removed() && !awaits_removal() && head_.last_item != 0);
 }
 
 void Record::erase_some() {
+  if (head_.to_spend != 0) return spend_snapshots();
   if (head_.to_erase != 0) return erase_removed_items();
   if (head_.sweep.next != 0) return erase_deleted_text();
   head_ = {.through = head_.through,
@@ -107,10 +113,25 @@ void Record::erase_deleted_text() {
   for (size_t n = 0; n < kItemsAtOnce && sweep.next > sweep.done; ++n) {
     ItemRow row = chain().row_at(sweep.next);
     sweep.next = row.before;
-    if (row.node.row < sweep.before || row.node.end.position <= head_.deleted)
-      erase_text(std::move(row));
+    if (row.node.row < sweep.before || row.node.end.position <= head_.deleted) erase_text(row);
   }
   if (sweep.next <= sweep.done) sweep = {.before = sweep.before, .done = sweep.before};
+}
+
+// An opening's snapshot stays, since the entries that it covers are not in the log.
+void Record::spend_snapshots() {
+  for (size_t n = 0; n < kItemsAtOnce && head_.to_spend != 0; ++n) {
+    const ItemRow row = chain().row_at(head_.to_spend);
+    const Item::Kind kind = decode<Item>(row.item).value_or(Item{}).kind;
+    const bool is_last = kind == Item::Kind::kOpened || kind == Item::Kind::kSpent;
+    head_.to_spend = is_last ? 0 : row.node.notable;
+    if (kind != Item::Kind::kSnapshotPart ||
+        row.node.tip.link.index >= log().summary.snapshot.index)
+      continue;
+    ItemRow left = row;
+    left.item = encode(Item{.kind = Item::Kind::kSpent, .hash = row.node.tip.link.hash});
+    shorten(row, left);
+  }
 }
 
 void Record::erase_removed_items() {
@@ -129,9 +150,7 @@ void Record::take_stock(RowId last_item, uint64_t bytes) {
   // Each of these adds a row, so that a restart takes the erasing up again.
   if (is_removed()) return set_fate({head_.removed});
   const Position through = access().deleted_through();
-  const uint64_t last_used = head_.minute;
   if (through > 0 && through <= head_.deleted) order_deletion(through);
-  head_.minute = last_used;
 }
 
 }  // namespace lanternhall::keeper

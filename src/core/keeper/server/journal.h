@@ -120,9 +120,17 @@ class Journal {
   Duration age_of(uint64_t minute) const {
     return meta_.calendar.since(static_cast<int64_t>(minute) * 1min);
   }
-  // Of the text that was stored in that minute, as it was a while ago.
-  bool has_expired(uint64_t minute, Duration ago = {}) const {
-    return chat_days > 0 && (age_of(minute + 1) - ago) / 24h >= chat_days;
+  // At the least, which is what may be told to a partner or erased by.
+  uint32_t whole_minutes_since(uint64_t minute) const {
+    const Duration age = age_of(minute + 1) - meta_.calendar.doubted();
+    return static_cast<uint32_t>(std::max(age, {}) / 1min);
+  }
+  // Of the text that was stored in that minute.
+  bool has_expired(uint64_t minute) const {
+    return chat_days > 0 && whole_minutes_since(minute) / (24h / 1min) >= chat_days;
+  }
+  bool seems_expired(uint64_t minute) const {
+    return chat_days > 0 && age_of(minute + 1) / 24h >= chat_days;
   }
   uint32_t chat_days = 0;  // see Limits
 

@@ -63,9 +63,10 @@ struct Fetched {
   bool more_follow = false;
   std::vector<Stamped> items;
   std::vector<uint32_t> ages;  // see Chain::pages()
+  uint32_t idle = 0;           // the minutes since its log last grew
 
   static void fields(auto& self, auto& codec) {
-    codec(self.record, self.previous, self.more_follow);
+    codec(self.record, self.previous, self.more_follow, self.idle);
     list(codec, self.items, kMaxItemsPerMessage);
     list(codec, self.ages, kMaxItemsPerMessage);
   }

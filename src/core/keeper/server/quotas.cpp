@@ -69,9 +69,7 @@ bool Quotas::has_room_for_chat(const Record& record) const {
 
 bool Quotas::has_room(const Record& record, MemberId member) const {
   const Limits& limits = context_.config.limits;
-  const uint64_t bytes = record.head().charged;
-  if (bytes < limits.record_bytes + limits.reserve_bytes) return true;
-  return bytes < limits.record_bytes + 2 * limits.reserve_bytes &&
+  return record.head().charged < limits.record_bytes + limits.reserve_bytes ||
          record.access().role_of(member) == Role::kModerator;
 }
 

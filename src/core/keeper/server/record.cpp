@@ -13,8 +13,10 @@ void Record::replay(RowId id, const Row& row) {
   if (const auto* deletion = std::get_if<Deletion>(&row.body)) apply(*deletion);
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
   const auto* item = std::get_if<ItemRow>(&row.body);
-  if (item) head_.last_item = id;
-  if (!item || !item->is_tip) return;
+  if (!item) return;
+  head_.last_item = id;
+  set_idle({});
+  if (!item->is_tip) return;
   if (item->node.parent == head_.log.node.row) {
     chain().follow(head_.log, *item);
   } else {
@@ -25,10 +27,10 @@ void Record::replay(RowId id, const Row& row) {
 }
 
 void Record::count_row(RowId id, size_t bytes) {
+  if (!has_log()) set_idle({});
   head_.through = id;
   head_.bytes += bytes;
   head_.charged += bytes;
-  head_.minute = journal_.meta().minute;
 }
 
 void Record::append_row(const Row& row) {
@@ -64,12 +66,15 @@ void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped
   const auto minute = static_cast<uint64_t>(journal_.meta().calendar.ago(age) / 1min);
   append_row({id_, ItemRow{branch.node, stamped.item, is_tip, stamped.text, minute,
                            std::exchange(head_.last_item, branch.node.row)}});
+  set_idle({});
   if (age > Duration{}) journal_.edit_meta().backdated = head_.last_item;
   if (!is_tip) return;
   if (!is_log) {
     head_.log = std::move(branch);
     head_.deleted = 0;
   }
+  if (is_log && item.kind == Item::Kind::kSnapshotPart && item.part == 0 && head_.to_spend == 0)
+    head_.to_spend = log().node.notable;
   draft.reset();
   head_.promises.raise_to(new_tip.reign);
 }
@@ -83,6 +88,7 @@ std::optional<Link> Record::reached() const {
 
 bool Record::host_may_add(const Link& previous, const Item& item) const {
   const Promises::Host& host = promises().host;
+  if (item.kind == Item::Kind::kSpent) return false;
   const bool is_first = tip().reign != host.reign && !hosts_draft_;
   if (is_first && host.ends_meeting &&
       (item.kind != Item::Kind::kEntry ||
@@ -135,6 +141,13 @@ bool Record::wants(const Tip& other) const {
   const Promises::Host& host = promises().host;
   if (std::max(other.reign, tip().reign) >= host.reign) return other > tip();
   return (other == host.base || other > tip()) && !holds(host.base.link);
+}
+
+std::shared_ptr<Record::Draft> Record::draft_of(const Reign& reign) {
+  std::shared_ptr<Draft> draft = copied_draft_.second.lock();
+  if (!draft || copied_draft_.first != reign) draft = std::make_shared<Draft>();
+  copied_draft_ = {reign, draft};
+  return draft;
 }
 
 std::optional<Link> Record::copy(Draft& draft, const Link& previous, std::span<const Stamped> items,

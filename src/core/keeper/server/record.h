@@ -20,7 +20,7 @@ struct Head {
   Promises promises;
   Branch log;
   Position deleted = 0;  // the log's last deletion that is known to be committed
-  uint64_t minute = 0;   // of its last row. See Meta
+  uint64_t minute = 0;   // when its log last grew, at any server. See Meta
   RowId to_erase = 0;    // of a removed log, the last item that is left
   RowId last_item = 0;   // on any branch
   // What counts toward its limit: the rows since the last deletion, but for expired lines. The rest
@@ -28,11 +28,12 @@ struct Head {
   uint64_t charged = 0;
   Sweep sweep;
   std::optional<Tip> removed;  // see Fate
+  RowId to_spend = 0;          // the next item to look at, for snapshots before the last whole one
 
   static void fields(auto& self, auto& codec) {
     codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,
           self.to_erase);
-    if (added(codec, self.last_item, self.charged, self.sweep, self.removed)) return;
+    if (added(codec, self.last_item, self.charged, self.sweep, self.removed, self.to_spend)) return;
     if constexpr (requires { self.charged = 0; }) {
       self.last_item = self.log.node.row;
       self.charged = self.bytes;
@@ -98,7 +99,7 @@ class Record {
   void hear(size_t server, const Copy& theirs);
   // Has the text of the log's last deletion erased, if a quorum is known to hold that.
   void confirm_deletion();
-  void erase_text(ItemRow row);
+  void erase_text(const ItemRow& row);
   bool has_more_to_erase() const;
   // Its head must be saved in the same batch, so that no erased row is ever replayed.
   void erase_some();
@@ -114,6 +115,9 @@ class Record {
 
   // Whether another server's log should replace this one.
   bool wants(const Tip& other) const;
+  void set_idle(Duration time) { head_.minute = journal_.meta().calendar.ago(time) / 1min; }
+  // For copying a log of that reign. Both partners may send it, and it must be stored only once.
+  std::shared_ptr<Draft> draft_of(const Reign& reign);
   // Takes items on the way to `target`. Gives how far it has come, or nothing if it lacks
   // `previous`. For `ages`, see Chain::pages().
   std::optional<Link> copy(Draft& draft, const Link& previous, std::span<const Stamped> items,
@@ -131,6 +135,8 @@ class Record {
   void apply(const Deletion& deletion);
   void erase_deleted_text();
   void erase_removed_items();
+  void spend_snapshots();
+  void shorten(const ItemRow& row, const ItemRow& left);
   void count_row(RowId id, size_t bytes);
   void append_row(const Row& row);
 
@@ -139,6 +145,7 @@ class Record {
   RecordId id_;
   Head head_;
   Draft hosts_draft_;
+  std::pair<Reign, std::weak_ptr<Draft>> copied_draft_;
   BatchId batch_ = 0;
   BatchId fate_batch_ = 0;
   std::array<Copy, kMaxServers> copies_;  // as the others last told

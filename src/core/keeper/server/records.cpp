@@ -68,6 +68,13 @@ Head Records::head_of(const RecordId& id) {
                                 : journal_.head<Head>(id).value_or(Head{});
 }
 
+void Records::tidy(Record& record) {
+  record.confirm_deletion();
+  if (record.head().to_spend == 0 || journal_.unwritten_bytes() > kMostUnwrittenBytes) return;
+  record.erase_some();
+  save(record.id());
+}
+
 void Records::save(const RecordId& id) {
   Loaded& loaded = loaded_.at(id);
   scratch_.resize(AccessList::kMostBytes + kMaxBytes);
@@ -78,7 +85,7 @@ void Records::save(const RecordId& id) {
 
 // Rows lie in the order of their age, so one cursor serves all records. Only those that were copied
 // from a partner may have expired behind one that has not.
-void Records::expire(Duration ago, Time now, Alarm& alarm) {
+void Records::expire(Time now, Alarm& alarm) {
   if (now < expire_at_) return alarm.no_later_than(expire_at_);
   Meta& meta = journal_.edit_meta();
   std::set<RecordId> changed;
@@ -93,14 +100,15 @@ void Records::expire(Duration ago, Time now, Alarm& alarm) {
     expiring_ = id;
     const auto row = journal_.row<Row>(id);
     if (const auto* item = std::get_if<ItemRow>(&row.body); item && !item->text.empty()) {
-      if (!journal_.has_expired(item->minute, ago)) continue;
+      if (!journal_.has_expired(item->minute)) continue;
       find_or_make(row.record, now).erase_text(*item);
       changed.insert(row.record);
     }
     if (!is_ahead) ++meta.expired;
   }
   for (const RecordId& id : changed) save(id);
-  if (is_done && std::exchange(expiring_, 0) > meta.expired + 1 && ago == Duration{})
+  if (is_done && std::exchange(expiring_, 0) > meta.expired + 1 &&
+      meta.calendar.doubted() == Duration{})
     look_ahead_at_ = now + kLookAheadEvery;
   alarm.no_later_than(expire_at_ = now + (is_done ? kReviewEvery : kBetweenReviews));
 }

@@ -27,10 +27,12 @@ class Records {
   size_t loaded() const { return loaded_.size(); }
 
   void poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use);
+  // After its log has grown. Does a little of the erasing that follows, and leaves the rest to
+  // poll().
+  void tidy(Record& record);
   // Of one that is loaded, with the next batch.
   void save(const RecordId& id);
-  // Erases the text that had expired a while ago.
-  void expire(Duration ago, Time now, Alarm& alarm);
+  void expire(Time now, Alarm& alarm);
 
  private:
   struct Loaded {

@@ -11,10 +11,9 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kHostsReturnWithin = 7s;
-// A machine may boot with any date. Until NTP has had time to set it, a long stop withholds the
-// chat that seems to have expired, but erases none.
-constexpr Duration kDateIsSetWithin = 100s;
-constexpr Duration kOrdinaryStop = 24h;
+// A member takes withheld text for erased, so after a doubted stop reads wait for NTP's first
+// answer.
+constexpr Duration kReadsAwaitDateFor = 12s;
 // An idle server's time would otherwise count as a stop.
 constexpr Duration kSaveCalendarEvery = 1h;
 constexpr RowId kRowsUnderWay = 512;
@@ -23,8 +22,8 @@ constexpr size_t kMostUnwrittenBytes = 16'000'000;
 constexpr size_t kMostHeldReplies = 65'536;
 
 bool is_misplaced(const Meta& meta, const ServerContext& context) {
-  if (meta.servers != kMaxServers) return false;
-  return context.is_lone() ? !context.config.restore : meta.server != context.config.server;
+  if (meta.servers != kMaxServers || context.config.restore) return false;
+  return context.is_lone() || meta.server != context.config.server;
 }
 
 }  // namespace
@@ -40,15 +39,14 @@ class Server::Parts {
     journal.chat_days = config.limits.chat_days;
     journal.begin_run(date, config.run_step);
     if (journal.meta().is_of_store_2) migrate_store_2(journal, context.records, now);
-    doubted_ = std::max(journal.edit_meta().calendar.start(date) - kOrdinaryStop, {});
+    journal.edit_meta().calendar.start(date);
     set_time(now);
     context.runs.of[config.server] = journal.run();
     Meta& meta = journal.commit_meta();
     meta.server = context.runs.server;
     meta.servers = static_cast<uint8_t>(context.servers());
     if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
-    meta.distrusted =
-        !context.is_lone() && !config.restore && (meta.distrusted || is_empty || config.is_copy);
+    meta.distrusted = !context.is_lone() && !config.restore && (meta.distrusted || is_empty);
     meta.is_restored = !context.is_lone() && (config.restore || meta.is_restored);
     meta.began_alone = !config.restore && (meta.began_alone || (is_empty && context.is_lone()));
     for (size_t index = 0; index < context.servers(); ++index) {
@@ -60,9 +58,13 @@ class Server::Parts {
 
   void set_time(Time now) {
     Meta& meta = journal.edit_meta();
+    const bool had_doubt = doubts_date();
     meta.calendar.advance(now - std::exchange(context.now, now));
+    if (had_doubt && !doubts_date()) journal.hurry();
     meta.minute = meta.calendar.now() / 1min;
   }
+
+  bool doubts_date() const { return journal.meta().calendar.doubted() > Duration{}; }
 
   void on_date(Duration date) {
     if (!journal.edit_meta().calendar.set_date(date) && context.now < save_calendar_at_) return;
@@ -113,8 +115,7 @@ class Server::Parts {
                return partner.copier().is_copying(id);
              });
     });
-    if (context.now - context.started >= kDateIsSetWithin) doubted_ = {};
-    if (journal.chat_days > 0) context.records.expire(doubted_, context.now, alarm);
+    if (journal.chat_days > 0) context.records.expire(context.now, alarm);
     journal.poll(context.now, alarm);
   }
 
@@ -173,6 +174,9 @@ class Server::Parts {
         connections.held_replies() > kMostHeldReplies)
       return true;
     if (const auto* read = std::get_if<Read>(&request.body)) {
+      if (doubts_date() && journal.chat_days > 0 &&
+          context.now < context.started + kReadsAwaitDateFor)
+        return true;
       return (context.is_behind && read->after == 0 && !read->from) ||
              !quotas.take_read(visitor.source);
     }
@@ -267,13 +271,19 @@ class Server::Parts {
     if (!is_outbid || context.now - record->host_heard_at < kMeetingEndsAfter)
       record->host_heard_at = context.now;
     if (is_outbid) return {reign, kOutbid};
+    // A host that a quorum tells so gives way, or no moderator could get in to make room.
+    const bool has_room = quotas.has_room(*record, visitor.holder.member);
+    const auto could_host = [&](const Visitor* one) {
+      return quotas.has_room(*record, one->holder.member);
+    };
+    if (!has_room && std::ranges::any_of(connections.of(record->id()), could_host))
+      return {reign, kBehind};
 
     size_t bytes = 0;
     for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);
-    if (bytes > 0 && quotas.has_room(*record, visitor.holder.member) &&
-        quotas.take_bytes(visitor.source, bytes)) {
+    if (bytes > 0 && has_room && quotas.take_bytes(visitor.source, bytes)) {
       record->write(append.previous, append.items);
-      record->confirm_deletion();
+      context.records.tidy(*record);
     } else if (bytes > 0) {
       ++context.counters.shed;
       ++context.counters.shed_writes;
@@ -293,7 +303,6 @@ class Server::Parts {
   Desk desk_{context, connections, quotas};
   Elections elections_{context, connections, desk_, quotas, journal.meta().servers != 0};
   std::deque<Partner> partners_;
-  Duration doubted_{};  // of the last stop
   Time save_calendar_at_ = context.started + kSaveCalendarEvery;
   bool trusted_ = false;
   bool is_restored_ = false;
@@ -387,6 +396,8 @@ void Server::retire(Time now) {
 }
 
 bool Server::has_retired() const { return parts_->trust.has_retired(); }
+
+bool Server::doubts_date() const { return parts_->doubts_date(); }
 
 Condition Server::condition() const { return parts_->condition(); }
 

@@ -17,7 +17,7 @@ struct Limits {
   uint64_t records = 10'000'000;
   size_t connections = 250'000;  // of one shard
   // Past this a call's host refuses chat. Joins and orders may use the reserve, and a moderator who
-  // hosts may use it twice, so that a guest cannot fill a record beyond repair.
+  // hosts may go beyond, so that nobody can fill a record beyond repair.
   uint64_t record_bytes = 64'000'000;
   uint64_t reserve_bytes = 8'000'000;
   // What one address may use. A school or an office has many calls behind one.
@@ -40,7 +40,6 @@ struct ServerConfig {
   size_t server = 0;             // this one, among those
   // The operator's word that this disk is the best that is left, though it may lack something.
   bool restore = false;
-  bool is_copy = false;  // so one of three asks both others what it lacks
   Limits limits;
   // A server may be kShards of these, each with its own journal and entropy. All must be
   // constructed before any is used.
@@ -140,6 +139,8 @@ class Server {
   bool has_synced(uint64_t batch) const;
   // A server that has just started, or is cut off, would take live calls for idle ones.
   bool knows_what_is_idle(Time now) const;
+  // See Calendar::doubted().
+  bool doubts_date() const;
 
   // Call this before a stop, and give it a moment. It can then start again beside one partner.
   void retire(Time now);

@@ -49,6 +49,7 @@ struct Item {
     kOpened,   // its end. Until then the chain is a draft
     kClaim,    // says nothing. Once it is stored, every later reign builds on what it follows
     kGap,      // within an opening: nobody had the entries up to its end. A snapshot follows
+    kSpent,    // stands in for a part of a snapshot that a later one has replaced
   };
 
   Kind kind = Kind::kEntry;
@@ -58,6 +59,7 @@ struct Item {
   Founding founding;
   std::vector<Change> changes;
   Bytes sealed;
+  Digest hash{};  // of a spent part's link
 
   static void fields(auto& self, auto& codec) {
     codec(self.kind, self.end);
@@ -66,7 +68,8 @@ struct Item {
     if (self.kind == Kind::kEntry) list(codec, self.changes, kMaxChangesPerEntry);
     if (self.kind == Kind::kListing) list(codec, self.changes, kMaxChangesPerListing);
     if (self.kind <= Kind::kSnapshotPart) blob(codec, self.sealed);
-    codec.require(self.kind <= Kind::kGap);
+    if (self.kind == Kind::kSpent) codec(self.hash);
+    codec.require(self.kind <= Kind::kSpent);
   }
 };
 
@@ -92,6 +95,8 @@ inline size_t cost_of(const Stamped& stamped) {
 inline constexpr size_t kMaxItemsPerMessage = kItemsBudget / 20;
 
 inline Link next_link(const CipherSuite& suite, const Link& previous, const Stamped& stamped) {
+  if (Reader(stamped.item).fixed<Item::Kind>() == Item::Kind::kSpent)
+    return {previous.index + 1, decode<Item>(stamped.item).value_or(Item{}).hash};
   return {previous.index + 1,
           Reader(suite.hash({}, encode(previous, stamped.reign, ByteView(stamped.item))))
               .fixed<Digest>()};

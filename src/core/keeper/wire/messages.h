@@ -185,7 +185,7 @@ struct Verdict {
 struct Progress {
   enum class State : uint8_t {
     kUnclaimed,  // it needs the certificate
-    kBehind,     // it is fetching the base from the other servers
+    kBehind,     // it is fetching the base from the other servers, or has no room
     kFollows,
     kOutbid,
     kUnseated,

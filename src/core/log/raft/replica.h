@@ -25,7 +25,8 @@ class Replica {
   Time now() const { return context.now; }
   // Unix time.
   Duration wall_clock() const {
-    return std::max(context.config.wall_clock + (now() - started), {});
+    return std::max(context.driver.date().value_or(context.config.wall_clock + (now() - started)),
+                    {});
   }
   MemberId id() const { return transport.self().id; }
   Seat seat() const { return {id(), transport.self().boot}; }
