@@ -22,9 +22,11 @@ Only the last was built. It needed no change to clients. Two answers already cou
 
 Both waits end when the missing server returns, or when an empty one replaces it. Neither needs a reopening.
 
-**Two servers fail within 2 s, and only one returns.** This includes a power cut of all three from which two return. No rule can avoid it. In one story A and B crash together and B returns. In the other, C loses its network for a moment, A and B confirm a write, and then A dies and B is rolled back. B and C see the same in both. A server that is stopped in good order pledges first, so this takes a crash.
+**Two servers fail within about 3 s, and only one returns.** A pledge takes 2 s and three round trips. This includes a power cut of all three from which two return. No rule can avoid it. In one story A and B crash together and B returns. In the other, C loses its network for a moment, A and B confirm a write, and then A dies and B is rolled back. B and C see the same in both. A server that is stopped in good order pledges first, so this takes a crash.
 
 **One server is away for over 2 s, a second fails, and only the first returns.** This is the price of restarting beside a dead server. Say that C was away and A has fallen silent. If B and C went on, C could then die and B be rolled back. A, which was only cut off, would see nothing but B's restart beside the dead C, and would vouch.
+
+The random search meets these waits when outages overlap, and reported one in 700 calls (`search --council servers --seed 9101`). A test from outside that restarts or swaps a server within 3 s of another's fault meets them in about one round of six.
 
 One bad link gives no pledge, since the server in the middle would become a single point of failure. That server passes on what the far one has instead.
 

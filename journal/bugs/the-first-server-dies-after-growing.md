@@ -10,4 +10,4 @@
 
 **Test.** `AnInviteThatLeadsToOneServerOfThree.OutlivesThatServerAndAnyNumberOfHosts`.
 
-**Cost.** One byte in each heartbeat, and up to 60 in such a call. A page that was loaded before the growth still knows one server until it is reloaded.
+**Cost.** One byte in each heartbeat, and up to 60 in such a call. A page that was loaded before the growth can reach only its first server, so it is told to reload.

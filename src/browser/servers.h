@@ -24,6 +24,7 @@ class Servers {
   // These hold once server 0 has welcomed the page.
   bool wants_token() const { return wants_token_; }
   const IceServers& ice_servers() const { return ice_servers_; }
+  size_t size() const { return listed_.size(); }
   // As `start --rendezvous` takes them.
   std::string names() const;
   // In the invite's order, since that decides which of them hold the call.

@@ -100,6 +100,9 @@ void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
   if (stage_ == Stage::kRunning) {
     session().peer(now).look_for_paths(now);
     warn_of_upgrade(welcome.version);
+    // The policy that the page came with lets it reach no other server.
+    if (welcome.servers.size() > servers_.size())
+      session().warn("the meeting has more servers now, so reload this page to reach them");
   }
   if (welcome.wants_token) browser_.page.report(line_of({{"event", "wants_token"}}));
   // During an upgrade, the other servers may differ for a while.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <utility>
 
 #include "keeper/three_servers.h"
@@ -170,6 +172,50 @@ TEST_F(Vouching, AReplacementThatOnceRanAloneCostsNoCallItsSeat) {
   EXPECT_EQ(bed.counters(1).times_forgotten, 0);
   bed.restart(0, kLongAgo);
   EXPECT_TRUE(comes_to_serve(0));
+}
+
+TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
+  cut_off(0);
+  ServerConfig& config = bed.server(0).config();
+  const std::vector<Address> all = std::exchange(config.servers, {});
+  config.restore = true;
+  bed.restart(0);
+  bed.run_for(10s);
+  bed.heal();
+  bed.run_for(1s);
+  EXPECT_FALSE(bed.serves(1) || bed.serves(2));
+  cut_off(0);
+  bed.restart(1);
+  bed.restart(2);
+  EXPECT_FALSE(comes_to_serve(1));
+
+  bed.heal();
+  bed.restart(1, kLongAgo);
+  bed.restart(2, kLongAgo);
+  bed.run_for(3s);
+  config.servers = all;
+  bed.restart(0);
+  EXPECT_TRUE(comes_to_serve(1) && comes_to_serve(2));
+}
+
+void crash_two_and_restart_one(size_t returns, Duration between) {
+  Bed bed(3);
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  bed.server(0).stop();
+  bed.run_for(between);
+  bed.server(1).stop();
+  bed.restart(returns);
+  EXPECT_TRUE(ada.say("on two sound servers")) << "it waits";
+}
+
+// journal/pledges.md shows why these two wait.
+TEST(KnownIssueOfThree, AServerThatCrashesJustAfterAnotherDiedAnswersAgain) {
+  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(1, 50ms), "it waits");
+}
+
+TEST(KnownIssueOfThree, AServerThatReturnsAfterAnotherDiedMakesAQuorum) {
+  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(0, 5s), "it waits");
 }
 
 }  // namespace

@@ -348,6 +348,12 @@ void Service::review_condition() {
         "it is that of one of three servers. Give the same --servers as before, with this server "
         "in the same place. To go on alone, run once with --restore");
   }
+  if (condition == Condition::kSuperseded) {
+    throw std::runtime_error(
+        "another of the three servers was restored and goes on alone, so this one's logs are out "
+        "of "
+        "date. To make three again, move keeper.db and keeper.db-wal away");
+  }
   if (condition == Condition::kForeign) {
     throw std::runtime_error(fmt::format(
         "{} was begun without --servers, and the other servers have stores of their own. Delete "

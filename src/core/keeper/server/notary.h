@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/keeper/wire/channel.h"
 #include "core/keeper/wire/messages.h"
 
 namespace lanternhall::keeper {
@@ -10,7 +11,8 @@ class Notary {
   Notary(const CipherSuite& suite, const Secret& keeper_secret)
       : suite_(suite),
         votes_(suite.derive(keeper_secret, "lanternhall 1 votes")),
-        receipts_(suite.derive(keeper_secret, "lanternhall 1 receipts")) {}
+        receipts_(suite.derive(keeper_secret, "lanternhall 1 receipts")),
+        dismissals_(suite.derive(keeper_secret, "lanternhall 1 dismissals")) {}
 
   Digest tag_of(Vote vote, const RecordId& record, const Holder& candidate, Purpose purpose,
                 const Reign& reign) const {
@@ -36,6 +38,15 @@ class Notary {
            certificate.base().reign < certificate.reign;
   }
 
+  // Tells one run of a former partner that this server goes on alone.
+  Bytes dismissal_of(ConnectionId salt) const {
+    return encode(Header{Type::kReset, salt}, tag(dismissals_, encode(salt)));
+  }
+  bool accepts_dismissal(ConnectionId salt, ByteView datagram) const {
+    const std::optional<Digest> shown = decode<Digest>(datagram.subspan(Header::kBytes));
+    return shown && same(*shown, tag(dismissals_, encode(salt)));
+  }
+
  private:
   Digest tag(const Secret& key, ByteView bytes) const {
     return Reader(suite_.hash(key, bytes)).fixed<Digest>();
@@ -51,6 +62,7 @@ class Notary {
   const CipherSuite& suite_;
   Secret votes_;
   Secret receipts_;
+  Secret dismissals_;
 };
 
 }  // namespace lanternhall::keeper

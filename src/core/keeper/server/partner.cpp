@@ -7,7 +7,7 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kFollowEvery = 500ms;
-constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up
+constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up or pledges
 // By then the host's own copy has usually arrived, and nothing need be fetched.
 constexpr Duration kTellAfter = 50ms;
 constexpr Duration kSaveCursorsWithin = 1s;
@@ -184,7 +184,10 @@ void Partner::follow(Alarm& alarm) {
     asked_ = taken_;
     link_.send(Follow{taken_, stored().seen, third_});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
-    follow_at_ = context_.now + (is_behind ? kFollowAgainAfter : kFollowEvery);
+    const bool is_pledging =
+        is_heard() &&
+        (third().is_silent() && posture().misses_third ? !pledge().is_held() : pledge().binds());
+    follow_at_ = context_.now + (is_behind || is_pledging ? kFollowAgainAfter : kFollowEvery);
   }
   alarm.no_later_than(follow_at_);
 }

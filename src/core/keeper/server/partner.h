@@ -17,6 +17,7 @@ class Partner {
   size_t index() const { return link_.partner(); }
   Run run() const { return link_.their_run(); }
   Partner& third() const { return all_[this == &all_[0] ? 1 : 0]; }
+  ConnectionId own_salt() const { return link_.salt(); }
   Copier& copier() { return copier_; }
 
   Time heard_at() const { return link_.heard_at(); }

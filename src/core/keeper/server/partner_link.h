@@ -18,6 +18,7 @@ class PartnerLink {
   size_t partner() const { return partner_; }
   // A partner that only talks counts as silent.
   Time heard_at() const { return heard_at_; }
+  ConnectionId salt() const { return salt_; }
   // It differs for each of the partner's runs.
   ConnectionId their_salt() const { return their_salt_; }
   Run their_run() const { return their_run_; }

@@ -43,6 +43,8 @@ class Server::Parts {
     set_time(now);
     context.runs.of[config.server] = journal.run();
     Meta& meta = journal.commit_meta();
+    meta.went_on_alone = context.is_lone() && (meta.went_on_alone || meta.servers == kMaxServers);
+    meta.is_superseded = meta.is_superseded && !config.restore;
     meta.server = context.runs.server;
     meta.servers = static_cast<uint8_t>(context.servers());
     if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
@@ -76,6 +78,7 @@ class Server::Parts {
     if (journal.is_damaged()) return Condition::kDamaged;
     if (misplaced_) return Condition::kMisplaced;
     if (std::ranges::any_of(partners_, &Partner::refuses_this_disk)) return Condition::kForeign;
+    if (journal.meta().is_superseded && journal.meta_is_durable()) return Condition::kSuperseded;
     if (journal.durable_batch() == 0) return Condition::kStarting;
     return trust.may_answer() && !trust.is_stranded() ? Condition::kServing
                                                       : Condition::kCatchingUp;
@@ -87,7 +90,8 @@ class Server::Parts {
     if (!header || (context.config.shard && shard_of(header->connection) != context.shard))
       return void(++context.counters.malformed);
     learn_from_other_shards();
-    if (header->type == Type::kPartner) return on_partner_datagram(*header, datagram);
+    if (header->type == Type::kPartner) return on_partner_datagram(from, *header, datagram);
+    if (header->type == Type::kReset) return trust.on_dismissal(datagram);
     if (in_own_version(header->type) == Type::kPartner) {
       ++context.counters.of_other_versions;
       return void(++context.counters.malformed);
@@ -184,7 +188,7 @@ class Server::Parts {
     return context.is_behind && ballot && ballot->purpose == Purpose::kCreate;
   }
 
-  void on_partner_datagram(const Header& header, ByteView datagram) {
+  void on_partner_datagram(const Address& from, const Header& header, ByteView datagram) {
     const size_t sender = PartnerLink::sender_of(datagram);
     for (Partner& partner : partners_) {
       if (partner.index() != sender) continue;
@@ -192,6 +196,9 @@ class Server::Parts {
       return trust.review(alarm);
     }
     ++context.counters.malformed;
+    if (!journal.meta().went_on_alone || !journal.meta_is_durable()) return;
+    const Bytes dismissal = context.notary.dismissal_of(header.connection);
+    if (dismissal.size() <= datagram.size()) context.send(from, dismissal);
   }
 
   void send_to_host(const RecordId& id, ByteView datagram) {

@@ -94,6 +94,7 @@ enum class Condition : uint8_t {
   kDamaged,
   kMisplaced,  // the disk is that of another of three servers. A lone server needs `restore` for it
   kForeign,    // the disk is a lone server's, and the partners have calls of their own
+  kSuperseded,  // a partner was restored, and goes on alone
 };
 
 // One server of a keeper. It stores calls' sealed logs, votes for their hosts, and never leads. It

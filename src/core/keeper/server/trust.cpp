@@ -35,6 +35,14 @@ bool Trust::has_retired() const {
          });
 }
 
+// An empty server may be waiting for that one to grow to three again.
+void Trust::on_dismissal(ByteView datagram) {
+  if (partners_.empty() || !context_.notary.accepts_dismissal(partners_[0].own_salt(), datagram))
+    return void(++context_.counters.malformed);
+  const Meta& meta = context_.journal.meta();
+  if (!meta.distrusted && !meta.is_superseded) context_.journal.commit_meta().is_superseded = true;
+}
+
 // A restored server that has restarted since may be on an old disk itself. Its word then stands
 // only for a partner that cannot have answered beside it.
 void Trust::take_operators_word(Partner& partner) {

@@ -22,6 +22,8 @@ class Trust {
   // Before a stop, so that the next run needs only one partner.
   void retire() { is_retiring_ = true; }
   bool has_retired() const;
+  // See Notary::dismissal_of().
+  void on_dismissal(ByteView datagram);
 
   // After each message from a partner, and in each poll.
   void review(Alarm& alarm);
