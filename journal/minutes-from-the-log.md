@@ -1,6 +1,6 @@
 # Minutes from the stored log
 
-Minutes must outlast a reload, and be within reach of someone who can no longer join. Three designs were weighed by reading, and only the last was built.
+Minutes must outlast a reload, and be within reach of someone who can no longer join. Three designs were weighed by reading, and a tab uses the last. `lanternhall-meet` sees only the public library, and uses the second.
 
 1. **Store the minutes beside the log.** This would keep unsaved lines too. But it is a second copy of all chat, which a deletion must find, and each run repeats events that it would have to sift out.
 2. **Hold the stored snapshot back** at the meeting's start, so that each run tells of all its events again. That is one line. But every join would pour whole meetings into the page, and someone who is locked out would get none.

@@ -271,6 +271,9 @@ class Call {
   std::optional<CallEvent> next_event(std::chrono::milliseconds timeout);
   // Readable while an event waits, for use in the application's own poll(). Do not read it.
   int event_fd() const;
+  // The next run on this state folder repeats the log's events after that index, though they have
+  // been taken. Memory holds them until the index is raised. Call it before taking them.
+  void keep_events_after(uint64_t index);
 
   // Returns the id that one kAcked, kRefused or kUnknown will carry.
   uint64_t request(Action action, std::string_view argument = {});

@@ -14,6 +14,8 @@
 | Someone who was allowed back had no "Join again". | That screen took a removal to be final. | It has the button. |
 | A removed guest was told "A moderator has unmuted you". | The silence of a waiting removal ends with it. | Nobody who is out is told that. |
 | "Poor connection" showed while only the server was down. | Every cause of `disconnected` counted. | Those that spare sound and picture do not. |
+| `lanternhall-meet` copied an invite under "Copy link". | Its room knew no link. | It copies the link, and says "Copy invite" if there is none. |
+| On a server with tokens, `check.html` said that nobody could join. | It starts a meeting, and took any failure for the user's. | It says that the network could not be tested. |
 | Limits were told in bytes. | They are bytes. | The page says how many characters are too many. |
 | Nothing had the focus on a return visit, or after an admission. | The focused element went away. | Join gets it, or the nearest thing around the one that went. |
 | At 740x360, three bars left the talker 35 px. | They were stacked at full size. | They are lower, and side by side. |

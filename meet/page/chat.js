@@ -13,7 +13,9 @@ const CLOCK = new Intl.DateTimeFormat([], { timeStyle: "short" });
 const WORDS = {
   forgotten: "Some earlier messages are no longer kept.",
   unmuted: "A moderator has unmuted you, and you can switch on whatever you want the others to get.",
-  invite_changed: `The ${backend.invitation} has changed, so copy the new one to invite people.`,
+  get invite_changed() {
+    return `The ${backend.invitation} has changed, so copy the new one to invite people.`;
+  },
 };
 
 const pane = byId("lines");

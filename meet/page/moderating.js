@@ -14,7 +14,8 @@ let showRules = () => {};
 
 /** @param {import("./types.js").View} view */
 export function drawModerating(view) {
-  link = view.moderator_link && backend.invitationIn({ ...view, invite: view.moderator_link });
+  const invite = view.moderator_link;
+  link = invite && backend.invitationIn({ ...view, invite, link: view.link && new URL(`#${invite}`, view.link).href });
   byId("open-moderating").hidden = !view.may.keep_order;
   if (!view.may.keep_order) find(document, "#moderating", HTMLDialogElement).close();
   for (const id of ["door", "limits", "delete-chat", "end"]) byId(id).hidden = !view.may.chair;

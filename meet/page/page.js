@@ -5,7 +5,7 @@ import { addLine, putUnsentLast, request } from "./chat.js";
 import { closeComposer, followComposer, giveBack, giveBackDoubtful, post, resumeDraft } from "./composer.js";
 import { Devices } from "./devices.js";
 import { closeDialogs } from "./dialogs.js";
-import { byId, noteFocus } from "./elements.js";
+import { byId, noteFocus, say } from "./elements.js";
 import { Gone, messageOf, Replaced } from "./errors.js";
 import { drawFloor } from "./floor.js";
 import { drawGallery, followGallery } from "./gallery.js";
@@ -50,6 +50,7 @@ function draw() {
   const watch = { do: "watch", pins, ...drawGallery(view, togglePin) };
   drawRoster(view, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);
+  say(byId("copy"), `Copy ${backend.invitation}`);
   byId("sound").hidden = !media.isHeld();
   keepFocus();
 }

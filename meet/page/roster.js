@@ -68,7 +68,9 @@ export function drawRoster(view, togglePin) {
   const banned = view.may.chair ? [...new Set(view.banned)] : [];
   byId("banned").hidden = banned.length === 0;
   reconcile(byId("banned"), "removed", banned.map((key) => ({ key })), (row, { key: name }) => {
+    const count = view.banned.filter((other) => other === name).length;
     setText(row, ".name", name);
+    setText(row, ".note", count > 1 ? `${count} were removed under this name, and the latest comes back first` : "removed");
     setButton(row, "button", { label: `Allow back ${name}`, onPress: () => request({ do: "unban", target: name }) });
   });
 }

@@ -46,6 +46,7 @@
  * @property {number} version
  * @property {string} name
  * @property {string} invite
+ * @property {string} link in lanternhall-meet, once a server has said where its page is
  * @property {string} moderator_link empty unless the user is one
  * @property {boolean} needs_reopening the server has lost the meeting
  * @property {string} state

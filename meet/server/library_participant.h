@@ -56,6 +56,8 @@ class LibraryParticipant final : public lanternhall::room::Participant {
   void request_keyframe(std::string_view speaker) override { call_.request_keyframe(speaker); }
   void replay_screen(std::string_view speaker) override { call_.replay_screen(speaker); }
   void leave() override { call_.leave(); }
+  std::string link() const override { return call_.link(); }
+  void keep_events_after(uint64_t index) override { call_.keep_events_after(index); }
 
  private:
   lanternhall::Call& call_;

@@ -121,6 +121,7 @@ class Call::Engine final : CallSession::Listener {
       note_members();
     });
   }
+  std::atomic<uint64_t>& keeps_after() { return keeps_after_; }
   std::atomic<uint32_t>& camera_layers() { return camera_layers_; }
   const std::vector<ShownTrack>& showing() const { return showing_; }
   std::shared_future<bool> prepare_to_sleep() {
@@ -160,7 +161,9 @@ class Call::Engine final : CallSession::Listener {
       push(std::move(outer), session_.is_inherited(event));
     if (changes_members) note_members();
   }
-  uint64_t taken_through() const override { return events_.taken_through(); }
+  uint64_t taken_through() const override {
+    return std::min(events_.taken_through(), keeps_after_.load());
+  }
   void note_members() {
     std::vector<CallMember> members = translated(session_.peer().stats().members);
     const auto is_same = [](const CallMember& a, const CallMember& b) {
@@ -204,6 +207,7 @@ class Call::Engine final : CallSession::Listener {
   WaitingRoom room_{kMaxWaitingTasks};
   NativeSession native_;
   CallSession& session_ = native_.session();
+  std::atomic<uint64_t> keeps_after_ = UINT64_MAX;
   std::atomic<uint32_t> camera_layers_ = 1;
   std::vector<CallMember> members_;
   std::vector<ShownTrack> showing_;
@@ -275,6 +279,8 @@ std::optional<CallEvent> Call::next_event(std::chrono::milliseconds timeout) {
 }
 
 int Call::event_fd() const { return engine_->events().fd(); }
+
+void Call::keep_events_after(uint64_t index) { engine_->keeps_after() = index; }
 
 uint64_t Call::request(Action action, std::string_view argument) {
   return engine_->ask([&] { return engine_->submit(request_for(action, argument)); });

@@ -16,6 +16,10 @@ class MinuteBook {
   const Minutes& current() const { return current_; }
   // The latest first. A meeting in which nothing happened is left out, so that it hides no other.
   std::vector<const Minutes*> attended() const;
+  // Of the oldest meeting in it.
+  uint64_t first_index() const {
+    return (earlier_.empty() ? current_ : earlier_.back()).first_index();
+  }
 
  private:
   bool is_worth_keeping() const { return !current_.is_blank() && current_.lists(own_name_); }

@@ -56,7 +56,8 @@ void Minutes::note_present(const std::string& name) {
 void Minutes::on_event(const CallEvent& event) {
   follow_unsaved(event);
   const bool is_gap = event.type == Type::kForgotten;
-  if ((event.is_logged() || is_gap) && !std::exchange(begun_, true)) {
+  if ((event.is_logged() || is_gap) && first_index_ == 0) {
+    first_index_ = event.index;
     lacks_start_ = is_gap || (!event.begins_meeting && event.index > 1);
   } else if (is_gap && !lines_.empty() && lines_.back().what.words != kGap) {
     add({.what = {"note", kGap}});

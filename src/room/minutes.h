@@ -26,6 +26,8 @@ class Minutes {
   bool lists(std::string_view name) const;
   // Nothing has happened but one person's coming and going.
   bool is_blank() const;
+  // Of the first event, or 0.
+  uint64_t first_index() const { return first_index_; }
   // Of the first line, or 0.
   uint64_t began_ms() const;
 
@@ -59,8 +61,8 @@ class Minutes {
   std::deque<Line> lines_;
   std::map<uint64_t, Line> unsaved_;  // by id
   size_t bytes_ = 0;
+  uint64_t first_index_ = 0;
   bool doubts_next_ = false;
-  bool begun_ = false;
   bool lacks_start_ = false;
 };
 

@@ -33,6 +33,10 @@ class Participant {
   virtual void request_keyframe(std::string_view speaker) = 0;
   virtual void replay_screen(std::string_view speaker) = 0;
   virtual void leave() = 0;
+
+  // A tab needs neither: it knows its own address, and reads its stored log by itself.
+  virtual std::string link() const { return {}; }
+  virtual void keep_events_after(uint64_t /*index*/) {}
 };
 
 }  // namespace lanternhall::room

@@ -12,6 +12,8 @@ using Type = CallEvent::Type;
 
 // No event says how good the paths are, that a picture lacks room, or that a ban was lifted.
 constexpr Duration kLookEvery = 1s;
+// More than the minutes of one meeting can hold.
+constexpr uint64_t kMostEventsKept = 50'000;
 
 json json_of(const CallMember& member) {
   return {{"name", member.name},
@@ -57,6 +59,7 @@ Room::Room(Participant& participant)
       recording_(participant) {
   view_ = {{"name", participant.name()},
            {"invite", participant.invite()},
+           {"link", ""},
            {"moderator_link", ""},
            {"needs_reopening", false},
            {"state", "joining"},
@@ -74,15 +77,14 @@ Room::Room(Participant& participant)
   for (const char* list :
        {"members", "banned", "speakers", "showing", "stopped", "pins", "reactions"})
     view_[list] = json::array();
+  participant.keep_events_after(0);
   follow_meeting();
 }
 
 void Room::on_event(const CallEvent& event) {
   if (view_["ended"] == true) return;
   if (chat_.on_event(event)) ++version_;
-  if (event.begins_meeting) follow_members(false);  // the list may be of an earlier one
-  if (event.type == Type::kKick || event.type == Type::kEnd) note_who_is_present();
-  minutes_.on_event(event);
+  take_minutes(event);
   quality_.on_event(now_, event);
   recording_.on_event(event);
   // A member that returns is first told how the last meeting ended.
@@ -91,6 +93,7 @@ void Room::on_event(const CallEvent& event) {
   switch (event.type) {
     case Type::kState:
       show("state", word_for(event.state));
+      show("link", participant_.link());
       show("needs_reopening", event.target == "reopen");
       show("why", event.text);
       show("notice", plain_sentence(event.text, kCutOff));
@@ -132,6 +135,7 @@ void Room::on_event(const CallEvent& event) {
       break;
     case Type::kInvite:
       if (show("invite", participant_.invite())) chat_.add("invite_changed");
+      show("link", participant_.link());
       show("moderator_link", participant_.moderator_link());
       break;
     case Type::kSpeakers:
@@ -170,6 +174,16 @@ void Room::follow_members(bool mute_since_switched_on) {
   muted_ = is_muted;
   if (own != members.end()) own_ = *own;
   follow_rights();
+}
+
+void Room::take_minutes(const CallEvent& event) {
+  if (event.begins_meeting) follow_members(false);  // the list may be of an earlier one
+  if (event.type == Type::kKick || event.type == Type::kEnd) note_who_is_present();
+  minutes_.on_event(event);
+  if (event.is_logged()) {
+    const uint64_t needed = event.index - minutes_.first_index() + 1;
+    participant_.keep_events_after(event.index - std::min(needed, kMostEventsKept));
+  }
 }
 
 // A latecomer is not told of the others' joins.
@@ -225,6 +239,7 @@ void Room::tick(Time now) {
   const CallStats stats = participant_.stats();
   quality_.read(now, stats);
   show("stopped", json_of(stats.stopped_video));
+  show("link", participant_.link());
   show("banned", stats.banned);
   show("has_earlier_minutes", minutes_.attended().size() > 1);
   show("poor", !quality_.is_fine());

@@ -60,6 +60,7 @@ class Room {
   void follow_rights();
   void follow_recording();
   void switch_off();
+  void take_minutes(const CallEvent& event);
   void note_who_is_present();
   nlohmann::json files(std::string_view what) const;
   // True if that is a change.

@@ -116,5 +116,17 @@ TEST_F(APageStore, SaysWhenEntriesAreDamagedOrOfALaterRelease) {
   EXPECT_THAT(read_entries(entries).why(), HasSubstr("later release"));
 }
 
+TEST(AKeptMember, OfTheFirstFormatKeepsItsSnapshotAsAStart) {
+  // The format, an identity, and a write of a snapshot of 2 with two empty places and a record.
+  Bytes entry{1, 0, sizeof(Secret)};
+  entry.resize(entry.size() + sizeof(Secret), 7);
+  entry.insert(entry.end(), {2, 0, 1, 2, 1, 42, 0, 0, 0, 3, 0, 0, 1, 9, 0});
+  Result<KeptMember> kept = read_entries(std::span(&entry, 1));
+  ASSERT_TRUE(kept);
+  ASSERT_TRUE(kept->apply({.snapshot = StoredSnapshot{3, {43}}, .keep = 3}));
+  EXPECT_THAT(kept->state.records, ElementsAre(Bytes{}, Bytes{}, Bytes{9}));
+  EXPECT_THAT(kept->starts, ElementsAre(StoredSnapshot{2, {42}}));
+}
+
 }  // namespace
 }  // namespace lanternhall::browser

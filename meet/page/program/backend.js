@@ -30,8 +30,10 @@ function attend() {
 export const backend = {
   startsMeeting: false,
   fixedName: "It comes from the command line.",
-  invitation: "invite",
-  invitationIn: ({ invite }) => invite,
+  get invitation() {
+    return view?.link ? "link" : "invite";
+  },
+  invitationIn: ({ invite, link }) => link || invite,
   endings: {
     left: { advice: AGAIN },
     closed: { advice: AGAIN },
