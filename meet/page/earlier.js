@@ -17,8 +17,8 @@ function draw({ members = [], moderators_link }) {
   const chair = own?.moderator ? undefined : members.find(({ moderator }) => moderator);
   say(byId("name-hint"), moderators_link ? OWN_LINK
     : chair ? `This browser is a moderator here as ${chair.name}. Under another name, you join as a guest.` : "");
-  meetings.replaceChildren(...(own?.meetings ?? []).map(({ number, began_ms }) =>
-    new Option(began_ms ? WHEN.format(began_ms) : "Undated", String(number))));
+  meetings.replaceChildren(...(own?.meetings ?? []).map(({ number, began_ms, set_aside }) =>
+    new Option(`${began_ms ? WHEN.format(began_ms) : "Undated"}${set_aside ? ", from before the reopening" : ""}`, String(number))));
   byId("earlier").hidden = meetings.length === 0;
 }
 

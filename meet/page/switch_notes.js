@@ -6,8 +6,8 @@ const database = new Database("switches", "notes", "strict");
 /** @type {Map<string, string>} */
 const notes = new Map();
 
-/** @type {(name: string, device: string) => string} */
-const keyOf = (name, device) => `${device}-${encodeURIComponent(name)}`;
+/** @type {(name: string, device: string) => string} Other capitals make no other member. */
+const keyOf = (name, device) => `${device} ${name.normalize("NFKC").toUpperCase().replace(/[\s\p{Cf}]/gu, "")}`;
 
 /** @type {(key: string, note: string) => Promise<unknown>} */
 const write = (key, note) => {
@@ -18,9 +18,9 @@ const write = (key, note) => {
 export async function loadSwitchNotes() {
   for (const [key, note] of await database.read((all) => all.getAll()).catch(() => [])) notes.set(key, note);
   // Release 0.5.0 kept them in cookies, which tell the server every name.
-  for (const [, key, note] of document.cookie.matchAll(/\blanternhall-((?:microphone|camera)-[^=;]*)=(\w*)/g)) {
-    await write(key, note);
-    document.cookie = `lanternhall-${key}=; Path=/; Max-Age=0`;
+  for (const [, device, name, note] of document.cookie.matchAll(/\blanternhall-(microphone|camera)-([^=;]*)=(\w*)/g)) {
+    if (note === "off") await write(keyOf(decodeURIComponent(name), device), note);
+    document.cookie = `lanternhall-${device}-${name}=; Path=/; Max-Age=0`;
   }
 }
 

@@ -96,7 +96,7 @@
  * @typedef {object} Visits
  * @property {string} [fault] of the link
  * @property {boolean} [moderators_link]
- * @property {{ name: string, moderator: boolean, meetings: { number: number, began_ms: number }[] }[]} [members]
+ * @property {{ name: string, moderator: boolean, meetings: { number: number, began_ms: number, set_aside: boolean }[] }[]} [members]
  */
 
 /**

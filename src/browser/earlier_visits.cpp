@@ -31,7 +31,7 @@ std::string EarlierVisits::key_of(const Invite& invite, std::string_view name) {
 
 void EarlierVisits::add(std::string_view key, std::span<const Bytes> entries) {
   Result<KeptMember> kept = read_entries(entries);
-  if (kept && (kept->state.holds_log() || kept->profile.kicked))
+  if (kept && (kept->state.holds_log() || !kept->forks.empty() || kept->profile.kicked))
     members_[std::string(key.substr(key.find(' ') + 1))] = std::move(*kept);
 }
 
@@ -62,9 +62,18 @@ json EarlierVisits::summary() {
   for (const auto& [name, kept] : members_) {
     const Recollection past(kept, name, SIZE_MAX);
     json meetings = json::array();
-    for (const room::Minutes* minutes : past.minutes.attended()) {
-      meetings.push_back({{"number", numbered_.size()}, {"began_ms", minutes->began_ms()}});
-      numbered_.push_back(*minutes);
+    const auto offer = [&](const Recollection& log, bool set_aside) {
+      for (const room::Minutes* minutes : log.minutes.attended()) {
+        meetings.push_back({{"number", numbered_.size()},
+                            {"began_ms", minutes->began_ms()},
+                            {"set_aside", set_aside}});
+        numbered_.push_back(*minutes);
+      }
+    };
+    offer(past, false);
+    for (const Bytes& fork : kept.forks) {
+      if (const Result<KeptMember> former = read_entries({&fork, 1}))
+        offer({*former, name, SIZE_MAX}, true);
     }
     members.push_back({{"name", name}, {"moderator", past.is_moderator}, {"meetings", meetings}});
   }

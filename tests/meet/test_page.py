@@ -334,7 +334,7 @@ def test_the_page_has_no_barriers_whatever_it_has_to_say(call: Call) -> None:
     bo.request("mute", target="ada").acked()
     user.wait_to_see("#muted")
     user.click("[aria-label='More for bo']")
-    assert {"Copy link", "Leave", "Remove bo"} < set(user.controls())
+    assert {"Copy invite", "Leave", "Remove bo"} < set(user.controls())
     assert user.barriers() == []
     for dialog in "moderating", "quality", "react", "menu":
         user.click(f"#open-{dialog}")

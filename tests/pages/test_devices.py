@@ -110,7 +110,7 @@ def test_off_outlasts_a_crash_and_a_housemate_and_the_server_hears_no_name(call:
     come("bo", "#camera")
     switches_say(ada, "Mic on", "Camera on")
     leave()
-    come("ada")
+    come("Ada")
     switches_say(ada, "Mic on", "Camera off")
     assert ada.evaluate("document.cookie") == ""
 

@@ -91,6 +91,27 @@ TEST_F(MinutesOfTabs, ShowANewcomerNothingOfTheMeetingBeforeThoughANamesakeWasIn
   EXPECT_THAT(offered_in_preview("bo"), testing::ElementsAre(Not(HasSubstr("edna"))));
 }
 
+TEST_F(MinutesOfTabs, AreOfferedFromALogThatWasSetAside) {
+  FakeTab& ada = join("ada");
+  say(ada, "Carried");
+  leave(ada);
+  struct Disk final : Database, PageStore::Listener {
+    void store(ByteView entry, bool /*replaces_all*/) override {
+      whole = {entry.begin(), entry.end()};
+    }
+    void on_write_done(WriteId /*write*/, const std::string& /*failure*/) override {}
+    void on_read_done(Records /*records*/) override {}
+    void on_save_done(ProfilePart /*part*/, const std::string& /*failure*/) override {}
+    Bytes whole;
+  } disk;
+  std::vector<Bytes>& entries = profiles["ada"].entries.begin()->second;
+  KeptMember kept = *read_entries(entries);
+  kept.set_log_aside();
+  PageStore(disk, disk, kept).run();
+  entries = {disk.whole};
+  EXPECT_THAT(offered_in_preview("ada"), testing::ElementsAre(HasSubstr("Carried")));
+}
+
 TEST_F(MinutesOfTabs, NameAndDateEveryOrderAndKeepNoDeletedChat) {
   FakeTab& ada = join("ada");
   FakeTab& bo = join("bo");
