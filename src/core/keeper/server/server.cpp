@@ -311,8 +311,6 @@ class Server::Parts {
   Elections elections_{context, connections, desk_, quotas, journal.meta().servers != 0};
   std::deque<Partner> partners_;
   Time save_calendar_at_ = context.started + kSaveCalendarEvery;
-  bool trusted_ = false;
-  bool is_restored_ = false;
   bool was_distrusted_ = false;  // in this run
 };
 
