@@ -1,6 +1,8 @@
 // The notes of a page that is a member by itself. Of a browser's storage, only IndexedDB is written at once.
+// But a recording can fill that, so an "off" also goes to localStorage, which has room of its own.
 
 import { Database } from "./database.js";
+import { keep, recall } from "./storage.js";
 
 const database = new Database("switches", "notes", "strict");
 /** @type {Map<string, string>} */
@@ -12,6 +14,7 @@ const keyOf = (name, device) => `${device} ${name.normalize("NFKC").toUpperCase(
 /** @type {(key: string, note: string) => Promise<unknown>} */
 const write = (key, note) => {
   notes.set(key, note);
+  keep("localStorage", `off ${key}`, note === "off");
   return database.write((all) => all.put([key, note], key)).catch(() => notes.delete(key));
 };
 
@@ -26,6 +29,9 @@ export async function loadSwitchNotes() {
 
 /** @type {import("./types.js").SwitchNotes} */
 export const switchNotes = {
-  has: (name, device, note) => notes.get(keyOf(name, device)) === note,
+  has(name, device, note) {
+    const key = keyOf(name, device);
+    return note === (recall("localStorage", `off ${key}`, false) ? "off" : notes.get(key));
+  },
   set: (name, device, note) => write(keyOf(name, device), note),
 };

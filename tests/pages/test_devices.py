@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from harness import Peer
+from harness.browser import Browser
 from harness.sitting import wait_for_entry
 from harness.tabs import PAGE, Tab, TabCall
 from tests.pages.chaired_meeting import all_list, all_see, come_without, named, until
@@ -113,6 +114,19 @@ def test_off_outlasts_a_crash_and_a_housemate_and_the_server_hears_no_name(call:
     come("Ada")
     switches_say(ada, "Mic on", "Camera off")
     assert ada.evaluate("document.cookie") == ""
+
+
+def test_off_outlasts_a_visit_though_the_browsers_storage_is_full(call: TabCall) -> None:
+    call.camera = CAMERA
+    ada = call.open_browser("chromium")
+    call.add_native("bo")
+    assert isinstance(ada.browser, Browser)
+    ada.browser.command("Storage.overrideQuotaForOrigin", origin=call.server.url[:-1], quotaSize=1)
+    ada.visit(call.invite)
+    switches_say(ada, "Mic on", "Camera on")
+    press(ada, "#camera")
+    ada.visit(call.invite)
+    switches_say(ada, "Mic on", "Camera off")
 
 
 def test_what_release_0_5_0_kept_in_cookies_is_obeyed_and_moved(call: TabCall) -> None:
