@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | "May not have been sent" stood above the whole chat. | It was added before the call's history came. | It moves to the end once the member is in. |
-| A reload lost a half-typed line. | Nothing kept it. | The tab's session storage does, for that meeting. |
+| A reload lost a half-typed line. | Nothing kept it. | The tab's session storage does, for that meeting and name. |
 | Grid hid a shared screen. | It shows only cameras. | A notice offers the screen. |
 | "Only moderators may share" outlasted the limit. | Only its button took it down. | So does the end of the limit. |
 | A taken name led to the last screen. | Every refusal did. | It leads back to the preview. |

@@ -82,12 +82,15 @@ export function followComposer(view) {
 /** @param {string} text */
 export const giveBackDoubtful = (text, { toBox = true } = {}) => giveBack(text, "May not have been sent", { toBox });
 
-/** What is half typed outlasts a reload, but stays in its meeting. */
-export function resumeDraft() {
-  const draft = recall("sessionStorage", "draft", { meeting: "", text: "" });
-  if (draft.meeting === backend.identity().meeting) box.value ||= draft.text;
-  keep("sessionStorage", "draft", null);
-  addEventListener("pagehide", () => keep("sessionStorage", "draft", { meeting: backend.identity().meeting, text: box.value }));
+/**
+ * What is half typed outlasts a reload, but stays with its meeting and its author.
+ * @param {string} name
+ */
+export function resumeDraft(name) {
+  const key = `draft in ${backend.identity().meeting} of ${name}`;
+  box.value ||= recall("sessionStorage", key, "");
+  keep("sessionStorage", key, "");
+  addEventListener("pagehide", () => keep("sessionStorage", key, box.value));
 }
 
 // What is in the box can still be copied.

@@ -80,7 +80,7 @@ function leave() {
 function resume(first) {
   pins = first.pins;
   request({ do: "clock", unix_ms: Date.now(), utc_offset_minutes: -new Date().getTimezoneOffset() });
-  resumeDraft();
+  resumeDraft(first.name);
   for (const { request: body, doubtful } of takeLeftovers()) {
     if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
     else if (!doubtful) request(body);

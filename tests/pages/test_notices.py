@@ -42,6 +42,12 @@ def test_a_reload_keeps_the_draft_and_shows_what_may_not_have_been_sent(call: Ta
     assert ada.evaluate("document.querySelector('#text').value") == "half typed"
     middle_of(ada, "#log .unsent")
 
+    ada.visit(call.invite)
+    ada.wait_for_screen("preview")
+    ada.press("#name", "m")
+    all_see([ada], "#state", "Connected")
+    assert "half typed" not in ada.evaluate("document.querySelector('#text').value")
+
 
 def test_a_busy_floor_leaves_a_phone_its_talker_and_the_keyboard_its_focus(call: TabCall) -> None:
     ada, bo = talker(call, "chromium"), talker(call, "chromium")
