@@ -13,4 +13,7 @@ a first arrival starts from a recent snapshot. That also replaces a special case
 
 **Test.** `MendedFolder`, for a member that was dropped and one that left.
 
-**Cost.** A known member on a new device, as with a moderator's link, may read the call's whole log before it is connected.
+**What the fix broke.** A check from outside found that a moderator's link on a new device waited 37 s for 1.8 MB of old chat. Such a device
+now says that it has lost nothing, and starts from its own visit (`test_a_new_device_reads_no_earlier_visits_chat`).
+
+**Cost.** A known member with an identity file and no log may read the call's whole log before it is connected.

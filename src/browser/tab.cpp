@@ -194,6 +194,7 @@ void Tab::start(Time now, KeptMember kept) {
   Recollection past(kept, name_, room::Room::kEarlierMeetings, kept.state.snapshot.covers);
   Result<Membership> membership = membership_of({.invite = invite_,
                                                  .creates_call = creates_call_,
+                                                 .is_linked_device = linked_identity_.has_value(),
                                                  .name = name_,
                                                  .identity = kept.identity,
                                                  .entropy = secret_for("lanternhall 1 page run"),

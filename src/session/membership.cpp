@@ -71,6 +71,7 @@ Result<Membership> membership_of(Applicant applicant) {
                     .identity = applicant.identity,
                     .entropy = applicant.entropy,
                     .creates_call = applicant.creates_call,
+                    .is_linked_device = applicant.is_linked_device && !was_let_in,
                     .name = *name,
                     .region = *region,
                     .wall_clock = applicant.wall_clock,

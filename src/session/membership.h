@@ -10,7 +10,8 @@ namespace lanternhall {
 struct Applicant {
   Invite invite;
   bool creates_call = false;  // the invite is from new_invite()
-  std::string name;           // empty: the stored one
+  bool is_linked_device = false;
+  std::string name;  // empty: the stored one
   std::string region;
   Secret identity{};      // random when first made, and stored by the platform
   Secret entropy{};       // random, and fresh for each run

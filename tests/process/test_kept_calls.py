@@ -243,3 +243,17 @@ def test_events_follow_the_hosts_clock_when_it_is_set(
     assert days_behind() == 365
     wrong.unlink()
     assert days_behind() == 0
+
+
+def test_a_new_device_reads_no_earlier_visits_chat(call: Call) -> None:
+    ada, bo = call.gather(2)
+    ada.request("moderator_link").acked()
+    call.invite = ada.wait_for("moderator_link")["link"]
+    lines = [bo.request("chat", text=f"{number}".ljust(850, ".")) for number in range(100)]
+    lines[-1].acked(timeout_s=120)
+    ada.stop()
+    ada.run.process.wait()
+
+    laptop = call.add("ada", state_dir=call.folder / "laptop", identity=None)
+    laptop.request("door", to="lobby").acked()
+    assert laptop.events("applied")[0]["index"] > 50

@@ -35,6 +35,7 @@ struct PeerConfig {
   size_t spare_rendezvous = 0;
   std::vector<Address> local_addresses;  // where its socket can be reached without crossing a NAT
   bool creates_call = false;             // ignored if the stored state already holds a log
+  bool is_linked_device = false;  // has the identity from a link, so an empty log has lost nothing
   CouncilPolicy council = kDefaultCouncilPolicy;  // of a call that this peer creates
   std::string token;          // that the servers' operator may ask of whoever creates a call
   bool is_set_aside = false;  // its log is one that the call went on without

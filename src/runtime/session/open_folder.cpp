@@ -196,6 +196,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   profile.switches = switches;
   Membership membership = or_throw(membership_of({.invite = invite,
                                                   .creates_call = !joins && !earlier,
+                                                  .is_linked_device = linked.has_value(),
                                                   .name = name,
                                                   .region = region,
                                                   .identity = identity,

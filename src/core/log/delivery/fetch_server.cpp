@@ -83,12 +83,13 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
     return;
   }
   Stretch& first = *job->fetch.wanted.begin();
-  if (fetch.purpose == Fetch::Purpose::kStart) {
+  const bool is_fresh = fetch.purpose == Fetch::Purpose::kFreshStart;
+  if (is_fresh || fetch.purpose == Fetch::Purpose::kStart) {
     // A run that is yet to be let in will be offered a snapshot then, unless it has a seat: the
     // leader may need its disk to let anyone in.
     const bool joined = replica_.ledger().present({from.id, from.boot}) != nullptr;
     const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
-    if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id);
+    if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id, is_fresh);
     if (joined && !job->reading && first.after == 0 && fetch.wanted.size() == 1 &&
         is_too_busy_for(job->snapshot)) {
       jobs_.erase(job);

@@ -186,7 +186,8 @@ bool Fetcher::left_out() const {
 std::optional<Fetch> Fetcher::next_question() const {
   const LogStore& store = replica_.store;
   if (goal_ > replica_.commit() && store.last() == 0) {
-    return Fetch{.purpose = Fetch::Purpose::kStart,
+    const bool is_fresh = replica_.context.config.is_linked_device;
+    return Fetch{.purpose = is_fresh ? Fetch::Purpose::kFreshStart : Fetch::Purpose::kStart,
                  .wanted = parts_.holes({0, kMostSnapshotParts + 1})};
   }
   if (goal_ > replica_.commit()) {

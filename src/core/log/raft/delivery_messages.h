@@ -163,6 +163,7 @@ struct Fetch {
   static constexpr MessageType kType = MessageType::kFetch;
   enum class Purpose : uint8_t {
     kStart,            // parts of a snapshot, or else the first entries
+    kFreshStart,       // the same, for a device that is owed nothing of earlier visits
     kCatchUp,          // entries that the asker waits to apply
     kOrder,            // the same, and an order may be among them
     kBackfill,         // entries from before its snapshot

@@ -53,10 +53,11 @@ Snapshot Snapshots::no_later_than(Position position) const {
   return nullptr;
 }
 
-Snapshot Snapshots::offer_for(MemberId member) const {
+Snapshot Snapshots::offer_for(MemberId member, bool only_this_visit) const {
   if (!ledger_.roster().find(member)) return offered_;  // its arrival is yet to be applied
   const auto kept = from_before_.find(member);
-  return kept == from_before_.end() ? nullptr : kept->second.previous;
+  if (kept == from_before_.end()) return nullptr;
+  return only_this_visit ? kept->second.latest : kept->second.previous;
 }
 
 }  // namespace lanternhall::control

@@ -36,7 +36,7 @@ class Snapshots {
   // before, in however many runs and however far the log moves on before it asks.
   void on_arrival(MemberId member, bool is_first);
   // Null if that member has to start from the first entry.
-  Snapshot offer_for(MemberId member) const;
+  Snapshot offer_for(MemberId member, bool only_this_visit) const;
   // The newest at hand that covers no more than that. Null for the empty ledger.
   Snapshot no_later_than(Position position) const;
 
