@@ -141,6 +141,21 @@ std::string damage_in(const StateFolder& folder) {
       folder.path().native(), folder.damaged_records()));
 }
 
+void warn_of_folder(const std::string& given, const StateFolder& folder,
+                    std::vector<std::string>& warnings) {
+  if (given.starts_with('~') || given.find("://") != std::string::npos) {
+    warnings.push_back(printable(fmt::format("'{}' is taken as a path, so the state folder is {}",
+                                             given, folder.path().native())));
+  }
+  if (folder.damaged_records() > 0) warnings.push_back(damage_in(folder));
+}
+
+void warn_of_key(const fs::path& key, std::vector<std::string>& warnings) {
+  if ((fs::status(key).permissions() & fs::perms::others_read) == fs::perms::none) return;
+  warnings.push_back(printable(fmt::format(
+      "other users can read the identity file {}, and its mode cannot be changed", key.native())));
+}
+
 }  // namespace
 
 OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
@@ -159,11 +174,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   if (!joins) require_one(servers);
   auto [folder, own_identity, switches] = choose_folder(options, invite.call, name);
   StoredState stored = folder.load();
-  if (options.state_dir.starts_with('~') || options.state_dir.find("://") != std::string::npos) {
-    warnings.push_back(printable(fmt::format("'{}' is taken as a path, so the state folder is {}",
-                                             options.state_dir, folder.path().native())));
-  }
-  if (folder.damaged_records() > 0) warnings.push_back(damage_in(folder));
+  warn_of_folder(options.state_dir, folder, warnings);
 
   // Only a run that was let in gets a log. Any other binds the folder to nothing.
   const bool used = stored.holds_log() || (!stored.header.empty() && has_log_set_aside(folder));
@@ -188,11 +199,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   const fs::path key = options.identity.empty() ? own_identity : fs::path(options.identity);
   if (linked) take_linked_identity(*linked, key, used ? &profile : nullptr);
   const Secret identity = identity_for(folder, key, used ? &profile : nullptr);
-  if ((fs::status(key).permissions() & fs::perms::others_read) != fs::perms::none) {
-    warnings.push_back(printable(
-        fmt::format("other users can read the identity file {}, and its mode cannot be changed",
-                    key.native())));
-  }
+  warn_of_key(key, warnings);
   profile.switches = switches;
   Membership membership = or_throw(membership_of({.invite = invite,
                                                   .creates_call = !joins && !earlier,
