@@ -1,0 +1,135 @@
+#include "stories/lost_calls.h"
+#include "stories/open_microphones.h"
+
+// Open bugs by which a member waits, or hears late. Each test fails once its bug is mended.
+namespace lanternhall::story {
+namespace {
+
+TEST(KnownIssue, AHostsGroupThatNobodyElseHearsSaysSoWithinSixSeconds) {
+  double unaware_s = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    play_unchecked({.seed = seed, .video_kbps = 0}, [&](Story& call) {
+      const Names group{"m0", "m1"};
+      call.join_all(numbered(7));
+      call.run_for(5s);
+      call.partition(group, kForever, true, true);
+      const Time since = call.now();
+      for (const std::string& name : group) {
+        const auto says_so = [&] { return call.state(name) == PeerState::kDisconnected; };
+        ASSERT_TRUE(call.run_until(says_so, 30s)) << name;
+      }
+      unaware_s = std::max(unaware_s, to_seconds(call.now() - since));
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unaware_s, 6), "unaware_s");
+}
+
+Answer chat_after_a_death_a_join_and_a_restart(Duration from_death_to_join) {
+  Answer answer = Answer::kNone;
+  play_unchecked(with_a_lone_server(CouncilPolicy::kMembers), [&](Story& call) {
+    call.join_all({"ada", "bo"});
+    call.run_for(5s);
+    call.kill("bo");
+    call.run_for(from_death_to_join);
+    call.arrive("cy");
+    call.run_for(4s);
+    say(call, "cy", "hello");
+    call.kill("ada");
+    call.restart("ada");
+    answer = call.await(call.chat("ada", "back"), 1min);
+  });
+  return answer;
+}
+
+TEST(KnownIssue, ARestartedHostDoesNotWaitForACompanionWhoDiedAsANewcomerJoined) {
+  ASSERT_EQ(chat_after_a_death_a_join_and_a_restart(5s), Answer::kAcked);
+  const Answer answer = chat_after_a_death_a_join_and_a_restart(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+}
+
+TEST(KnownIssue, ANewcomerGetsInThoughAGuestWhomNobodyReachesIsTheHost) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo"});
+    call.run_for(3s);
+    call.kill("ada");
+    call.partition({"bo"}, kForever, false, true);
+    say(call, "bo", "alone", 20s);
+    call.arrive("cy");
+
+    const Answer answer = call.await(call.chat("cy", "hello"), 40s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+    call.restart("ada");
+    say(call, "cy", "at last", 30s);
+  });
+}
+
+TEST(KnownIssue, AMeetingGoesOnThoughItsReopenerVanishesHalfway) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(12s);
+    suffer(call, Loss::kLogs);
+    call.when("ada", TraceKind::kElected, [&] { call.kill("ada"); });
+    ASSERT_TRUE(call.run_until([&] { return !call.is_up("ada"); }, 30s));
+
+    const Answer answer = call.await(call.chat("bo", "still here"), 1min);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  });
+}
+
+TEST(KnownIssue, AMemberBehindANatWhoMovesWhileEveryServerIsDownHearsTheOthersAgain) {
+  play_unchecked({.video_kbps = 0}, [](Story& call) {
+    call.join_all({"ada", "bo", "cy"}, {.nat = NatKind::kCone});
+    call.run_for(5s);
+    call.set_rendezvous_up(false);
+    const auto heard_for = [&](Duration length) {
+      const Time since = call.now();
+      call.run_for(length);
+      return voice_in_time(call, "cy", since);
+    };
+    ASSERT_GT(heard_for(5s), 0.5);
+    call.roam("cy", 100ms);
+    call.run_for(20s);
+
+    const double after_the_move = heard_for(5s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(after_the_move, 0.5), "after_the_move");
+    call.set_rendezvous_up(true);
+    EXPECT_TRUE(call.settle(40s));
+  });
+}
+
+const LinkKind kFar{.name = "far", .up_kbps = 15e3, .down_kbps = 1e5, .delay_ms = 260};
+
+TEST(KnownIssue, AFarRootHandsOverToTheOnlyNearMember) {
+  play_unchecked({.video_kbps = 0}, [](Story& call) {
+    call.join("ada", {.link = kFar});
+    for (const char* name : {"bo", "cy"}) call.arrive(name, {.link = kFar});
+    call.arrive("near");
+    call.run_for(40s);
+    ASSERT_EQ(call.stats("near").members.size(), 4U);
+
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.stats("near").depth, 0U), "depth");
+  });
+}
+
+TEST(KnownIssue, ALateMemberClimbsThoughFarMembersHoldAllOfTheRootsSlots) {
+  play_unchecked({.video_kbps = 0}, [](Story& call) {
+    call.join_all({"ada", "bo", "cy"}, {.max_children = 2});
+    call.join("di", {.max_children = 1});
+    call.run_for(10s);
+    ASSERT_EQ(call.stats("di").depth, 2U);
+    // A leap would pass for their death.
+    for (int step = 0; step < 30; ++step) {
+      for (const char* name : {"bo", "cy"}) call.impair({name}, {.delay_ms = 10});
+      call.run_for(100ms);
+    }
+    call.run_for(15s);
+    const Time since = call.now();
+    call.run_for(5s);
+    ASSERT_GT(call.diary("di").arrivals.back().stamp.captured, since);
+
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(voice_in_time(call, "di", since), 0.5), "voice_in_time");
+  });
+}
+
+}  // namespace
+}  // namespace lanternhall::story
