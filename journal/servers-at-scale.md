@@ -63,6 +63,9 @@ In the third and fourth rows the machine had no idle core, so they show its limi
 The last run counted 29 of 642,081 entries as lost. The load could take a ballot that was refused late for a finished read, and 29 is about the log of one of the busiest calls. On overloaded servers
 that fault gave false counts in three runs of five, each from a refused reader, and six runs after it was mended lost nothing. The load now describes each call that lacks entries.
 
+Three small runs of release 0.5.0 later looked for that fault directly, with a load that counted what the unmended one would have, and then read again. Each had 1,500 calls on three cores, 1% loss, and a server that
+died and returned. In two, the servers also stalled in turn during the reading. None of 123,193 entries was lost. Two ballots were refused late, but both readers already had their whole log, so the false count itself did not recur.
+
 ## What failed
 
 The first load collapsed before the servers did, three times. On bare loopback a client repeats a request after 15 ms, so a process that fell behind repeated requests whose answers it had yet to read, until its one

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -212,6 +213,20 @@ TEST_P(WithholdingAtThree, ADeletionThatWasNeverCommittedErasesNothing) {
   bed.heal();
   bed.run_for(3min);
   EXPECT_EQ(bed.texts_on_disks(), 3);
+}
+
+// An open bug. The test fails once it is mended.
+TEST_P(WithholdingAtThree, KnownIssueAServerThatMissedADeletionIsNotBelieved) {
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(ada.say("join", {Change::admit(bo.id())}));
+  chat(ada, "secret");
+  bed.run_for(1s);
+  for (const Address& other : {ada.address, Bed::address_of(1), Bed::address_of(2)})
+    bed.set_cut(Bed::address_of(0), other);
+  ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
+  for (const size_t sound : {1, 2}) bed.set_cut(bo.address, Bed::address_of(sound));
+  bo.read();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(bo.texts(), ">secret"), 0), "secret");
 }
 
 TEST_P(WithholdingAtThree, AServerThatWasAwayErasesThoughAnElectionCameToNothing) {

@@ -11,6 +11,22 @@ void restart_servers_with(Story& call, const keeper::Limits& limits) {
   call.run_for(10s);
 }
 
+TEST(FullCall, ChatThatWaitsLeavesTheReserveToJoinsAndOrders) {
+  Story call(kept_by_servers());
+  const Names members{"ada", "bo", "cy"};
+  call.join_all(members);
+  restart_servers_with(call, {.record_bytes = 100'000, .reserve_bytes = 400'000});
+  std::vector<Ticket> lines;
+  for (int n = 0; n < 400; ++n) {
+    for (const std::string& name : members) lines.push_back(call.chat(name, std::string(800, 'x')));
+  }
+  call.run_for(30s);
+
+  for (const Ticket& line : lines) ASSERT_NE(call.await(line), Answer::kNone);
+  EXPECT_LT(call.chats("ada").size(), 400U);
+  call.join("di");
+}
+
 TEST(FullCall, AModeratorReturnsToOneFarOverItsLimitAndMakesRoom) {
   Story call(kept_by_servers());
   call.join("ada");

@@ -180,8 +180,7 @@ void ControlLog::submit(Request request) {
     return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
   }
   if (has_text(request.kind) && !has_room_for_chat()) {
-    return replica_.context.driver.notify(
-        Refused{request.id, "the rendezvous has no room for more of this call's chat"});
+    return replica_.context.driver.notify(Refused{request.id, std::string(kNoRoomForChat)});
   }
   // Whoever lacks a deleted line needs the keeper to get past it.
   if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers) {

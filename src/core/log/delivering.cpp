@@ -144,6 +144,8 @@ void ControlLog::spread_unsaved() {
 }
 
 void ControlLog::offer_requests() {
+  // Or the lines that wait would use up the room that is kept for joins and orders.
+  if (!has_room_for_chat()) requests_.refuse_for_want_of_room(unsaved_lines_.own_lines());
   spread_unsaved();
   if (const auto room_at = right_of_way_.poll(requests_.unanswered_since()))
     requests_.repeat_at(*room_at);

@@ -451,6 +451,19 @@ std::optional<std::string_view> RequestQueue::waiting_line(size_t ahead) const {
   return std::nullopt;
 }
 
+void RequestQueue::refuse_for_want_of_room(size_t shown) {
+  size_t ahead = std::ranges::count_if(waiting_, [](const Waiting& request) {
+    return decode_trusted(request.body).kind == EntryKind::kChat;
+  });
+  const size_t refused = chats_.remove_if([&](const Unnumbered& each) {
+    const RequestKind kind = each.request.kind;
+    if (!has_text(kind) || (kind == RequestKind::kChat && ahead++ < shown)) return false;
+    refuse(each.request.id, kNoRoomForChat);
+    return true;
+  });
+  if (refused > 0) number_more();
+}
+
 void RequestQueue::hold_chat(bool held) {
   if (std::exchange(chat_is_held_, held) && !held) number_more();
 }

@@ -7,6 +7,8 @@
 namespace lanternhall::control {
 
 inline constexpr size_t kMostWaitingRequests = 2048;
+inline constexpr std::string_view kNoRoomForChat =
+    "the rendezvous has no room for more of this call's chat";
 
 // This peer's requests. Each is numbered, and offered to whoever leads until it is seen applied.
 // Only a few datagrams of chat are numbered at a time, so that an order passes the rest. Nothing
@@ -20,6 +22,8 @@ class RequestQueue {
   void submit_leave();
   // Refuses the requests that have no number yet, so that a leave need not wait for them.
   void refuse_queued(std::string_view why);
+  // Refuses the text that has no number yet, but for the first lines, which others were `shown`.
+  void refuse_for_want_of_room(size_t shown);
   // Refuses all that waits, but for chat that was written `since` then, and notes the numbers that
   // it has given up. What stays gets new ones, so that no late copy of the rest can take effect.
   void give_up_for_next_meeting(Time since, Rejoin& rejoin);

@@ -146,6 +146,11 @@ bool UnsavedLines::any_of_members() const {
   });
 }
 
+size_t UnsavedLines::own_lines() const {
+  const auto own = authors_.find(replica_.id());
+  return own == authors_.end() ? 0 : own->second.lines.size();
+}
+
 void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   const Time waits_since = own.chat_waits_since();

@@ -31,6 +31,7 @@ class UnsavedLines {
   void poll(const RequestQueue& own, Alarm& alarm);
   // Those of authors who were dropped do not count, since they may wait for ever.
   bool any_of_members() const;
+  size_t own_lines() const;
 
  private:
   struct Line {
