@@ -13,3 +13,5 @@ A log from 0.5.0 is read from its beginning if it has one, and otherwise from it
 A first guess was that a member attended the meetings in which it has a join. Under the rules of 0.5.0, one who had only closed the tab came back with no event, and was handed the wrong meeting's minutes. The replay now names such members.
 
 The last entries of a closed tab may never have been committed. The minutes keep them, below a line that says so.
+
+A log that is set aside after a fork may hold the only minutes of a meeting. The preview first left those out, which a test from outside found. It now reads them too (`AreOfferedFromALogThatWasSetAside`).
