@@ -7,7 +7,7 @@ Five places guessed that a meeting was over, and six each carried out a part of 
 - **The ledger ends a meeting**, in `Ledger::end_meeting`: at `end`, at an empty roster, or at a host's mark. Its members can then only leave.
 - **A host begins the next.** It drops whoever is left, itself included, ends their mutes, and logs `kNextMeeting`. Only then can anyone join. The keeper's boundary and the newcomers' snapshot follow the ledger's position.
 - **Only an election's winner marks an end**, and never one that has gone on hearing other members. Under `members`, one such voter prevents it too.
-- **A returning run names the end that it has applied**, and says whether it stayed with others. If so, it keeps its requests and devices, and its meeting's mutes and limits stand again.
+- **A returning run names the end that it has applied**, and says whether it stayed with others. If so, its meeting's mutes and limits stand again. It keeps its requests and devices only if a mark split that meeting.
 - **Rules have a version**, which each council entry names. Entries of 0.5.0 keep their verdicts, and so their indexes.
 
 ## What cannot hold
@@ -29,3 +29,8 @@ harmless to the orders. The ledger keeps those of the last four meetings that no
 | Refusing all of a returning run's requests | Not built. A line typed just after waking would be refused, where `MeetingEnds.*` expect it to be saved. |
 
 A wrong guess: signing everyone off cost a member who returns without its folder the events since its join. `Snapshots` now keeps its starting point into the beginning of the next meeting.
+
+## The search
+
+`lanternhall search` draws no fault of over 9 s, so it never reaches a boundary. `RandomBoundaries` steers for them, under the same checker, and knows from its own script where each must fall. In 3 of its first
+200 calls, someone who woke after `end` was elected, and held off a newcomer for 2 s while leaving. A host with nobody left to see off now gives way.

@@ -110,7 +110,7 @@ void ChatView::on_command(std::string_view name, std::string_view argument) {
   if (name == "invite") return show_invite("invite: ");
   if (name == "moderator_link") {
     const std::string link = session_.moderator_link();
-    return notice(link.empty() ? "moderator_link refused: not a moderator"
+    return notice(link.empty() ? "moderator_link refused: " + session_.why_no_moderator_link()
                                : "keep this to yourself. Whoever joins with it is you: " + link);
   }
   if (name == "mic" || name == "camera" || name == "screen") return switch_device(name, argument);

@@ -237,7 +237,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
     native_.network_changed();
   } else if (name == "moderator_link") {
     const std::string link = session_.moderator_link();
-    if (link.empty()) throw std::invalid_argument("not a moderator");
+    if (link.empty()) throw std::invalid_argument(session_.why_no_moderator_link());
     print({{"event", "moderator_link"}, {"link", link}});
   } else if (name == "impair") {
     native_.impair(loss_of(line));

@@ -356,6 +356,8 @@ void Peer::move_rendezvous(Time now, size_t server, const Address& address) {
 
 MemberId Peer::id() const { return parts_->links.self().id; }
 
+bool Peer::may_send() const { return parts_->log.view().may_send; }
+
 PeerState Peer::state() const { return parts_->status.state(); }
 
 std::string_view Peer::name_of(MemberId member) const {

@@ -73,6 +73,8 @@ class Peer {
 
   MemberId id() const;
   PeerState state() const;
+  // It has caught up with the orders from before this run.
+  bool may_send() const;
   const SendGate& gate() const;
   // Empty until the member's join has been applied here.
   std::string_view name_of(MemberId member) const;

@@ -45,6 +45,7 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
       identity_(membership.config.identity),
       invite_(std::move(membership.invite)),
       given_rendezvous_(std::move(membership.given_rendezvous)),
+      is_creator_(membership.config.creates_call && !membership.stored.holds_log()),
       warnings_(std::move(membership.warnings)),
       saver_(platform, std::move(membership.profile), [this](auto text) { warn(text); }),
       outgoing_(
@@ -173,6 +174,9 @@ void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId
   const Devices before = this->devices();
   peer_.set_devices(advance(now), devices, since);
   saver_.set_switches({devices.microphone, devices.camera});
+  // A new folder's switches are on, so asking for that changes nothing.
+  switched_on_before_entry_ |=
+      !entered_ && devices.microphone && (!before.microphone || devices == before);
   if ((devices.microphone && !before.microphone) || (devices.camera && !before.camera)) {
     StoredProfile profile = saver_.profile();
     profile.switched_on_after = std::max(profile.switched_on_after, announced_through_);
@@ -182,9 +186,14 @@ void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId
   if (request) saver_.after_switches(now_, [this, request] { notify(Acked{*request}); });
 }
 
+// A run goes through old orders on its way in, and its user's choice is newer than those.
+bool CallSession::precedes_switching_on(uint64_t index) const {
+  return switched_on_before_entry_ && index != 0 && index <= replayed_through_;
+}
+
 bool CallSession::is_mute_since_switched_on(const Applied& event) const {
   return event.kind == EventKind::kMute && event.subject == peer_.id() &&
-         event.index > saver_.profile().switched_on_after &&
+         !precedes_switching_on(event.index) && event.index > saver_.profile().switched_on_after &&
          !(event.was_foretold && switched_on_since_foretold_);
 }
 
@@ -196,6 +205,8 @@ void CallSession::store_confirmed() {
   StoredProfile profile = saver_.profile();
   profile.name = name_;
   profile.confirm(invite_);
+  if (switched_on_before_entry_)
+    profile.switched_on_after = std::max(profile.switched_on_after, replayed_through_);
   saver_.set_profile(std::move(profile));
   platform_.note_call(saver_.profile());
 }
@@ -225,6 +236,7 @@ Invite CallSession::invite() const {
 
 std::string CallSession::moderator_link() const {
   const bool moderates =
+      (is_creator_ && !entered_) ||
       std::ranges::any_of(peer_.stats().members, [this](const MemberSummary& member) {
         return member.id == peer_.id() && member.moderator && !member.stand_in;
       });
@@ -264,6 +276,7 @@ void CallSession::notify(const Event& event) {
   if (const auto* showing = std::get_if<Showing>(&event)) incoming_.follow(*showing);
   const auto* applied = std::get_if<Applied>(&event);
   if (applied != nullptr && !entered_) inherited_through_ = applied->index;
+  if (applied != nullptr && !entered_ && !peer_.may_send()) replayed_through_ = applied->index;
   events_.push_back(event);
 }
 
@@ -280,11 +293,12 @@ bool CallSession::obey(const MicrophoneMuted& mute) {
     return true;
   }
   if (mute.index != 0 && mute.index <= saver_.profile().microphone_muted_at) return false;
-  if (!mute.came_ahead) set_devices(now_, {false, devices().camera, devices().screen});
+  const bool is_news = !mute.came_ahead && !precedes_switching_on(mute.index);
+  if (is_news) set_devices(now_, {false, devices().camera, devices().screen});
   StoredProfile profile = saver_.profile();
   profile.microphone_muted_at = std::max(profile.microphone_muted_at, mute.index);
   saver_.set_profile(std::move(profile));
-  return !mute.came_ahead;
+  return is_news;
 }
 
 void CallSession::announce(const Event& event) {

@@ -96,6 +96,9 @@ class CallSession final : private Driver {
   Invite invite() const;
   // See moderators_fragment(). Empty unless this member is a moderator, and no stand-in.
   std::string moderator_link() const;
+  std::string why_no_moderator_link() const {
+    return entered_ ? "not a moderator" : "not in the call yet, so ask again once connected";
+  }
   // Differs from call to call.
   std::string id_of(const HistoryBegan& history) const;
   const Devices& devices() const { return peer_.gate().switches(); }
@@ -140,6 +143,7 @@ class CallSession final : private Driver {
   bool has_news() const;
   void withdraw_from_screen(ByteView goodbye);
   void store_confirmed();
+  bool precedes_switching_on(uint64_t index) const;
   bool obey(const MicrophoneMuted& mute);
   void announce(const Event& event);
   void end(const Event& last);
@@ -153,9 +157,12 @@ class CallSession final : private Driver {
   bool confirmed_ = false;  // these two, by the call, and that is yet to be stored
   std::vector<HostPort> given_rendezvous_;
   bool entered_ = false;
+  bool is_creator_;
   uint64_t inherited_through_ = 0;
+  uint64_t replayed_through_ = 0;            // of those, before it could be heard
   uint64_t announced_through_ = 0;           // the log's events
   bool switched_on_since_foretold_ = false;  // the latest mute of this member
+  bool switched_on_before_entry_ = false;
   std::deque<Event> events_;
   std::vector<std::string> warnings_;
 

@@ -22,11 +22,12 @@ void Device::start() {
   reads_.clear();
   events.clear();
   turned_away.clear();
+  const uint16_t run = ++world_.runs_;
   PeerConfig config{.suite = &cheap_suite(),
                     .call_secret = invite.secret,
                     .invite_code = invite.code,
                     .identity = identity,
-                    .entropy = {++world_.runs_},
+                    .entropy = {static_cast<uint8_t>(run), static_cast<uint8_t>(run >> 8)},
                     .rendezvous = {World::rendezvous()},
                     .creates_call = world_.runs_ == 1,
                     .council = world_.council_,

@@ -151,7 +151,7 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   void witness(const Applied& event);
 
   Time now_{1h};
-  uint8_t runs_ = 0;
+  uint16_t runs_ = 0;
   uint32_t addresses_ = 0;
   size_t max_calls_;
   std::unique_ptr<RendezvousServer> server_;

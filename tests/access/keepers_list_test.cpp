@@ -40,6 +40,28 @@ TEST(KeepersList, LetsAFormerGuestWithTheNewInviteBeginAMeetingPastTheLobby) {
   EXPECT_TRUE(call[1].connects());
 }
 
+TEST(KeepersList, ForgetsWhomTheLedgerForgets) {
+  World call;
+  call.gather(2);
+  call[1].leave();
+  Device& visitor = call.add("visitor");
+  for (uint16_t visit = 0; visit < 1030; ++visit) {
+    visitor.identity = {99, static_cast<uint8_t>(visit), static_cast<uint8_t>(visit >> 8)};
+    visitor.disk = {};
+    visitor.start();
+    visitor.roam();
+    ASSERT_TRUE(visitor.connects()) << visit;
+    visitor.leave();
+    call.run_for(250ms);
+  }
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kDoor, "locked")));
+  ASSERT_TRUE(call[0].is_acked(call[0].chat("behind a locked door")));
+  call[0].leave();
+  call[1].start();
+  EXPECT_FALSE(call[1].connects());
+  EXPECT_THAT(call[1].applied(EventKind::kChat), IsEmpty());
+}
+
 TEST(KeepersList, WhenRebuiltKnowsWhatAGuestFromBeforeANewInviteMayRead) {
   World call;
   call.gather(2);

@@ -63,6 +63,21 @@ TEST_F(Unban, LetsItsTargetBackWithItsFolderAndItsOldInvite) {
   EXPECT_TRUE(returns(bo));
 }
 
+TEST_F(Unban, DoesNotTellARunThatMissedItsKickThatItHasLeft) {
+  Device& bot = call.join("bot");
+  bot.offline = true;
+  call.run_for(2s);
+  ASSERT_TRUE(call[0].is_acked(call[0].chat("spam")));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, "bot")));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kDeleteChat)));
+  call.run_for(2s);
+  ASSERT_EQ(unban(call[0], "bot"), "");
+  call.run_for(3s);
+  bot.offline = false;
+  ASSERT_TRUE(bot.stops(15s));
+  EXPECT_TRUE(bot.kicked());
+}
+
 TEST_F(Unban, LetsItsTargetBackWithOnlyItsIdentity) {
   Device& bo = kicked("bo");
   ASSERT_EQ(unban(call[0], "bo"), "");

@@ -70,7 +70,9 @@ TEST(KnownBugsOfTwo, AWokenHostThatNobodyReplacedDoesNotTakeItsSleepForTheirSile
   // The only new council is the mark of the next meeting.
   EXPECT_EQ(call[0].stored().council_position(), council + 1);
   EXPECT_TRUE(call[0].stored().council() == call[0].stored().seating_at(council).council);
-  EXPECT_EQ(call.witness.events(), 2U);
+  // Each leaves that one and joins the next, once.
+  EXPECT_EQ(call.witness.events(), 6U);
+  EXPECT_EQ(std::ranges::count(call[1].told.events, true, &Applied::after_meeting), 2);
 }
 
 // canonical/raft, commit 524f735

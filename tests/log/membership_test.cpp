@@ -115,11 +115,13 @@ TEST_F(Membership, SomeoneWhoIsNotMutedSucceedsTheLastModeratorWhoMayReturn) {
   EXPECT_TRUE(carried_out(call[0], RequestKind::kMute, eldest));
 }
 
-TEST_F(Membership, AModeratorWhoCrashesIsSucceededOnceItIsDropped) {
+TEST_F(Membership, AModeratorWhoCrashesIsSucceededAfterTenSeconds) {
   call[0].kill();
-  call.run_for(20s);
+  call.run_for(9s);
   EXPECT_THAT(moderators(), ElementsAre("m0"));
-  call.run_for(15s);
+  call.run_for(4s);
+  EXPECT_THAT(moderators(), ElementsAre("m0", testing::Ne("m0")));
+  call.run_for(22s);
   EXPECT_THAT(moderators(), ElementsAre(testing::Ne("m0")));
 }
 

@@ -1,6 +1,7 @@
 """Mute and kick really stop media, and one member cannot spoil the call for the others."""
 
 import json
+import shutil
 import time
 
 from harness import Call, Peer, now, wait_until
@@ -131,6 +132,21 @@ def test_a_chair_runs_a_meeting_from_its_lobby_to_its_end(call: Call) -> None:
     for peer in ada, bo, cy:
         assert peer.run.process.wait(60) == 0
         peer.run.stopped_at = now()
+
+
+def test_an_old_order_does_not_undo_a_switch_from_before_the_join(call: Call) -> None:
+    ada, bo = call.gather(2)
+    ada.request("mute_all").acked()
+    bo.wait_for("microphone_off")
+    bo.kill()
+    shutil.rmtree(bo.state_dir)
+    ada.pause()
+    call.restart(bo)
+    bo.request("devices", microphone=True).acked()
+    assert "not a moderator" not in bo.request("moderator_link").answer()["why"]
+    ada.resume()
+    bo.chat().acked()
+    assert len(bo.events("microphone_off")) == 1
 
 
 def test_someone_succeeds_the_last_moderator(call: Call) -> None:

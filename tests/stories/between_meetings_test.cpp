@@ -215,6 +215,52 @@ TEST_P(BetweenMeetings, OrdersStandAmongThoseWhoStayedTogetherWhoeverCameMeanwhi
   EXPECT_THAT(call.diary("bo").all<MicrophoneMuted>(), IsEmpty());
 }
 
+TEST_P(BetweenMeetings, TwoWhoWereDroppedTogetherUndoNoOrderOfTheNext) {
+  meet({"ada", "bo", "cy", "di", "ed"});
+  for (const char* name : {"bo", "ed"}) ask("ada", kMute, name);
+  ask("ada", kWhoMayChat, "moderators");
+  call.partition({"di", "ed"});
+  call.run_for(40s);
+  leave_in_turn({"cy", "bo", "ada"});
+  for (const char* name : {"ada", "bo"}) come_back(name);
+  ask("ada", kUnmute, "ed");
+  ask("ada", kWhoMayChat, "everyone");
+  call.heal();
+  call.run_for(10s);
+  say(call, "di", "we are back");
+  for (const char* name : {"bo", "ed"}) EXPECT_FALSE(is_muted(name, "ada")) << name;
+  EXPECT_THAT(call.diary("di").all<MicrophoneMuted>(), Not(IsEmpty()));
+}
+
+TEST_P(BetweenMeetings, ServersThatRestartWithTheHostEndNoMeeting) {
+  meet({"ada"});
+  call.run_for(2min);
+  for (int cuts = 0; cuts < 2; ++cuts) {
+    if (cuts == 0) call.kill("ada");
+    call.set_rendezvous_up(false);
+    call.run_for(3s);
+    call.set_rendezvous_up(true);
+    call.run_for(1s);
+  }
+  call.join("bo");
+  EXPECT_THAT(call.chats("bo"), ElementsAre("in confidence"));
+}
+
+TEST_P(BetweenMeetings, ServersThatWereDownForLongProlongNoMeeting) {
+  meet({"ada", "bo"});
+  ask("ada", kMute, "bo");
+  ask("ada", kWhoMayChat, "moderators");
+  leave_in_turn({"bo"});
+  call.run_for(3s);
+  call.kill("ada");
+  call.set_rendezvous_up(false);
+  call.run_for(35s);
+  call.set_rendezvous_up(true);
+  come_back("bo");
+  say(call, "bo", "free again");
+  EXPECT_FALSE(is_muted("bo", "bo"));
+}
+
 INSTANTIATE_TEST_SUITE_P(, BetweenMeetings,
                          testing::Combine(testing::Values(CouncilPolicy::kServers,
                                                           CouncilPolicy::kMembers),

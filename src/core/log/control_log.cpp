@@ -217,6 +217,11 @@ void ControlLog::note_term(Term term) {
 
 void ControlLog::stop(Standing standing, std::string_view why, bool saw_departure) {
   if (stopped()) return;
+  // The ledger has a run as having left unasked only if it was kicked, and unbanned since.
+  if (standing == Standing::kLeft && !replica_.attendance.is_leaving() && caught_up_) {
+    standing = Standing::kKicked;
+    why = explain(Verdict::kKicked);
+  }
   role_.become(Role::Stopped{standing});
   replica_.revision.raise();
   // The next meeting may go on from this folder, and must have all that was applied here.

@@ -127,8 +127,9 @@ void ControlLog::on_left_over() {
       Rejoin{.stayed = true, .lines = ledger.account(replica_.id())->lines});
   rejoin.ended = ledger.meeting_ended();
   rejoin.stayed &= solitude_.is_meeting();
-  if (!rejoin.stayed) {
-    requests_.give_up_for_next_meeting(solitude_.outlasted_at(), rejoin);
+  const bool is_split = rejoin.stayed && ledger.present(replica_.seat());
+  if (!is_split) {
+    requests_.give_up_for_next_meeting(rejoin.stayed ? kNever : solitude_.outlasted_at(), rejoin);
     replica_.context.driver.notify(MicrophoneMuted{});
   }
   joiner_.set_rejoin(rejoin);

@@ -118,6 +118,8 @@ bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
   if (moderates(candidate.member) && !moderates(replica_.id())) ++supporters;
   if (!replica_.host.is_self()) return true;
   const size_t followers = this->followers();
+  // It has nobody left to see off, and the candidate would begin the next meeting.
+  if (!replica_.ledger().in_session() && followers == 0) return false;
   // No link joins two runs of one member, so with nobody to pass its knock on, it comes this way.
   if (candidate.member == replica_.id() && followers == 0 && !replica_.ledger().replaced(candidate))
     return false;

@@ -189,7 +189,8 @@ void Media::repeat_slide_until(Time time) {
 }
 
 void Media::send_own(media::Stream& stream, const media::Packet& packet) {
-  const uint64_t obeyed = call_.last_mute(stream.name().speaker, stream.name().run);
+  const uint64_t obeyed = call_.last_mute(stream.name().speaker, stream.name().run,
+                                          stream.name().kind == MediaKind::kAudio);
   if (stream.pledge.mutes_obeyed != obeyed) stream.pledge = {obeyed, packet.number};
   if (const auto* slot = uploads_.publish(stream, packet)) relay_.on_held(stream, *slot);
 }

@@ -48,7 +48,8 @@ void Relay::follow_log(Stream& stream) const {
   stream.silenced = call_.silences(stream.name().speaker);
   if (stream.name().track == VideoTrack::kScreen)
     stream.succession = call_.succession_of(stream.name().speaker, stream.name().run);
-  stream.last_mute = call_.last_mute(stream.name().speaker, stream.name().run);
+  stream.last_mute = call_.last_mute(stream.name().speaker, stream.name().run,
+                                     stream.name().kind == MediaKind::kAudio);
 }
 
 void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {

@@ -46,10 +46,10 @@ Succession CallView::succession_of(MemberId member, uint32_t run) const {
   return ledger->succession_of(member, run);
 }
 
-control::Position CallView::last_mute(MemberId member, uint32_t run) const {
-  const control::Position position = ledger->last_mute(member);
-  const control::Account* account = position != 0 ? ledger->account(member) : nullptr;
-  return account && static_cast<uint32_t>(account->boot) == run ? position : 0;
+control::Position CallView::last_mute(MemberId member, uint32_t run, bool of_sound) const {
+  const control::Account* account = ledger->account(member);
+  if (!account || static_cast<uint32_t>(account->boot) != run) return 0;
+  return std::max(ledger->last_mute(member), of_sound ? account->microphone_muted : 0);
 }
 
 }  // namespace lanternhall

@@ -78,8 +78,9 @@ struct CallView {
   bool silences(MemberId member) const;
   // Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
-  // The position at which that run of the member was last muted, or 0.
-  control::Position last_mute(MemberId member, uint32_t run) const;
+  // The position at which that run of the member was last muted, or 0. A mute of its microphone
+  // counts only for its sound.
+  control::Position last_mute(MemberId member, uint32_t run, bool of_sound) const;
 
   friend bool operator==(const CallView&, const CallView&) = default;
 };

@@ -11,12 +11,14 @@ DoorState Ledger::door() const {
 
 bool Ledger::may_chat(MemberId member) const {
   const Account* found = account(member);
-  return !proceedings_.only_moderators_chat || (found && found->member.moderator);
+  const bool chairs =
+      found && (rules_ == Rules::kFirst ? found->member.moderator : found->member.appointed());
+  return !proceedings_.only_moderators_chat || chairs;
 }
 
 bool Ledger::may_share(MemberId member) const {
   const Account* found = account(member);
-  return !proceedings_.only_moderators_share || (found && found->member.moderator);
+  return !proceedings_.only_moderators_share || (found && found->member.appointed());
 }
 
 MeetingState Ledger::meeting() const {
@@ -72,14 +74,21 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
       return on ? event(EventKind::kHandRaised)
                 : event_about(EventKind::kHandLowered, subject.id, subject.name);
     case EntryKind::kMuteMicrophone:
+      if (rules_ > Rules::kFirst) accounts_[subject.id].microphone_muted = applied_;
       return event_about(EventKind::kMuteMicrophone, subject.id, subject.name);
     case EntryKind::kMuteAll:
+      for (auto& [id, each] : accounts_) {
+        if (rules_ > Rules::kFirst && each.may_be_running() && !each.member.moderator)
+          each.microphone_muted = applied_;
+      }
       return event(EventKind::kMuteAll);
     case EntryKind::kWhoMayChat:
       proceedings_.only_moderators_chat = on;
+      for (SuspendedOrders& older : suspended_) older.only_moderators_chat = false;
       return event(EventKind::kWhoMayChat, kWhoMayWords[request.setting]);
     case EntryKind::kWhoMayShare:
       proceedings_.only_moderators_share = on;
+      for (SuspendedOrders& older : suspended_) older.only_moderators_share = false;
       return event(EventKind::kWhoMayShare, kWhoMayWords[request.setting]);
     case EntryKind::kEnd:
       end_meeting(Sitting::kEnded);

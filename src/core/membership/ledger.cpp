@@ -319,7 +319,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.presence = Presence::kPresent;
   publish(joined);
   if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
-  if (accounts_.size() > kMostAccounts) forget_longest_gone();
+  if (accounts_.size() > kMostAccounts) outcome.forgotten = forget_longest_gone();
   return outcome;
 }
 
@@ -347,6 +347,7 @@ void Ledger::begin_run(Account& account, BootId boot) {
   account.boot = boot;
   account.last_request = 0;
   account.lines = 0;
+  account.microphone_muted = 0;
 }
 
 Outcome Ledger::apply_crown(const Entry& crown) {
@@ -487,6 +488,11 @@ void Ledger::apply_muting(const Entry& order, const Account& author, Account& su
     if (order.binds && member.stand_in) end_stand_in();
   } else {
     unmute_namesakes(order, author);
+    for (SuspendedOrders& older : suspended_) {
+      std::erase_if(older.mutes, [&](const SuspendedOrders::Mute& mute) {
+        return mute.member == member.id && &subject != &author;
+      });
+    }
   }
   for (FormerName& former : former_names_) {
     if (former.member == member.id && former.name == order.name) former.muted = member.muted;
@@ -550,7 +556,7 @@ void Ledger::publish(const Account& account) {
 }
 
 // Never one whom an order concerns, and those who said goodbye first.
-void Ledger::forget_longest_gone() {
+MemberId Ledger::forget_longest_gone() {
   const auto claim = [](const auto& each) {
     const Account& account = each.second;
     const bool gone = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
@@ -558,14 +564,14 @@ void Ledger::forget_longest_gone() {
     return std::tuple(needed, account.presence, account.incarnation);
   };
   const auto weakest = std::ranges::min_element(accounts_, {}, claim);
-  if (std::get<0>(claim(*weakest))) return;
+  if (std::get<0>(claim(*weakest))) return kNobody;
   lost_their_names_.erase(weakest->first);
   present_at_replacement_.erase(weakest->first);
   gone_since_replacement_.erase(weakest->first);
   last_mutes_.erase(weakest->first);
   crowns_.erase(weakest->first);
   proceedings_.set_recording(weakest->first, false);
-  accounts_.erase(weakest);
+  return accounts_.extract(weakest).key();
 }
 
 StoredSnapshot Ledger::snapshot(Term term) const {
@@ -623,6 +629,7 @@ void Ledger::write_additions(Writer& out) const {
   out.fixed(static_cast<uint8_t>(static_cast<uint8_t>(ordered_door_) | kRulesFollow));
   Encoder{out}(rules_, sitting_, meeting_ended_, uint64_t{suspended_.size()});
   for (const SuspendedOrders& orders : suspended_) orders.write(out);
+  for (const auto& [id, account] : accounts_) Encoder{out}(account.microphone_muted);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -676,6 +683,7 @@ void Ledger::read_additions(Reader& in) {
   if (rules_ == Rules::kFirst || rules_ > Rules::kLatest || sitting_ > Sitting::kLapsed) in.fail();
   suspended_.resize(in.varint_up_to(SuspendedOrders::kMostMeetings));
   for (SuspendedOrders& orders : suspended_) orders.read(in);
+  for (auto& [id, account] : accounts_) Decoder{in}(account.microphone_muted);
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

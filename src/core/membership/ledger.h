@@ -69,8 +69,9 @@ struct Account {
   Position incarnation = 0;
   uint64_t last_request = 0;
   Presence presence = Presence::kPresent;
-  uint64_t lines = 0;        // of chat, by that run
-  Position reads_after = 0;  // where the meeting that first admitted it began
+  uint64_t lines = 0;             // of chat, by that run
+  Position reads_after = 0;       // where the meeting that first admitted it began
+  Position microphone_muted = 0;  // where that run was last told to switch it off
 
   static void fields(auto& self, auto& codec) {
     codec(self.member.id, self.member.moderator, self.member.muted, self.boot, self.incarnation,
@@ -117,6 +118,7 @@ struct Outcome {
   MemberId subject = kNobody;  // whom it is about
   std::optional<Applied> event;
   bool is_first_join = false;
+  MemberId forgotten = kNobody;  // whose account has made room for a newcomer's
 };
 
 // The state that committed entries build. Every peer reaches the same verdict on each entry, so a
@@ -270,7 +272,7 @@ class Ledger {
   void end_stand_in();
   void remove(Account& account, Presence why);
   void publish(const Account& account);
-  void forget_longest_gone();
+  MemberId forget_longest_gone();
   void write_additions(Writer& out) const;
   void read_additions(Reader& in);
 

@@ -18,12 +18,8 @@ const SuspendedOrders* Ledger::suspended_for(MemberId member) const {
 }
 
 void Ledger::apply_mark(const Entry& council) {
-  if (rules_ == Rules::kFirst) {
-    if (!council.servers_are_fresh || roster_.members().empty()) end_meeting(Sitting::kLapsed);
-    proceedings_.first_index = last_index_ + 1;
-  } else if (!council.servers_are_fresh) {
-    end_meeting(Sitting::kLapsed);
-  }
+  if (!council.servers_are_fresh || roster_.members().empty()) end_meeting(Sitting::kLapsed);
+  if (rules_ == Rules::kFirst) proceedings_.first_index = last_index_ + 1;
   meeting_began_ = applied_;
 }
 
@@ -35,14 +31,13 @@ void Ledger::end_meeting(Sitting how) {
   lobby_.clear();
   outdated_mutes_ = bound_;
   if (rules_ == Rules::kFirst) return;
-  proceedings_.hands.clear();
   for (const auto& [id, account] : accounts_) {
     // The root then takes none of that run's media from before it learnt of this.
     if (account.may_be_running() && account.incarnation > meeting_ended_)
       last_mutes_[id] = applied_;
     if (!account.member.muted) continue;
     outdated_mutes_.insert(id);
-    orders.mutes.push_back({id, bound_.contains(id)});
+    if (account.may_be_running()) orders.mutes.push_back({id, bound_.contains(id)});
   }
   sitting_ = how;
   meeting_began_ = meeting_ended_ = applied_;

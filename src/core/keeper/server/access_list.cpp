@@ -117,6 +117,10 @@ void AccessList::apply_unchecked(const Change& change) {
     case Change::Kind::kDelete:
       deleted_through_ = change.position;
       return;
+    case Change::Kind::kForget:
+      if (role < Role::kModerator)
+        std::erase_if(people_, [&](const Person& one) { return one.member == change.member; });
+      return;
   }
 }
 

@@ -26,7 +26,14 @@ Duration Calendar::ago(Duration age) const {
   return std::max(stamp, {});
 }
 
+std::optional<Duration> Calendar::end_of_run_at(Duration stamp) const {
+  const auto end = std::ranges::lower_bound(ends_, stamp);
+  return end == ends_.begin() || end == ends_.end() ? std::nullopt : std::optional(*end);
+}
+
 void Calendar::start(Duration date) {
+  if (ends_.size() == kMostEnds) ends_.erase(ends_.begin());
+  ends_.push_back(now_);
   Duration length = date - std::exchange(date_, date).value_or(date);
   if (length < Duration{}) return go_back(-length);
   // A date that is nearer to the one from before it was set back has been put right.

@@ -20,6 +20,8 @@ class Calendar {
   Duration since(Duration stamp) const;
   // The stamp that has that age.
   Duration ago(Duration age) const;
+  // Nothing for a stamp of this run, or of many runs ago.
+  std::optional<Duration> end_of_run_at(Duration stamp) const;
 
   // A machine may boot with any date. This much of every age may yet be disproved, since NTP has
   // not had time to set the clock after a long stop.
@@ -33,11 +35,13 @@ class Calendar {
   static void fields(auto& self, auto& codec) {
     codec(self.now_, self.date_, self.set_back_, self.doubted_);
     list(codec, self.stops_, kMostStops);
+    list(codec, self.ends_, kMostEnds);
   }
-  static constexpr size_t kMostBytes = 512;
+  static constexpr size_t kMostBytes = 640;
 
  private:
   static constexpr size_t kMostStops = 16;
+  static constexpr size_t kMostEnds = 12;
 
   struct Stop {
     Duration ended{};
@@ -54,7 +58,8 @@ class Calendar {
   Duration set_back_{};  // how far the date is behind where it has been
   Duration doubted_{};
   Duration uptime_{};
-  std::vector<Stop> stops_;  // the longest, in their order
+  std::vector<Stop> stops_;     // the longest, in their order
+  std::vector<Duration> ends_;  // of the latest runs, as far as they were written
 };
 
 }  // namespace lanternhall::keeper

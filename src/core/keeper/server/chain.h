@@ -133,9 +133,17 @@ struct Removal {
 // What a removed record had promised in store 2.
 inline constexpr Reign kLastReign{uint64_t{1} << 56, uint64_t{1} << 56};  // the most that decodes
 
+// A host has begun to be heard, or has fallen silent. So heartbeats need not be written.
+struct Hosting {
+  Duration heard{};      // see Calendar. 0 if never
+  bool goes_on = false;  // until another such row, or the end of the server's run
+
+  static void fields(auto& self, auto& codec) { codec(self.heard, self.goes_on); }
+};
+
 struct Row {
   RecordId record{};
-  std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns> body;
+  std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns, Hosting> body;
 
   static void fields(auto& self, auto& codec) { codec(self.record, self.body); }
 };

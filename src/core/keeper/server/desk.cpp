@@ -102,7 +102,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     if (record->promises().host.reign == report.certified) {
       report.host = record->promises().host.holder;
     }
-    report.host_silence = std::min<Duration>(context_.now - record->host_heard_at, 24h);
+    report.host_silence = record->host_silence();
     report.tip = record->tip();
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);
@@ -143,7 +143,7 @@ void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, 
     page.start = start.tip.link;
   }
   page.previous = page.start;
-  const Position withheld = record->withheld_from(visitor.holder.member, context_.now);
+  const Position withheld = record->withheld_from(visitor.holder.member);
   for (std::vector<Stamped>& items : chain.pages(last, page.start.index, read.pages, withheld)) {
     page.items = std::move(items);
     connections_.send_after(record->batch(), visitor.id, page);

@@ -12,6 +12,7 @@ void Record::replay(RowId id, const Row& row) {
   if (const auto* fate = std::get_if<Fate>(&row.body)) head_.removed = fate->removed;
   if (const auto* deletion = std::get_if<Deletion>(&row.body)) apply(*deletion);
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
+  if (const auto* hosting = std::get_if<Hosting>(&row.body)) head_.hosting = *hosting;
   const auto* item = std::get_if<ItemRow>(&row.body);
   if (!item) return;
   head_.last_item = id;
@@ -120,16 +121,16 @@ void Record::write(const Link& previous, std::span<const Stamped> items) {
   }
 }
 
-bool Record::comes_after_meeting(MemberId member, Time now) const {
+bool Record::comes_after_meeting(MemberId member) const {
   const Promises::Host& host = promises().host;
   if (access().reads_after(member)) return false;
   // A server that lacks the host's base may lack the mark of a new meeting.
-  return now - host_heard_at >= kMeetingEndsAfter ||
+  return host_silence() >= kMeetingEndsAfter ||
          (tip().reign < host.reign && (host.ends_meeting || !holds(host.base.link)));
 }
 
-Position Record::withheld_from(MemberId member, Time now) const {
-  if (comes_after_meeting(member, now)) return log().node.end.position;
+Position Record::withheld_from(MemberId member) const {
+  if (comes_after_meeting(member)) return log().node.end.position;
   return std::max(access().reads_after(member).value_or(access().meeting_began()),
                   access().deleted_through());
 }

@@ -29,11 +29,14 @@ struct Head {
   Sweep sweep;
   std::optional<Tip> removed;  // see Fate
   RowId to_spend = 0;          // the next item to look at, for snapshots before the last whole one
+  Hosting hosting;
 
   static void fields(auto& self, auto& codec) {
     codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,
           self.to_erase);
-    if (added(codec, self.last_item, self.charged, self.sweep, self.removed, self.to_spend)) return;
+    if (added(codec, self.last_item, self.charged, self.sweep, self.removed, self.to_spend,
+              self.hosting))
+      return;
     if constexpr (requires { self.charged = 0; }) {
       self.last_item = self.log.node.row;
       self.charged = self.bytes;
@@ -87,12 +90,17 @@ class Record {
   void write(const Link& previous, std::span<const Stamped> items);
   // Where the host's next item must follow. Nothing if the server lacks the base.
   std::optional<Link> reached() const;
-  Time host_heard_at = kLongAgo;
+
+  void hear_host();
+  // A day, if it is unknown or the meeting was over before the server last stopped.
+  Duration host_silence() const;
+  // Notes a silence. True while the host is heard.
+  bool review_hosting();
 
   // It was never admitted, and the last meeting is over though the log does not say so yet.
-  bool comes_after_meeting(MemberId member, Time now) const;
+  bool comes_after_meeting(MemberId member) const;
   // It gets the entries up to here without their text.
-  Position withheld_from(MemberId member, Time now) const;
+  Position withheld_from(MemberId member) const;
 
   Copy own_copy() const;
   // Follows that server's removal, or takes back one that its log disproves.
@@ -138,6 +146,7 @@ class Record {
   void spend_snapshots();
   void shorten(const ItemRow& row, const ItemRow& left);
   void count_row(RowId id, size_t bytes);
+  void set_hosting(const Hosting& hosting);
   void append_row(const Row& row);
 
   const CipherSuite& suite_;
@@ -146,6 +155,7 @@ class Record {
   Head head_;
   Draft hosts_draft_;
   std::pair<Reign, std::weak_ptr<Draft>> copied_draft_;
+  std::optional<Duration> host_heard_;  // since it was loaded
   BatchId batch_ = 0;
   BatchId fate_batch_ = 0;
   std::array<Copy, kMaxServers> copies_;  // as the others last told

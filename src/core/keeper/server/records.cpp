@@ -6,6 +6,7 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kReviewEvery = 1min;
+constexpr Duration kReviewHostingEvery = 2s;
 // After a start, every review falls due at once. This spreads them among the commits.
 constexpr size_t kReviewsAtOnce = 16;
 constexpr Duration kBetweenReviews = 5ms;
@@ -111,6 +112,16 @@ void Records::expire(Time now, Alarm& alarm) {
       meta.calendar.doubted() == Duration{})
     look_ahead_at_ = now + kLookAheadEvery;
   alarm.no_later_than(expire_at_ = now + (is_done ? kReviewEvery : kBetweenReviews));
+}
+
+void Records::review_hosting(Time now, Alarm& alarm) {
+  if (now < review_hosting_at_) return alarm.no_later_than(review_hosting_at_);
+  review_hosting_at_ = now + kReviewHostingEvery;
+  for (auto& [id, loaded] : loaded_) {
+    if (!loaded.record.review_hosting()) continue;
+    journal_.hurry();
+    alarm.no_later_than(review_hosting_at_);
+  }
 }
 
 void Records::poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use) {

@@ -30,6 +30,8 @@ class Records {
   // After its log has grown. Does a little of the erasing that follows, and leaves the rest to
   // poll().
   void tidy(Record& record);
+  // While any host is heard the calendar is written often, so that a crash can be dated.
+  void review_hosting(Time now, Alarm& alarm);
   // Of one that is loaded, with the next batch.
   void save(const RecordId& id);
   void expire(Time now, Alarm& alarm);
@@ -56,6 +58,7 @@ class Records {
   std::deque<Review> reviews_;
   Bytes scratch_;
   Time review_at_ = kLongAgo;
+  Time review_hosting_at_ = kLongAgo;
   Time expire_at_ = kLongAgo;
   RowId expiring_ = 0;  // how far it has looked ahead, among backdated rows
   Time look_ahead_at_ = kLongAgo;

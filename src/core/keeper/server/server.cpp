@@ -114,6 +114,7 @@ class Server::Parts {
     for (Partner& partner : partners_) partner.follow(alarm);
     if (!journal.meta().distrusted) elections_.poll(alarm);
     connections.poll(alarm);
+    context.records.review_hosting(context.now, alarm);
     context.records.poll(context.now, alarm, [this](const RecordId& id) {
       return connections.has_any(id) || std::ranges::any_of(partners_, [&](Partner& partner) {
                return partner.copier().is_copying(id);
@@ -275,8 +276,7 @@ class Server::Parts {
     if (is_banned || host.founding.era != context.era()) return {reign, kUnseated};
     const bool is_outbid = record->promises().promised > reign;
     // A host that cannot mark a new meeting must not revive the last.
-    if (!is_outbid || context.now - record->host_heard_at < kMeetingEndsAfter)
-      record->host_heard_at = context.now;
+    if (!is_outbid || record->host_silence() < kMeetingEndsAfter) record->hear_host();
     if (is_outbid) return {reign, kOutbid};
     // A host that a quorum tells so gives way, or no moderator could get in to make room.
     const bool has_room = quotas.has_room(*record, visitor.holder.member);

@@ -39,6 +39,7 @@ struct Change {
     kCode,     // a new code, which strangers need beside the secret
     kMeeting,  // whoever is first admitted from here on gets no earlier text
     kDelete,   // all text so far. Endorsed
+    kForget,   // a guest of long ago, who is a stranger again
   };
 
   Kind kind = Kind::kAdmit;
@@ -48,13 +49,14 @@ struct Change {
   WrappedKey wrapped;  // for kLink. The host's client fills it in, and no endorsement covers it
   std::optional<Endorsement> endorsement;
   Secret secret{};        // for kLink. It is never sent
-  Position position = 0;  // for the last two kinds in an opening. In an entry, its own counts
+  Position position = 0;  // for kMeeting and kDelete in an opening. Else the entry's own
 
   static Change admit(MemberId member) { return {Kind::kAdmit, member}; }
   static Change leave(MemberId member) { return {Kind::kLeave, member}; }
   static Change ban(MemberId member) { return {Kind::kBan, member}; }
   static Change promote(MemberId member) { return {Kind::kPromote, member}; }
   static Change unban(MemberId member) { return {Kind::kUnban, member}; }
+  static Change forget(MemberId member) { return {Kind::kForget, member}; }
   static Change set_door(Door door) { return {.kind = Kind::kDoor, .door = door}; }
   static Change meeting(Position at = 0) { return {.kind = Kind::kMeeting, .position = at}; }
   static Change deletion(Position at = 0) { return {.kind = Kind::kDelete, .position = at}; }
@@ -63,13 +65,13 @@ struct Change {
 
   static void fields(auto& self, auto& codec) {
     codec(self.kind);
-    if (self.kind <= Kind::kUnban) codec(self.member);
+    if (self.kind <= Kind::kUnban || self.kind == Kind::kForget) codec(self.member);
     if (self.kind == Kind::kDoor) codec(self.door);
     if (self.kind == Kind::kLink || self.kind == Kind::kCode) codec(self.key);
-    if (self.kind >= Kind::kMeeting) codec(self.position);
+    if (self.kind == Kind::kMeeting || self.kind == Kind::kDelete) codec(self.position);
     if (self.kind == Kind::kLink) codec(self.wrapped);
     codec(self.endorsement);
-    codec.require(self.kind <= Kind::kDelete && self.door <= Door::kLocked);
+    codec.require(self.kind <= Kind::kForget && self.door <= Door::kLocked);
   }
 };
 

@@ -56,6 +56,7 @@ std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const
 std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
   const Outcome outcome = ledger.apply(entry);
   std::vector<Change> changes = changes_by(entry, outcome, ledger, suite);
+  if (outcome.forgotten != kNobody) changes.push_back(Change::forget(outcome.forgotten));
   if (ledger.meeting_began() == ledger.applied()) changes.push_back(Change::meeting());
   return changes;
 }

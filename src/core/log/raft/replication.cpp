@@ -34,9 +34,7 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       keeper_(replica, mandate) {
   append(Entry{.kind = EntryKind::kCouncil,
                .seating = mandate.seating,
-               .begins_meeting = mandate.begins_meeting,
-               .servers_are_fresh =
-                   mandate.begins_meeting && keeper().view().uptime < keeper::kMeetingEndsAfter});
+               .begins_meeting = mandate.begins_meeting});
   const Position inherited = first_position_ - 1;
   // What the winner had to read from the keeper, the others lack too.
   const Position shared =

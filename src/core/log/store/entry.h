@@ -132,9 +132,9 @@ struct Consent {
 // What a run says as it comes back from a meeting that has ended.
 struct Rejoin {
   Position ended = 0;  // the last end of a meeting that it has applied
-  // It has heard other members all along, so for them that meeting has gone on.
+  // It has heard other members all along, so that meeting's orders stand again.
   bool stayed = false;
-  // Otherwise it has given up its requests, and its lines of chat, as far as these numbers.
+  // It has given up its requests, and its lines of chat, as far as these numbers.
   uint64_t last_request = 0;
   uint64_t lines = 0;
 
@@ -157,7 +157,7 @@ struct Entry {
   Signature signature{};
   // In a council entry: the call had gone without a host for as long as ends a meeting.
   bool begins_meeting = false;
-  // They have only just started, so that may have been a short power cut, which ends no mute.
+  // Only in stored logs: they had just started, so the mark ends no mute.
   bool servers_are_fresh = false;
   Rules rules = Rules::kFirst;  // in a council entry: those that hold from here on
   uint8_t setting = 0;

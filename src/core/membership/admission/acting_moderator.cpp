@@ -67,16 +67,25 @@ void ActingModerator::review() {
   }
   const Roster& roster = replica_.ledger().roster();
   const Member* sitting = roster.stand_in();
+  bool any_answers = false;
   bool attended = false;
   bool moderator_attends = false;
   for (const Member& member : roster.members()) {
-    if (!member.moderator || is_away(member) || is_behind(member)) continue;
+    if (!member.moderator) continue;
+    // A host that the council does not answer is more likely to be the one who is cut off.
+    const Progress* progress = replication_.find(member.id);
+    if (progress && progress->silence(replica_.now()) >= kMissedAfter &&
+        replica_.now() - replication_.confirmed_at() < kIdlePatience) {
+      continue;
+    }
+    any_answers = true;
+    if (is_away(member) || is_behind(member)) continue;
     attended = true;
     moderator_attends |= member.appointed();
   }
   unattended_since_ = attended ? kNever : std::min(unattended_since_, replica_.now());
-  const bool missed = replica_.now() - kMissedAfter >= unattended_since_;
-  const bool needed = !moderator_attends && (sitting || missed || !roster.has_moderator());
+  const bool missed = !any_answers || replica_.now() - kMissedAfter >= unattended_since_;
+  const bool needed = !moderator_attends && (sitting || missed);
   const auto yet_to_answer = [this](const Progress& member) {
     return !member.voice && !is_silent(member);
   };
