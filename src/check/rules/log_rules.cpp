@@ -150,6 +150,7 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
 
 void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool after_meeting) {
   const Seat author = call_.seat_named(entry.from);
+  was_ended_ = entry.kind == EventKind::kEnd || (was_ended_ && entry.kind != EventKind::kJoin);
   if (entry.kind == EventKind::kJoin && author != kNoSeat) {
     seats_[author].join_index = index;
     seats_[author].first_join_index = std::min(seats_[author].first_join_index, index);
@@ -160,7 +161,7 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool 
     return;
   }
   const Seat target = entry.target.empty() ? kNoSeat : call_.seat_named(entry.target);
-  if (target != kNoSeat && follow_mute(target, entry, after_meeting)) return;
+  if (target != kNoSeat && follow_mute(target, index, entry, after_meeting)) return;
   // A machine that was lost may never have told of its peers' last requests.
   if (author != kNoSeat && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
@@ -172,14 +173,21 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool 
 }
 
 // Nobody asks for a mute to end with its meeting, or to stand again if that had only been split.
-bool LogRules::follow_mute(Seat target, const Entry& entry, bool after_meeting) {
-  Mute& mute = seats_[target].mute;
-  const bool is_own = entry.from == entry.target;
-  if (entry.kind == EventKind::kMute)
-    return std::exchange(mute, Mute::kStands) == Mute::kEndedWithMeeting && is_own;
-  if (entry.kind != EventKind::kUnmute) return false;
-  mute = mute == Mute::kStands && is_own && after_meeting ? Mute::kEndedWithMeeting : Mute::kNone;
-  return mute == Mute::kEndedWithMeeting;
+bool LogRules::follow_mute(Seat target, uint64_t index, const Entry& entry, bool after_meeting) {
+  if (entry.kind != EventKind::kMute && entry.kind != EventKind::kUnmute) return false;
+  SeatState& state = seats_[target];
+  const bool was_muted = std::exchange(state.is_muted, entry.kind == EventKind::kMute);
+  const std::optional<Lapse> lapse = std::exchange(state.lapse, std::nullopt);
+  if (entry.from != entry.target) return false;
+  if (!state.is_muted) {
+    if (was_muted && after_meeting && !was_ended_) state.lapse = {index, call_.now};
+    return was_muted && after_meeting;
+  }
+  // Some run of that meeting must have lived on, and be yet to rejoin.
+  return lapse && std::ranges::any_of(seats_, [&](const SeatState& each) {
+           return each.last_index && each.join_index && *each.join_index < lapse->index &&
+                  each.stopped_at < lapse->at;
+         });
 }
 
 void LogRules::obey(Seat seat, const Entry& entry) {

@@ -61,13 +61,18 @@ class LogRules {
     uint32_t requested = 0;  // and not refused
     uint32_t applied = 0;
   };
-  enum class Mute : uint8_t { kNone, kStands, kEndedWithMeeting };
+  // Of a mute, with a meeting that nobody ended.
+  struct Lapse {
+    uint64_t index = 0;
+    Time at;
+  };
   struct SeatState {
     std::optional<uint64_t> last_index;     // in this run
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
     std::optional<uint64_t> join_index;
     uint64_t first_join_index = UINT64_MAX;
-    Mute mute = Mute::kNone;
+    bool is_muted = false;
+    std::optional<Lapse> lapse;
     Time first_applied_at = kNever;  // since its disk was last emptied
     Time stopped_at;
     bool stopped_as_voter = false;
@@ -80,7 +85,7 @@ class LogRules {
   void check_sequence(Seat seat, uint64_t index);
   void record_first(Seat seat, uint64_t index, const Entry& entry, bool after_meeting);
   // True if the event needs no request.
-  bool follow_mute(Seat target, const Entry& entry, bool after_meeting);
+  bool follow_mute(Seat target, uint64_t index, const Entry& entry, bool after_meeting);
   void obey(Seat seat, const Entry& entry);
   void report_lost(Seat seat, uint64_t index, std::string_view instead);
   static std::string describe(const Entry& entry);
@@ -90,6 +95,7 @@ class LogRules {
   std::map<uint64_t, Entry> log_;  // as first applied anywhere
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
+  bool was_ended_ = false;  // by an order, and no other meeting has begun
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper
 };
