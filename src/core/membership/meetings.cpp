@@ -1,5 +1,8 @@
 // The part of Ledger that ends one meeting and begins the next. Nothing else does either.
 
+#include <algorithm>
+#include <utility>
+
 #include "core/membership/ledger.h"
 
 namespace lanternhall::control {

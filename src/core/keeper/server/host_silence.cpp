@@ -1,5 +1,8 @@
 // The part of Record that knows how long its host has been silent, through the server's restarts.
 
+#include <algorithm>
+#include <utility>
+
 #include "core/keeper/server/record.h"
 
 namespace lanternhall::keeper {
