@@ -116,6 +116,7 @@ def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> No
     def reopen(peer: Peer) -> dict[str, object]:
         call.restart(peer)
         wait_until(lambda: peer.state == "disconnected", f"{peer} to miss the call")
+        peer.wait_for("state", peer.run.started_at, needs_reopening=True)
         return peer.request("reopen").answer()
 
     creator = call.add()

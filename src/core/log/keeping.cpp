@@ -54,7 +54,9 @@ void ControlLog::tell_creator_of(const keeper::View& view) {
 
 bool ControlLog::needs_reopening() const {
   const std::string why = awaited();
-  return why == kKeeperForgot || why == kKeeperReplaced;
+  const keeper::Client* client = replica_.keeper.client();
+  return why == kKeeperForgot || why == kKeeperReplaced ||
+         (!leader() && client && client->view().may_take_back);
 }
 
 bool ControlLog::has_room_for_chat() const {

@@ -1,0 +1,70 @@
+"""Reopenings that still drop what a member who is there holds."""
+
+import pytest
+
+from harness import Call, Peer, wait_until
+from tests.process.test_kept_calls import lose_logs
+
+LINE = "the motion is carried"
+
+
+class Lost(Exception):
+    """Unlike a failure of the set-up."""
+
+
+pytestmark = pytest.mark.xfail(strict=True, raises=Lost)
+
+
+def leave(*peers: Peer) -> None:
+    for peer in peers:
+        peer.stop()
+        peer.run.process.wait()
+
+
+def reopen(call: Call, moderator: Peer, *others: Peer) -> None:
+    for peer in *others, moderator:
+        call.restart(peer)
+        wait_until(lambda: peer.state == "disconnected" or not peer.alive, f"{peer} to wait")
+    moderator.request("reopen").acked()
+    moderator.chat().acked()
+
+
+def require_line_at(peer: Peer) -> None:
+    peer.chat().acked()
+    if not peer.events("applied", text=LINE):
+        raise Lost
+
+
+def test_a_guest_who_missed_the_reopeners_promotion_gives_her_his_events(call: Call) -> None:
+    founder, absent, guest = call.gather(3)
+    leave(absent)
+    guest.request("chat", text=LINE).acked()
+    leave(guest, founder)
+    call.restart(founder)
+    (heir,) = call.gather(1)
+    founder.request("promote", target=heir.name).acked()
+    heir.chat().acked()
+    leave(founder, heir)
+    lose_logs(call)
+    reopen(call, heir, guest)
+    leave(guest, heir)
+
+    call.restart(absent)
+    require_line_at(absent)
+
+
+def test_a_call_that_is_taken_back_keeps_a_guests_later_line(call: Call) -> None:
+    chair, kicked, guest = call.gather(3)
+    chair.request("promote", target=kicked.name).acked()
+    kicked.chat().acked()
+    leave(kicked)
+    chair.request("kick", target=kicked.name).acked()
+    leave(chair)
+    guest.request("chat", text=LINE).acked()
+    leave(guest)
+    lose_logs(call)
+    reopen(call, kicked)
+    leave(kicked)
+
+    reopen(call, chair, guest)
+    require_line_at(chair)
