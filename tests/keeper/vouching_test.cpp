@@ -182,6 +182,15 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   bed.restart(0);
   bed.run_for(10s);
   bed.heal();
+  bed.run_for(3s);
+  ASSERT_TRUE(ada.say("one")) << "it has confirmed nothing, so the two go on";
+
+  cut_off(0);
+  cut(ada, 1);
+  cut(ada, 2);
+  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
+  bed.heal();
   bed.run_for(1s);
   EXPECT_FALSE(bed.serves(1) || bed.serves(2));
   cut_off(0);

@@ -350,9 +350,8 @@ void Service::review_condition() {
   }
   if (condition == Condition::kSuperseded) {
     throw std::runtime_error(
-        "another of the three servers was restored and goes on alone, so this one's logs are out "
-        "of "
-        "date. To make three again, move keeper.db and keeper.db-wal away");
+        "another of the three servers was restored, and calls have gone on there. To make three "
+        "again, move keeper.db and keeper.db-wal away. Keep them if calls went on here too");
   }
   if (condition == Condition::kForeign) {
     throw std::runtime_error(fmt::format(

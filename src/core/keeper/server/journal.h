@@ -79,8 +79,9 @@ struct Meta {
   std::array<bool, kMaxServers> pledges{};  // those of partners that it holds
   // Until it has served beside a partner.
   bool is_restored = false;
-  bool began_alone = false;    // so its era is no sign of a loss
-  bool went_on_alone = false;  // it was one of three
+  bool began_alone = false;  // so its era is no sign of a loss
+  bool left_three = false;
+  bool went_on_alone = false;  // and a call has had a host here since
   bool is_superseded = false;  // a partner went on alone
   bool is_of_store_2 = false;
 
@@ -93,7 +94,7 @@ struct Meta {
     const bool is_whole =
         added(codec, self.calendar, self.earlier_runs, self.unlisted_before, self.outlived,
               self.backdated, self.pledges[0], self.pledges[1], self.pledges[2], self.is_restored,
-              self.began_alone, self.went_on_alone, self.is_superseded);
+              self.began_alone, self.left_three, self.went_on_alone, self.is_superseded);
     if constexpr (requires { self.is_of_store_2 = true; }) self.is_of_store_2 = !is_whole;
   }
 };

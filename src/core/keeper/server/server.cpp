@@ -43,7 +43,8 @@ class Server::Parts {
     set_time(now);
     context.runs.of[config.server] = journal.run();
     Meta& meta = journal.commit_meta();
-    meta.went_on_alone = context.is_lone() && (meta.went_on_alone || meta.servers == kMaxServers);
+    meta.left_three = context.is_lone() && (meta.left_three || meta.servers == kMaxServers);
+    meta.went_on_alone = meta.went_on_alone && meta.left_three;
     meta.is_superseded = meta.is_superseded && !config.restore;
     meta.server = context.runs.server;
     meta.servers = static_cast<uint8_t>(context.servers());
@@ -254,6 +255,7 @@ class Server::Parts {
                      certificate.ends_meeting()};
     promises.raise_to(certificate.reign);
     record.set_promises(promises);
+    if (journal.meta().left_three) journal.edit_meta().went_on_alone = true;
     ++context.counters.certificates;
     return true;
   }
