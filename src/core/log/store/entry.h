@@ -157,7 +157,7 @@ struct Entry {
   Signature signature{};
   // In a council entry: the call had gone without a host for as long as ends a meeting.
   bool begins_meeting = false;
-  // Only in stored logs: they had just started, so the mark ends no mute.
+  // They had just started, and knew nothing of the last host, so the mark ends no mute.
   bool servers_are_fresh = false;
   Rules rules = Rules::kFirst;  // in a council entry: those that hold from here on
   uint8_t setting = 0;
