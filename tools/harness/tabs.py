@@ -339,9 +339,10 @@ class TabCall(Call):
 
 def family_of(ancestor: int) -> list[int]:
     parents = {}
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        with suppress(OSError):
-            parents[int(stat.parent.name)] = int(stat.read_text().rpartition(")")[2].split()[1])
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with suppress(OSError):  # it has just ended
+            stat = Path("/proc", process, "stat").read_text()
+            parents[int(process)] = int(stat.rpartition(")")[2].split()[1])
     family = [ancestor]
     for member in family:
         family += [pid for pid, parent in parents.items() if parent == member]
