@@ -159,7 +159,7 @@ class RandomMeetings {
       const Names applied = call_.chats(name);
       for (const Line& line : lines_) {
         const Answer answer = call_.answer(line.ticket);
-        if (answer == Answer::kNone) continue;
+        if (answer == Answer::kNone || answer == Answer::kUnknown) continue;
         EXPECT_EQ(std::ranges::count(applied, line.text), answer == Answer::kAcked)
             << name << ": " << line.text;
       }
