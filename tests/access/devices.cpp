@@ -122,8 +122,10 @@ void Device::notify(const Event& event) {
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     EXPECT_TRUE(answers_.emplace(acked->request, std::nullopt).second) << "answered twice";
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
+    EXPECT_TRUE(
+        answers_.emplace(refused->request, refused->may_have_applied ? "" : refused->why).second)
+        << "answered twice";
     if (refused->may_have_applied) return;
-    EXPECT_TRUE(answers_.emplace(refused->request, refused->why).second) << "answered twice";
     EXPECT_TRUE(!lines_.contains(refused->request) ||
                 world_.settled_lines_.insert(lines_[refused->request]).second)
         << "refused, though applied";

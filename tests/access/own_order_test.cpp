@@ -34,6 +34,17 @@ TEST(OwnOrder, ALineFollowsAKickThatWaitsBehindAnUnknownName) {
   EXPECT_THAT(call[2].applied(EventKind::kChat), IsEmpty());
 }
 
+TEST(OwnOrder, NoOrderPassesALineThatOnlyWaitsForAnEarlierOrder) {
+  for (const RequestKind last : {RequestKind::kEnd, RequestKind::kDeleteChat}) {
+    World call;
+    call.gather(2);
+    call[0].request(RequestKind::kMute, "absent");
+    const RequestId line = call[0].chat("good night");
+    EXPECT_TRUE(call[0].is_acked(call[0].request(last)));
+    EXPECT_TRUE(call[0].is_acked(line, {}));
+  }
+}
+
 TEST(OwnOrder, AHandAndALineFollowMoreOrdersThanADatagramHolds) {
   World call;
   call.gather(2);

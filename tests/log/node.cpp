@@ -269,7 +269,9 @@ bool Node::acked(RequestId id) const {
 }
 
 std::string Node::refusal(RequestId id) const {
-  return told.answers.contains(id) && !acked(id) ? std::get<Refused>(told.answers.at(id)).why : "";
+  const Refused* refused =
+      told.answers.contains(id) ? std::get_if<Refused>(&told.answers.at(id)) : nullptr;
+  return refused && !refused->may_have_applied ? refused->why : "";
 }
 
 void Node::notify(const Event& event) {
@@ -289,9 +291,8 @@ void Node::notify(const Event& event) {
     EXPECT_TRUE(told.answers.emplace(acked->request, *acked).second) << "answered twice";
     witness().acked(told.requests.at(acked->request), *acked);
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
-    if (refused->may_have_applied) return;
     EXPECT_TRUE(told.answers.emplace(refused->request, *refused).second) << "answered twice";
-    witness().refused(told.requests.at(refused->request));
+    if (!refused->may_have_applied) witness().refused(told.requests.at(refused->request));
   } else if (const auto* history = std::get_if<HistoryBegan>(&event)) {
     if (call_.may_fork && !call_.forks.contains(history->id)) {
       for (const Applied& shared : told.events) call_.forks[history->id].applied(shared);

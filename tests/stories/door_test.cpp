@@ -75,6 +75,18 @@ TEST_P(Door, ALockKeepsNobodyOutWhoWasAdmittedBeforeIt) {
     EXPECT_TRUE(comes_to(name, PeerState::kConnected)) << name;
 }
 
+TEST_P(Door, NorOneWhoWasOfflineForLongMeanwhile) {
+  set_door("lobby");
+  const Names visitors{"flo", "gus", "hal", "ida", "jo", "kit"};
+  for (const std::string& name : visitors) wait(name);
+  call.partition(visitors, 25s);
+  for (const std::string& name : visitors) ask("ada", kAdmit, name);
+  ask("ada", kDoor, "locked");
+  call.run_for(25s);
+  for (const std::string& name : visitors)
+    EXPECT_TRUE(comes_to(name, PeerState::kConnected)) << name;
+}
+
 TEST_P(Door, StrangersWaitInOrderWithNothingUntilEachIsAnswered) {
   set_door("lobby");
   wait("flo", {.nat = NatKind::kCone});

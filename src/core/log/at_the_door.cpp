@@ -53,6 +53,8 @@ void ControlLog::on_welcomed() {
 // With nobody in the call, only the keeper can say how the door stands.
 void ControlLog::follow_keepers_door() {
   const keeper::Client* client = replica_.keeper.client();
+  guests_.on_keepers_door(client && client->in_touch() &&
+                          client->view().standing == keeper::Standing::kLockedOut);
   if (!client || guests_.was_welcomed_within(kJoinTakesUpTo)) return;
   const keeper::Standing standing = client->view().standing;
   if (standing < keeper::Standing::kShutOut || standing > keeper::Standing::kMustWait ||
@@ -67,7 +69,7 @@ void ControlLog::follow_keepers_door() {
   } else if (standing == keeper::Standing::kLockedOut) {
     // Only members know whether one who waited was admitted before the lock.
     if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter &&
-        !guests_.has_waited_within(kJoinTakesUpTo))
+        (!guests().has_waited || guests_.has_been_locked_for(kJoinTakesUpTo)))
       on_rejected({Rejection::Why::kLocked});
   }
 }

@@ -137,6 +137,7 @@ void RequestQueue::submit(const Request& request) {
   }
   kicks_someone_unseen_ |= kind == EntryKind::kKick && targets.empty();
   queue.push_back({.request = request, .targets = targets, .made_at = replica_.now()});
+  queue.back().serial = ++submitted_;
   number_more();
 }
 
@@ -148,7 +149,11 @@ bool RequestQueue::has_caught_up() const {
 
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
-  if (&queue == &chats_ && (chat_is_held_ || by_name_ || !orders_.empty())) return false;
+  if (&queue == &chats_ && (chat_is_held_ || by_name_)) return false;
+  const std::list<Unnumbered>& other = &queue == &chats_ ? orders_ : chats_;
+  const bool passes = !other.empty() && other.front().serial < queue.front().serial;
+  if (passes && (&queue == &chats_ || queue.front().request.kind == RequestKind::kDeleteChat))
+    return false;
   size_t bytes = 0;
   for (const Waiting& request : waiting_) {
     if (request.order || &queue == &chats_) bytes += request.body.size() + kLengthBytes;
@@ -173,8 +178,10 @@ void RequestQueue::on_deferral(Duration wait) {
 }
 
 void RequestQueue::number_more() {
-  for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
-    for (; may_number(*queue); queue->pop_front()) number(queue->front());
+  while (may_number(chats_) || may_number(orders_)) {
+    std::list<Unnumbered>& queue = may_number(chats_) ? chats_ : orders_;
+    number(queue.front());
+    queue.pop_front();
   }
   if (orders_.empty() && !by_name_) kicks_someone_unseen_ = false;
   if (orders_.empty() && chats_.empty() && !by_name_ && awaiting_keeper_.empty() &&

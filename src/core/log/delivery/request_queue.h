@@ -53,7 +53,7 @@ class RequestQueue {
   void on_level_with_neighbour() { kicks_someone_unseen_ = false; }
   // The text of the unanswered line that has so many others ahead of it, if it may be shown.
   std::optional<std::string_view> waiting_line(size_t ahead) const;
-  bool order_would_pass_chat() const { return !chats_.empty(); }
+  bool order_would_pass_chat() const { return !chats_.empty() && orders_.empty() && !by_name_; }
   // While it is held, no further line is offered to a host.
   void hold_chat(bool held);
   // Since when chat has waited without a line being answered, or kNever.
@@ -80,6 +80,7 @@ class RequestQueue {
     // The ledger will have all that was committed when it was given, by the time it is numbered.
     bool is_informed = false;
     Time made_at;
+    uint64_t serial = 0;  // orders the two queues
   };
 
   bool chat_waits() const;
@@ -109,6 +110,7 @@ class RequestQueue {
   bool leave_waits_ = false;
   bool chat_is_held_ = false;
   bool kicks_someone_unseen_ = false;
+  uint64_t submitted_ = 0;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
   uint64_t offered_through_ = 0;  // by the present offer

@@ -116,7 +116,6 @@ DoorTable GuestList::door() const {
 void GuestList::on_told_to_wait() {
   reception_ = Reception::kWaiting;
   table_.has_waited = true;
-  waited_at_ = replica_.now();
 }
 
 void GuestList::on_welcomed() {

@@ -31,7 +31,10 @@ class GuestList {
   void on_told_to_wait();
   void on_welcomed();
   bool waits() const { return reception_ == Reception::kWaiting; }
-  bool has_waited_within(Duration time) const { return replica_.now() - waited_at_ < time; }
+  void on_keepers_door(bool is_locked) {
+    locked_since_ = is_locked ? std::min(locked_since_, replica_.now()) : kNever;
+  }
+  bool has_been_locked_for(Duration time) const { return locked_since_ <= replica_.now() - time; }
   bool was_welcomed_within(Duration time) const { return replica_.now() - welcomed_at_ < time; }
 
   // The host had committed no more than this at that time.
@@ -77,7 +80,7 @@ class GuestList {
   std::pair<Position, LogEnd> held_in_;  // the stretch of the log that `held_joins` is from
   uint64_t knocks_ = 0;
   Reception reception_ = Reception::kUnasked;
-  Time waited_at_ = kLongAgo;
+  Time locked_since_ = kNever;
   Time welcomed_at_ = kLongAgo;
   HostWord awaited_;
   Time complete_at_ = kLongAgo;

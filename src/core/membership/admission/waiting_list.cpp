@@ -37,8 +37,9 @@ void WaitingList::on_visit(const Seat& run, const Visit& visit) {
 }
 
 void WaitingList::drop_the_silent() {
-  // Knocks come only through the servers.
-  if (!replication_.keeper().in_touch()) heard_at_.clear();
+  // Knocks come only through the servers, even ones that no longer keep this call.
+  const keeper::Client& servers = replication_.keeper();
+  if (!servers.in_touch() && !servers.view().other_keeper) heard_at_.clear();
   const Lobby& lobby = replica_.ledger().lobby();
   std::erase_if(heard_at_, [&](const auto& each) { return !lobby.waiting(each.first); });
   for (const Visitor& visitor : lobby.visitors()) {
