@@ -38,7 +38,7 @@ void Device::start() {
   config.other_secrets = other_secrets;
   config.folders_code = folders_code_;
   config.beacon = Secret{0, 1};
-  config.wall_clock = world_.now().time_since_epoch();
+  config.wall_clock = world_.now().time_since_epoch() - clock_behind;
   if (!behind_nat) config.local_addresses = {address_};
   peer_ =
       std::make_unique<Peer>(std::move(config), disk, static_cast<Driver&>(*this), world_.now());

@@ -66,6 +66,7 @@ class Device final : private Driver {
   Invite invite;
   std::vector<Secret> other_secrets;
   uint32_t max_children = 8;
+  Duration clock_behind{};
   StoredState disk;
 
   bool asleep = false;

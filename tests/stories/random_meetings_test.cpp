@@ -159,9 +159,11 @@ class RandomMeetings {
       const Names applied = call_.chats(name);
       for (const Line& line : lines_) {
         const Answer answer = call_.answer(line.ticket);
-        if (answer == Answer::kNone || answer == Answer::kUnknown) continue;
-        EXPECT_EQ(std::ranges::count(applied, line.text), answer == Answer::kAcked)
-            << name << ": " << line.text;
+        if (answer == Answer::kNone) continue;
+        const bool is_due = answer == Answer::kUnknown
+                                ? std::ranges::count(call_.chats(*group_.begin()), line.text) > 0
+                                : answer == Answer::kAcked;
+        EXPECT_EQ(std::ranges::count(applied, line.text), is_due) << name << ": " << line.text;
       }
     }
   }

@@ -1,4 +1,5 @@
 #include "either_council.h"
+#include "stories/talking.h"
 
 // A speaker whose log is behind does not know whether it may be heard.
 namespace lanternhall::story {
@@ -15,23 +16,8 @@ class WhoIsHeard : public testing::Test {
     ASSERT_EQ(call.await(call.order("ada", kind, "di")), Answer::kAcked);
   }
 
-  // How many packets the listener is given while the speaker, whatever it knows, talks for so long.
   uint64_t heard(const std::string& listener, const std::string& speaker, Duration length) {
-    const auto seat = static_cast<uint16_t>(speaker == "di" ? 3 : 4);
-    const size_t before = call.diary(listener).arrivals.size();
-    Bytes payload(80);
-    for (const Time end = call.now() + length; call.now() < end; call.run_for(20ms)) {
-      const check::Stamp stamp{.captured = call.now(),
-                               .number = check::audio_number_at(call.now()),
-                               .speaker = seat,
-                               .floor = check::kNoFloor,
-                               .kind = MediaKind::kAudio};
-      check::write_synthetic(stamp, payload);
-      call.tell(speaker,
-                [&](Peer& peer, Time now) { peer.publish(now, check::packet_of(stamp, payload)); });
-    }
-    return std::ranges::count_if(std::span(call.diary(listener).arrivals).subspan(before),
-                                 [&](const Arrival& one) { return one.stamp.speaker == seat; });
+    return packets_heard(call, listener, speaker, speaker == "di" ? 3 : 4, length);
   }
 
   void lose_the_host() {

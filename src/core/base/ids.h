@@ -18,11 +18,11 @@ enum class BootId : uint64_t {};
 using Term = uint64_t;
 
 // One reign of one root of the tree. Epochs have one order, and none is used twice: no two runs of
-// any members share an incarnation, and a run's own epochs rise.
+// any members share a number, and a run's own epochs rise.
 struct Epoch {
   Term term = 0;       // the newest that the root knew of when it began
   uint64_t count = 0;  // one more than in the epoch that it outbid
-  uint64_t run = 0;    // the root's incarnation
+  uint64_t run = 0;    // the root's incarnation, or a random number while it has none
   friend auto operator<=>(const Epoch&, const Epoch&) = default;
   static void fields(auto& self, auto& codec) { codec(self.term, self.count, self.run); }
 };

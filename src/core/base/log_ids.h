@@ -16,7 +16,7 @@ struct Seat {
   MemberId member = kNobody;
   BootId boot{};
 
-  friend bool operator==(const Seat&, const Seat&) = default;
+  friend auto operator<=>(const Seat&, const Seat&) = default;
   static void fields(auto& self, auto& codec) { codec(self.member, self.boot); }
 };
 

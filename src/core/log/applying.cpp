@@ -86,7 +86,7 @@ void ControlLog::apply_committed() {
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const DoorState door = ledger.door();
     Outcome outcome = replica_.apply(entry);
-    if (outcome.event) outcome.event->was_foretold = held_orders_.has_told_of(entry);
+    if (outcome.event) outcome.event->was_foretold = waiting_orders_.has_told_of(entry);
     const bool is_hidden = ledger.applied() <= hidden;
     has_shown_events_ |= outcome.event && !is_hidden;
     if (!entry.is_blank && !is_hidden) tell_of_blanks();
@@ -266,9 +266,7 @@ void ControlLog::note_unmuted(std::span<const MemberId> were_silenced, bool was_
 
 void ControlLog::report_unsaved_mutes() {
   if (!is_current() || stopped()) return;
-  for (const auto& [author, number] : unsaved_orders_.numbered_mutes_of(replica_.id()))
-    held_orders_.note_own_mute(author, number);
-  held_orders_.report(view_.silenced_ahead);
+  waiting_orders_.report(view_.silenced_ahead);
 }
 
 }  // namespace lanternhall

@@ -32,6 +32,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
     return;
   }
   replica_.keeper.objects = [this](const Seat& candidate, uint32_t supporters) {
+    if (guests().shuns(replica_.id())) return false;
     return leader() ? leader()->objects_to(candidate, supporters) : replica_.store.is_kept();
   };
   alarm_.no_later_than(context.now);
@@ -163,6 +164,7 @@ bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
 
 void ControlLog::on_restart(MemberId member) {
   if (leader()) leader()->on_restart(member);
+  unsaved_lines_.on_restart(member);
   if (member == replica_.leader.id()) replica_.leader.suspect_after({});
   alarm_.no_later_than(replica_.now());
 }
@@ -275,14 +277,14 @@ void ControlLog::run_roles() {
   if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
   replica_.keeper.poll(alarm_);
   replica_.poll_store(alarm_);
-  if (is_current()) held_orders_.review();
+  if (is_current()) waiting_orders_.review();
   report_changes();
 }
 
 void ControlLog::poll_roles() {
   if (leader()) follow_keeper();
   if (!leader()) follow_keepers_door();
-  if (!leader() && !stopped()) poll_elections();
+  if (!stopped() && !leaves_hosting_to_others() && !leader()) poll_elections();
   if (stopped()) return;
   if (!leader()) {
     joiner_.poll(alarm_);

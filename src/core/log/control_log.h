@@ -4,11 +4,11 @@
 #include "core/link/listener.h"
 #include "core/log/council/leave_extension.h"
 #include "core/log/delivery/fetch_server.h"
-#include "core/log/delivery/held_orders.h"
 #include "core/log/delivery/request_queue.h"
 #include "core/log/delivery/right_of_way.h"
 #include "core/log/delivery/unsaved_lines.h"
 #include "core/log/delivery/unsaved_orders.h"
+#include "core/log/delivery/waiting_orders.h"
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
 #include "core/log/host_role.h"
@@ -117,7 +117,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   Intent intent() const { return replica_.attendance.intent(); }
   bool hosting() const { return replica_.host.is_self(); }
   // The ledger shows the call as it is now, with this member in it.
-  bool is_current() const { return caught_up_ || reentry_.is_granted(); }
+  bool is_current() const { return caught_up_ || replica_.attendance.is_vouched_for(); }
   bool shows_roster() const;
   Time unmuted_at() const;
   Unmute last_unmute(MemberId member) const;
@@ -192,6 +192,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void leave_if_signed_off();
   bool is_signing_off() const;
   void spread_unsaved();
+  bool leaves_hosting_to_others();
   void offer_requests();
   void offer(const control::Submit& submit);
   void deliver();
@@ -227,9 +228,9 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
   control::RequestQueue requests_;
-  control::HeldOrders held_orders_{replica_};
   control::UnsavedOrders unsaved_orders_{replica_};
-  control::UnsavedLines unsaved_lines_{replica_, unsaved_orders_};
+  control::WaitingOrders waiting_orders_{replica_, unsaved_orders_};
+  control::UnsavedLines unsaved_lines_{replica_, waiting_orders_};
   control::RightOfWay right_of_way_{replica_};
   KickGate may_kick_ = [](MemberId) { return true; };
   control::Role role_{replica_};
@@ -256,6 +257,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   std::optional<control::HistoryId> reported_history_;
   uint64_t index_before_history_ = 0;  // that this peer has begun
   Time asked_parent_ = kLongAgo;
+  std::optional<Time> may_stand_at_;  // while its own kick waits
   std::map<MemberId, Time> checked_on_;
 };
 

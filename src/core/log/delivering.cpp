@@ -118,7 +118,7 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
 }
 
 bool ControlLog::handle(const Contact& from, const Unsaved& unsaved) {
-  return !is_current() || !replica_.store.is_kept() || unsaved_orders_.on_message(from.id, unsaved);
+  return !replica_.store.is_kept() || unsaved_orders_.on_message(from.id, unsaved);
 }
 
 bool ControlLog::handle(const Contact& from, const SignedLine& line) {
@@ -133,14 +133,38 @@ bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
 // Under a council of members nothing new is spread, but what is held from before must still end.
 void ControlLog::spread_unsaved() {
   const bool spreads = replica_.store.is_kept();
-  unsaved_orders_.poll(spreads ? requests_.waiting_orders() : std::vector<Unsaved::Order>{},
-                       spreads ? requests_.waiting_microphone_mutes() : Unsaved::MicrophoneMutes{},
-                       requests_.unanswered_since(), alarm_);
-  guests_.shun(unsaved_orders_.shunned());
-  keeper_election_.shun(guests().shunned);
+  unsaved_orders_.spread(
+      spreads ? requests_.waiting_orders() : std::vector<Unsaved::Order>{},
+      spreads ? requests_.waiting_microphone_mutes() : Unsaved::MicrophoneMutes{},
+      requests_.last_number(), requests_.unanswered_since(), alarm_);
+  unsaved_orders_.poll(alarm_);
+  if (!is_current()) return;
+  unsaved_orders_.obey_microphone_mutes();
+  waiting_orders_.review();
+  guests_.shun(waiting_orders_.shunned());
+  keeper_election_.shun(waiting_orders_.shunned());
   // Or a line could be saved ahead of the kick that it followed, where the kicked may read it.
-  requests_.hold_chat(!guests().shunned.empty());
-  if (spreads && is_current()) unsaved_lines_.poll(requests_, alarm_);
+  requests_.hold_chat(spreads && !waiting_orders_.kicked().empty());
+  if (spreads) unsaved_lines_.poll(requests_, alarm_);
+}
+
+// As the host, a member whom the others shun would drop them all, and their kick with them. So it
+// stands only once the keeper has been answering for long enough to elect any of them.
+bool ControlLog::leaves_hosting_to_others() {
+  if (!guests().shuns(replica_.id())) {
+    may_stand_at_.reset();
+    return false;
+  }
+  if (!may_stand_at_) {
+    if (leader()) step_down();
+    replica_.keeper.close();  // with any ballot
+  }
+  keeper::Client& client = replica_.keeper.open();
+  client.stay_connected(true);
+  if (!may_stand_at_ || !client.in_touch()) may_stand_at_ = replica_.now() + kHostIsGoneAfter;
+  if (replica_.now() >= *may_stand_at_) return false;
+  alarm_.no_later_than(*may_stand_at_);
+  return true;
 }
 
 void ControlLog::offer_requests() {

@@ -69,6 +69,8 @@ void ControlLog::leave_if_signed_off() {
 bool ControlLog::released() const {
   const Attendance& attendance = replica_.attendance;
   if (attendance.resting_since() == kNever) return false;
+  // While the servers are down, nobody's events depend on the host either.
+  if (leader() && replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter) return true;
   if (leader()) return !leader()->voter_changes().anyone_answers();
   if (attendance.unreleased_rest() == 0) return true;
   const Time now = replica_.now();

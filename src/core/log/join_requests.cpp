@@ -10,8 +10,9 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
   guests_.on_knock(from, knock);
   guests_.publish(caught_up_);
   date_unmute_for(from.id);
-  const bool order_waits = view_.silences(from.id) && !roster().silenced(from.id);
-  if (caught_up_ && !order_waits) reentry_.on_knock(from);
+  if (roster().find(from.id)) unsaved_orders_.tell(from.id);
+  if ((caught_up_ || reentry_.may_speak()) && !waiting_orders_.kicks(from.id))
+    reentry_.on_knock(from, view_.silences(from.id) && !roster().silenced(from.id));
   if (!leader()) joiner_.direct(from);
   answer_knock(from, knock);
   if (!leader() && trust_in(from.id) == Trust::kStranger) check_on(from.id);

@@ -6,8 +6,8 @@ namespace lanternhall {
 
 void ControlLog::write_view(CallView& view) const {
   view.incarnation = replica_.attendance.incarnation();
-  view.generations_after =
-      view.incarnation != 0 ? Generation{view.incarnation} : reentry_.generation();
+  view.run_number = replica_.attendance.run_number(replica_.seat().boot);
+  view.generations_after = replica_.attendance.generations_after();
   // A root can check that a speaker knows of its last mute only if that run has joined.
   view.may_send =
       caught_up_ || (reentry_.may_speak() &&
@@ -36,14 +36,13 @@ void ControlLog::write_view(CallView& view) const {
   view.applied_position = replica_.ledger().applied();
   view.ledger = &replica_.ledger();
   view.shows_roster = shows_roster();
-  view.silenced_ahead = held_orders_.silenced();
+  view.silenced_ahead = waiting_orders_.silenced();
   // They stand again with this run's join.
   const bool has_stayed = joiner_.rejoin() && joiner_.rejoin()->stayed;
   if (const auto* orders = has_stayed ? replica_.ledger().suspended_for(replica_.id()) : nullptr) {
     for (const auto& mute : orders->mutes) view.silenced_ahead.push_back(mute.member);
   }
   event_push_.add_muted_to(view.silenced_ahead);
-  unsaved_orders_.add_silenced_to(view.silenced_ahead);
 }
 
 }  // namespace lanternhall

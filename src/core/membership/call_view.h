@@ -23,6 +23,8 @@ struct CallView {
   // Rises with each join of this member, across runs and histories. 0 until this run's is
   // committed. The roster may still be catching up when it is first set.
   uint64_t incarnation = 0;
+  // Names this run in its epochs. 0 until it has joined, or other members have vouched for it.
+  uint64_t run_number = 0;
   // This run has applied its join, and so every order from before it, and any mute of its name.
   // Or no host can admit it, and it has applied all that another member has.
   bool may_send = false;
@@ -63,6 +65,7 @@ struct CallView {
   // Such an order may have been acknowledged all the same.
   std::vector<MemberId> silenced_ahead;
 
+  bool is_present() const { return run_number != 0; }
   Intent intent(Time now) const { return now < dismissed_until ? Intent::kGoing : own_intent; }
   // Empty while it is not shown.
   const Roster& roster() const;

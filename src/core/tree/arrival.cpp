@@ -48,7 +48,7 @@ MemberId Arrival::tick() {
   if (!is_met && contact != nullptr &&
       !can_meet(contact->profile, around_.transport.self().profile))
     on_failed(seat_);
-  if (is_met && around_.call.incarnation == 0) seat_fails_at_ = now + turn(around_.transport);
+  if (is_met && !around_.call.is_present()) seat_fails_at_ = now + turn(around_.transport);
   if (now >= seat_fails_at_) on_failed(seat_);
   if (now >= next_ask_) {
     around_.send(guide_, SeatAsk{failed_});

@@ -70,7 +70,7 @@ void Role::take_epoch(const Epoch& overrules) {
   const Epoch seen = std::max(highest_, upstream_.epoch());
   handoff_.detach();
   upstream_.reign(
-      {std::max(seen.term, around_.call.term), seen.count + 1, around_.call.incarnation});
+      {std::max(seen.term, around_.call.term), seen.count + 1, around_.call.run_number});
   reign_ = {.overrules = overrules, .began = around_.now()};
   around_.run_soon();
 }
@@ -93,7 +93,7 @@ void Role::step_down() {
 // A host needs a root even if it feeds nobody, but one that departs leaves that to its successor.
 bool Role::eligible() const {
   const CallView& call = around_.call;
-  if (call.incarnation == 0 || around_.transport.budget().deaf) return false;
+  if (!call.is_present() || around_.transport.budget().deaf) return false;
   if (departing()) return call.hosting && around_.host_role.best_successor({}) == kNobody;
   return call.hosting || takes_children();
 }
@@ -121,7 +121,7 @@ void Role::on(MemberId from, const HailReply& reply) {
 
 void Role::on(MemberId from, const Crown& crown) {
   if (upstream_.is_root()) return proclaim_to(from);
-  if (crown.epoch < std::max(highest_, upstream_.epoch()) || around_.call.incarnation == 0) return;
+  if (crown.epoch < std::max(highest_, upstream_.epoch()) || !around_.call.is_present()) return;
   const Intent intent = around_.intent();
   if (intent > (crown.last_resort ? Intent::kResting : Intent::kStaying)) {
     return around_.send(from, CrownRefusal{crown.epoch, intent});

@@ -22,7 +22,7 @@ constexpr size_t kWitnesses = 3;
 // Early, and often in case of loss, since the backup still waits for the limit itself.
 void RootFailure::tick() {
   const Time now = around_.now();
-  if (around_.call.incarnation != 0) joined_at_ = std::min(joined_at_, now);
+  if (around_.call.is_present()) joined_at_ = std::min(joined_at_, now);
   const MemberId backup = survey_.backup();
   if (upstream_.parent() != upstream_.root() || backup == kNobody || backup == around_.self() ||
       upstream_.rival() != kNobody || now > upstream_.heard_at() + 3 * upstream_.silence_limit()) {

@@ -60,7 +60,7 @@ void Seeker::tick(bool seeks) {
   }
   if (upstream_.epoch() == Epoch{} && arrival_.is_guided()) {
     const MemberId seat = arrival_.tick();
-    if (seat != kNobody && around_.call.incarnation != 0 && handoff_.attempt_at(seat) == nullptr)
+    if (seat != kNobody && around_.call.is_present() && handoff_.attempt_at(seat) == nullptr)
       ask({seat, true});
     return;
   }

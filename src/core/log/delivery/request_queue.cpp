@@ -144,7 +144,7 @@ void RequestQueue::submit(const Request& request) {
 // Until then the ledger tells of people who may be long gone.
 bool RequestQueue::has_caught_up() const {
   const Account* own = replica_.ledger().account(replica_.id());
-  return own && own->boot == replica_.seat().boot;
+  return (own && own->boot == replica_.seat().boot) || replica_.attendance.is_vouched_for();
 }
 
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
@@ -285,6 +285,34 @@ bool RequestQueue::asks_again(RequestId id, Verdict verdict) {
   return true;
 }
 
+// No verdict can come while there is no host, and the neighbours know all that has been applied.
+void RequestQueue::on_level_with_neighbour() {
+  kicks_someone_unseen_ = false;
+  if (!replica_.store.is_kept() || replica_.host.age() <= kHostIsGoneAfter) return;
+  if (const auto order = std::exchange(by_name_, std::nullopt)) give_up_enquiry(*order);
+  number_more();
+}
+
+void RequestQueue::give_up_enquiry(const Request& order) {
+  for (Waiting& enquiry : waiting_) {
+    if (enquiry.id == order.id) enquiry.id.reset();
+  }
+  for (Unnumbered& later : orders_) later.is_informed = false;
+  const Ledger& ledger = replica_.ledger();
+  const Member* member = ledger.roster().find_by_sight(order.target);
+  const Targets targets = targets_of(order, ledger);
+  if (order.kind == RequestKind::kUnban && member && targets.empty()) {  // its kick may wait
+    Entry unban{.kind = EntryKind::kUnban, .name = member->name};
+    unban.targets.push_back(member->id);
+    enqueue(order.id, unban, replica_.now());
+  } else if (const Account* last = targets.empty() ? nullptr : ledger.account(targets[0]);
+             last && !look_alike(last->member.name, order.target)) {
+    refuse(order.id, explain(Verdict::kNamePassedOn));
+  } else {
+    orders_.push_front({order, {}, true});
+  }
+}
+
 void RequestQueue::submit_leave() {
   leave_waits_ = true;
   number_more();
@@ -304,8 +332,8 @@ void RequestQueue::give_up_for_next_meeting(Time since, Rejoin& rejoin) {
   by_name_.reset();
   for (const Waiting& request : std::exchange(waiting_, {})) {
     const Entry entry = decode_trusted(request.body);
-    if (request.id && (request.order || request.made_at < since)) {
-      refuse(*request.id, why);
+    if (!request.leaves && (request.order || request.made_at < since)) {
+      if (request.id) refuse(*request.id, why);
       rejoin.lines += entry.kind == EntryKind::kChat;
     } else {
       enqueue(request.id, entry, request.made_at);
@@ -325,7 +353,8 @@ void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry, Time made_a
   endorse_order(entry, replica_.context.config);
   if (is_order(entry.kind)) entry.signature = replica_.transport.sign(signed_part(entry));
   if (waiting_.empty()) unanswered_since_ = replica_.now();
-  waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind), made_at});
+  waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind), made_at,
+                      entry.kind == EntryKind::kLeave});
 }
 
 Secret RequestQueue::fresh_secret() const {
@@ -409,13 +438,14 @@ bool RequestQueue::chat_waits() const {
 std::vector<Unsaved::Order> RequestQueue::waiting_orders() const {
   std::vector<Unsaved::Order> orders;
   const auto add = [&](std::optional<EntryKind> kind, const Targets& targets, uint64_t number) {
-    const bool kicks = kind == EntryKind::kKick;
-    const bool silences = kicks || kind == EntryKind::kMute;
-    if (targets.empty() || !(silences || kind == EntryKind::kUnmute)) return;
+    const bool kicks = kind == EntryKind::kKick || kind == EntryKind::kUnban;
+    const bool lifts = kind == EntryKind::kUnmute || kind == EntryKind::kUnban;
+    if (targets.empty() || targets[0] == kNobody || !(kicks || lifts || kind == EntryKind::kMute))
+      return;
     std::erase_if(orders, [&](const Unsaved::Order& earlier) {
-      return earlier.target == targets[0] && (kicks || !earlier.kicks);
+      return earlier.target == targets[0] && earlier.kicks == kicks;
     });
-    if (silences) orders.push_back({targets[0], kicks, static_cast<uint32_t>(number)});
+    orders.push_back({targets[0], kicks, static_cast<uint32_t>(number), lifts});
   };
   for (const Waiting& request : waiting_) {
     if (!request.order) continue;
@@ -490,7 +520,7 @@ bool RequestQueue::wants_another_way() const {
 uint64_t RequestQueue::pack(uint64_t after, Writer& out) const {
   for (const Waiting& request : waiting_) {
     if (request.number <= after) continue;
-    const bool leaves_too_soon = !request.id && &request != &waiting_.front();
+    const bool leaves_too_soon = request.leaves && &request != &waiting_.front();
     if (request.body.size() + kLengthBytes > out.room() || leaves_too_soon) break;
     out.blob(request.body);
     after = request.number;
@@ -513,7 +543,7 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   const Time now = replica_.now();
   Writer out(buffer);
   const uint64_t packed = pack(0, out);
-  const bool pipelines = has_room_for_window() && !held_back_ && waiting_.back().id;
+  const bool pipelines = has_room_for_window() && !held_back_ && !waiting_.back().leaves;
   const uint64_t newest = pipelines ? waiting_.back().number : std::max(packed, last_order());
   if (order_waits()) held_back_ = 0;
   const bool fresh = offered_to_ != std::pair(replica_.store.term(), replica_.leader.id()) ||

@@ -43,14 +43,15 @@ class RequestQueue {
   ByteView rest_of_offer(std::span<uint8_t> buffer);
   // Or the leave does, which is as pressing.
   bool order_waits() const {
-    return last_order() != 0 || (!waiting_.empty() && !waiting_.back().id);
+    return last_order() != 0 || (!waiting_.empty() && waiting_.back().leaves);
   }
-  // The mutes and kicks that would stand if all that wait were applied now.
+  uint64_t last_number() const { return last_number_; }
+  // For each target, the last mute or unmute and the last kick or unban.
   std::vector<Unsaved::Order> waiting_orders() const;
   // Only those that have a number, by which their targets know them again in the log.
   Unsaved::MicrophoneMutes waiting_microphone_mutes() const;
   // This peer has applied all that a neighbour has, and so knows whom its lines could reach.
-  void on_level_with_neighbour() { kicks_someone_unseen_ = false; }
+  void on_level_with_neighbour();
   // The text of the unanswered line that has so many others ahead of it, if it may be shown.
   std::optional<std::string_view> waiting_line(size_t ahead) const;
   bool order_would_pass_chat() const { return !chats_.empty() && orders_.empty() && !by_name_; }
@@ -67,11 +68,12 @@ class RequestQueue {
 
  private:
   struct Waiting {
-    std::optional<RequestId> id;  // none for the leave
+    std::optional<RequestId> id;  // none for the leave, or an enquiry that was given up
     uint64_t number = 0;
     Bytes body;
     bool order = false;
     Time made_at;
+    bool leaves = false;
   };
 
   struct Unnumbered {
@@ -95,6 +97,7 @@ class RequestQueue {
   bool aim(Entry& order, const Unnumbered& given);
   bool aim_at_visitor(Entry& order, const Unnumbered& given);
   void await_verdict_on(const Request& order);
+  void give_up_enquiry(const Request& order);
   bool asks_again(RequestId id, Verdict verdict);
   void enqueue(std::optional<RequestId> id, Entry entry, Time made_at = {});
   Secret fresh_secret() const;

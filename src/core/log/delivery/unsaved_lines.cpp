@@ -35,44 +35,62 @@ Bytes signed_part(SignedLine line) {
   return encoded(std::string_view("lanternhall unsaved line"), line);
 }
 
-uint64_t UnsavedLines::held_through(const Account& author) const {
-  const auto found = authors_.find(author.member.id);
+uint64_t UnsavedLines::held_through(const Seat& run, const PresentRun& author) const {
+  const auto found = authors_.find(run);
   return found == authors_.end() ? author.lines : found->second.through();
 }
 
-bool UnsavedLines::has_room_for(MemberId author) const {
-  const auto found = authors_.find(author);
-  return found == authors_.end() || found->second.bytes < kMostUnsavedBytes;
+bool UnsavedLines::has_room_for(MemberId member) const {
+  size_t bytes = 0;
+  for (auto run = authors_.lower_bound({member});
+       run != authors_.end() && run->first.member == member; ++run)
+    bytes += run->second.bytes;
+  return bytes < kMostUnsavedBytes;
 }
 
 bool UnsavedLines::on_line(MemberId from, const SignedLine& line) {
   const Ledger& ledger = replica_.ledger();
   const MemberId id = line.author.member;
-  const Account* account = ledger.present(line.author);
-  if (!account || !ledger.roster().find(from)) return true;
-  if (line.ordinal == held_through(*account) + 1 && has_room_for(id) && ledger.may_chat(id) &&
-      std::ranges::count(orders_.kicked(), id) == 0) {
-    if (!replica_.transport.verify(account->key, signed_part(line), line.signature)) return false;
-    keep(*account, line);
+  const std::optional<PresentRun> run = present_run(ledger, line.author, line.after);
+  if (!run || !ledger.roster().find(id) || !ledger.roster().find(from)) return true;
+  if (line.ordinal == held_through(line.author, *run) + 1 && has_room_for(id) &&
+      ledger.may_chat(id) && !orders_.kicks(id)) {
+    if (!replica_.transport.verify(run->account->key, signed_part(line), line.signature))
+      return false;
+    keep(*run, line);
   }
   on_held(from, {line.author, line.ordinal});
-  replica_.post.send(from, LinesHeld{line.author, held_through(*account)});
+  replica_.post.send(from, LinesHeld{line.author, held_through(line.author, *run)});
   return true;
 }
 
+// A neighbour that restarts has lost the lines that it held.
+UnsavedLines::Neighbour& UnsavedLines::neighbour_of(Author& author, MemberId member) {
+  Neighbour& neighbour = author.neighbours[member];
+  const Contact* contact = replica_.transport.find(member);
+  if (contact && contact->boot != neighbour.boot) neighbour = {contact->boot};
+  return neighbour;
+}
+
 void UnsavedLines::on_held(MemberId from, const LinesHeld& held) {
-  const auto author = authors_.find(held.author.member);
-  if (author == authors_.end() || author->second.boot != held.author.boot ||
-      !replica_.ledger().roster().find(from)) {
-    return;
-  }
-  uint64_t& holds = author->second.neighbours[from].holds;
+  const auto author = authors_.find(held.author);
+  if (author == authors_.end() || !replica_.ledger().roster().find(from)) return;
+  uint64_t& holds = neighbour_of(author->second, from).holds;
   holds = std::max(holds, held.through);
 }
 
-void UnsavedLines::keep(const Account& account, const SignedLine& line) {
-  const Author fresh{account.boot, account.member.name, account.lines};
-  Author& author = authors_.try_emplace(account.member.id, fresh).first->second;
+// A host may hold the lines of its earlier runs, but only the servers' return can show that.
+void UnsavedLines::on_restart(MemberId member) {
+  const Contact* contact = replica_.transport.find(member);
+  for (auto& [run, author] : authors_) {
+    if (run.member == member && contact && contact->boot != run.boot) doubt(author);
+  }
+}
+
+void UnsavedLines::keep(const PresentRun& run, const SignedLine& line) {
+  const Author fresh{run.account->member.name, run.lines};
+  Author& author = authors_.try_emplace(line.author, fresh).first->second;
+  author.had_applied = line.after;
   author.lines.push_back({++last_id_, encoded(line)});
   author.bytes += author.lines.back().message.size();
   tell(author, author.lines.back(), Fate::kWaiting);
@@ -98,7 +116,7 @@ void UnsavedLines::doubt(Author& author) {
 
 void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
   log_moved_at_ = replica_.now();
-  const auto found = authors_.find(entry.author.member);
+  const auto found = authors_.find(entry.author);
   if (found != authors_.end() && entry.kind == EntryKind::kChat && verdict != Verdict::kOutOfTurn) {
     Author& author = found->second;
     const uint64_t ordinal = replica_.ledger().present(entry.author)->lines;
@@ -121,29 +139,36 @@ void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
 }
 
 void UnsavedLines::review() {
-  for (auto& [id, author] : authors_) {
-    const Account* account = replica_.ledger().account(id);
-    const bool is_latest = account && account->boot == author.boot;
-    while (is_latest && !author.lines.empty() && author.saved < account->lines)
+  const Ledger& ledger = replica_.ledger();
+  for (auto& [run, author] : authors_) {
+    const Account* account = ledger.account(run.member);
+    const bool is_listed = account && account->boot == run.boot;
+    author.was_listed |= is_listed;
+    while (is_listed && !author.lines.empty() && author.saved < account->lines)
       end_first(author, Fate::kLost, Loss::kForgotten);
-    // A run that was dropped rejoins by itself, and its requests still stand.
-    if (is_latest && account->presence == Presence::kExpired) {
-      doubt(author);
-    } else if (!is_latest || account->presence != Presence::kPresent) {
-      while (!author.lines.empty()) end_first(author, Fate::kLost, Loss::kAuthorGone);
-    }
+    if (present_run(ledger, run, author.had_applied)) continue;
+    // A run that was dropped, or has yet to join, knocks by itself, and its requests still stand.
+    const bool may_come =
+        account && account->presence != Presence::kKicked &&
+        (is_listed ? account->presence == Presence::kExpired : !author.was_listed);
+    if (may_come) doubt(author);
+    while (!may_come && !author.lines.empty()) end_first(author, Fate::kLost, Loss::kAuthorGone);
   }
   std::erase_if(authors_, [](const auto& each) { return each.second.lines.empty(); });
 }
 
 void UnsavedLines::close() {
-  for (auto& [id, author] : authors_) doubt(author);
+  for (auto& [run, author] : authors_) doubt(author);
+}
+
+bool UnsavedLines::is_of_member(const Seat& run, const Author& author) const {
+  const Ledger& ledger = replica_.ledger();
+  return ledger.roster().find(run.member) && present_run(ledger, run, author.had_applied);
 }
 
 bool UnsavedLines::any_of_members() const {
-  return std::ranges::any_of(authors_, [this](const auto& each) {
-    return replica_.ledger().present({each.first, each.second.boot}) != nullptr;
-  });
+  return std::ranges::any_of(
+      authors_, [this](const auto& each) { return is_of_member(each.first, each.second); });
 }
 
 size_t UnsavedLines::own_lines() const {
@@ -154,7 +179,8 @@ size_t UnsavedLines::own_lines() const {
 void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   const Time waits_since = own.chat_waits_since();
-  const Account* self = waits_since == kNever ? nullptr : ledger.present(replica_.seat());
+  if (waits_since == kNever) return;
+  const std::optional<PresentRun> self = present_run(ledger, replica_.seat(), ledger.applied());
   if (!self || !ledger.may_chat(replica_.id())) return;
   // While the call works, a line only waits for its turn, and to spread it would add to the load.
   // Only the host and its deputies hear often enough that it works to go by a short silence.
@@ -167,7 +193,7 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   SignedLine line{.author = replica_.seat(), .after = ledger.applied()};
   std::vector<MemberId> kicked = orders_.kicked();
   for (const Unsaved::Order& order : own.waiting_orders()) {
-    if (order.kicks && order.target != kNobody) kicked.push_back(order.target);
+    if (order.kicks && !order.lifts) kicked.push_back(order.target);
   }
   for (const MemberId member : kicked) {
     if (line.kicked.contains(member)) continue;
@@ -175,9 +201,9 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
     line.kicked.push_back(member);
   }
   while (has_room_for(replica_.id())) {
-    const auto text = own.waiting_line(held_through(*self) - self->lines);
+    const auto text = own.waiting_line(held_through(line.author, *self) - self->lines);
     if (!text) return;
-    line.ordinal = held_through(*self) + 1;
+    line.ordinal = held_through(line.author, *self) + 1;
     line.text = *text;
     line.signature = replica_.transport.sign(signed_part(line));
     keep(*self, line);
@@ -186,7 +212,7 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
 
 void UnsavedLines::pass_on(Author& author, MemberId to, Alarm& alarm) {
   const Time now = replica_.now();
-  Neighbour& neighbour = author.neighbours[to];
+  Neighbour& neighbour = neighbour_of(author, to);
   const uint64_t holds = std::max(neighbour.holds, author.saved);
   if (holds >= author.through()) return;
   neighbour.sent = now >= neighbour.again ? holds : std::max(neighbour.sent, holds);
@@ -207,12 +233,11 @@ void UnsavedLines::poll(const RequestQueue& own, Alarm& alarm) {
   if (authors_.empty()) return;
   std::vector<MemberId> neighbours = replica_.tree.children();
   neighbours.push_back(replica_.tree.parent());
-  const std::vector<MemberId> kicked = orders_.kicked();
+  const Ledger& ledger = replica_.ledger();
   for (const MemberId to : neighbours) {
-    if (!replica_.ledger().roster().find(to) || std::ranges::count(kicked, to) > 0) continue;
-    for (auto& [id, author] : authors_) {
-      if (id != to && replica_.ledger().present({id, author.boot}) &&
-          std::ranges::count(kicked, id) == 0)
+    if (!ledger.roster().find(to) || orders_.kicks(to)) continue;
+    for (auto& [run, author] : authors_) {
+      if (run.member != to && is_of_member(run, author) && !orders_.kicks(run.member))
         pass_on(author, to, alarm);
     }
   }

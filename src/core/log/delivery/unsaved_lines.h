@@ -4,7 +4,8 @@
 #include <map>
 
 #include "core/log/delivery/request_queue.h"
-#include "core/log/delivery/unsaved_orders.h"
+#include "core/log/delivery/waiting_orders.h"
+#include "core/membership/present_run.h"
 
 namespace lanternhall::control {
 
@@ -18,12 +19,13 @@ Bytes signed_part(SignedLine line);
 // tree hand it on until they have it. Only the author's own request ever saves it.
 class UnsavedLines {
  public:
-  UnsavedLines(Replica& replica, const UnsavedOrders& orders)
+  UnsavedLines(Replica& replica, const WaitingOrders& orders)
       : replica_(replica), orders_(orders) {}
 
   // False if it is forged.
   bool on_line(MemberId from, const SignedLine& line);
   void on_held(MemberId from, const LinesHeld& held);
+  void on_restart(MemberId member);
   // After each entry is applied, and before the application is told of it.
   void on_applied(const Entry& entry, Verdict verdict);
   // This peer will learn no more.
@@ -40,25 +42,29 @@ class UnsavedLines {
     bool is_in_doubt = false;
   };
   struct Neighbour {
+    BootId boot{};
     uint64_t holds = 0;
     uint64_t sent = 0;
     Time again = kLongAgo;
   };
   struct Author {
-    BootId boot{};
     std::string name;
     uint64_t saved = 0;  // `lines` follow so many
     std::deque<Line> lines;
     size_t bytes = 0;
+    Position had_applied = 0;  // at its latest line
+    bool was_listed = false;   // the ledger has had this very run
     std::map<MemberId, Neighbour> neighbours;
 
     uint64_t through() const { return saved + lines.size(); }
   };
 
-  uint64_t held_through(const Account& author) const;
-  bool has_room_for(MemberId author) const;
+  uint64_t held_through(const Seat& run, const PresentRun& author) const;
+  Neighbour& neighbour_of(Author& author, MemberId member);
+  bool has_room_for(MemberId member) const;
+  bool is_of_member(const Seat& run, const Author& author) const;
   void sign_own(const RequestQueue& own, Alarm& alarm);
-  void keep(const Account& account, const SignedLine& line);
+  void keep(const PresentRun& run, const SignedLine& line);
   void tell(const Author& author, const Line& line, UnsavedLine::Fate fate,
             UnsavedLine::Loss why = {});
   void end_first(Author& author, UnsavedLine::Fate fate, UnsavedLine::Loss why = {});
@@ -67,8 +73,8 @@ class UnsavedLines {
   void pass_on(Author& author, MemberId to, Alarm& alarm);
 
   Replica& replica_;
-  const UnsavedOrders& orders_;
-  std::map<MemberId, Author> authors_;
+  const WaitingOrders& orders_;
+  std::map<Seat, Author> authors_;
   uint64_t last_id_ = 0;
   Time log_moved_at_ = kLongAgo;
 };

@@ -1,97 +1,142 @@
 #include "core/log/delivery/unsaved_orders.h"
 
+#include "core/membership/present_run.h"
+
 namespace lanternhall::control {
 namespace {
 
 // An order is nearly always in the log by then.
 constexpr Duration kSpreadAfter = 500ms;
 constexpr Duration kRepeatEvery = 250ms;
-// It outlasts the repair of the tree.
+// Of a working host, without a word from the author. It outlasts the repair of the tree.
 constexpr Duration kHoldsFor = 6s;
+static_assert(kHoldsFor > kHostIsGoneAfter);
 constexpr Duration kWithdrawFor = 1s;
+constexpr size_t kMostRunsOfAModerator = 16;
 
 Bytes signed_part(Unsaved unsaved) {
   unsaved.signature = {};
-  std::array<uint8_t, kMessageBudget> buffer;
+  std::array<uint8_t, 2 * kMessageBudget> buffer;
   Writer out(buffer);
   Encoder{out}(std::string_view("lanternhall unsaved orders"), unsaved);
   return {out.written().begin(), out.written().end()};
 }
 
+std::optional<PresentRun> moderator_of(const Unsaved& list, const Ledger& ledger) {
+  const std::optional<PresentRun> run = present_run(ledger, list.author, list.after);
+  return run && run->account->member.moderator ? run : std::nullopt;
+}
+
 }  // namespace
 
-bool UnsavedOrders::stands(const Seat& author, const Unsaved::Order& order) const {
-  const Account* by = replica_.ledger().present(author);
+bool UnsavedOrders::stands(const Unsaved& list, const Unsaved::Order& order) const {
+  const std::optional<PresentRun> by = moderator_of(list, replica_.ledger());
   const Account* target = replica_.ledger().account(order.target);
-  if (!by || !by->member.moderator || !target || target->presence == Presence::kKicked)
-    return false;
-  if (by->member.stand_in && target->member.appointed()) return false;
-  return !(order.kicks && target == by) && (order.number == 0 || order.number > by->last_request);
+  if (!by || !target || target->presence == Presence::kKicked) return false;
+  if (by->account->member.stand_in && target->member.appointed()) return false;
+  return !(order.kicks && target == by->account) &&
+         (order.number == 0 || order.number > by->last_request);
+}
+
+std::vector<Unsaved::Order> UnsavedOrders::standing_in(const List& list) const {
+  if (list.lapses_at == kLongAgo) return {};
+  std::vector<Unsaved::Order> orders(list.latest.orders.begin(), list.latest.orders.end());
+  if (replica_.ledger().applied() < list.latest.after)
+    orders.insert(orders.end(), list.earlier.begin(), list.earlier.end());
+  std::erase_if(orders, [&](const Unsaved::Order& order) { return !stands(list.latest, order); });
+  return orders;
+}
+
+std::vector<UnsavedOrders::Signed> UnsavedOrders::standing() const {
+  std::vector<Signed> orders;
+  for (const auto& [run, list] : lists_) {
+    for (const Unsaved::Order& order : standing_in(list)) orders.push_back({order, &list.latest});
+  }
+  return orders;
 }
 
 bool UnsavedOrders::on_message(MemberId from, const Unsaved& unsaved) {
-  const Account* author = replica_.ledger().present(unsaved.author);
-  if (!author || !author->member.moderator) return true;
-  const auto& [boot, round] = rounds_[unsaved.author.member];
-  if (boot == unsaved.author.boot && round >= unsaved.round) return true;
-  if (!replica_.transport.verify(author->key, signed_part(unsaved), unsaved.signature))
+  const std::optional<PresentRun> author = moderator_of(unsaved, replica_.ledger());
+  if (!author || author->account->presence != Presence::kPresent) return true;
+  if (const auto known = lists_.find(unsaved.author); known != lists_.end()) {
+    const List& list = known->second;
+    // The sender has missed the last rounds, which nobody repeats.
+    if (list.latest.round > unsaved.round && replica_.now() >= list.hand_on_at)
+      replica_.post.send(from, list.latest);
+    if (list.latest.round >= unsaved.round) return true;
+  }
+  if (!replica_.transport.verify(author->account->key, signed_part(unsaved), unsaved.signature))
     return false;
   take(from, unsaved);
   return true;
 }
 
+void UnsavedOrders::make_room_for(const Seat& run) {
+  std::vector<std::pair<Generation, Seat>> others;
+  for (const auto& [other, list] : lists_) {
+    if (other.member == run.member && other != run) others.emplace_back(list.latest.rank, other);
+  }
+  if (others.size() >= kMostRunsOfAModerator) lists_.erase(std::ranges::min(others).second);
+}
+
 void UnsavedOrders::take(MemberId from, const Unsaved& unsaved) {
+  make_room_for(unsaved.author);
+  List& list = lists_[unsaved.author];
+  std::vector<Unsaved::Order> earlier = standing_in(list);
+  std::erase_if(earlier, [&](const Unsaved::Order& old) {
+    return old.lifts || std::ranges::any_of(unsaved.orders, [&](const Unsaved::Order& order) {
+             return order.target == old.target && order.kicks == old.kicks && !order.lifts;
+           });
+  });
   const Time now = replica_.now();
-  rounds_[unsaved.author.member] = {unsaved.author.boot, unsaved.round};
-  const auto is = [&](const Held& held, const Unsaved::Order& order) {
-    return held.author == unsaved.author && held.target == order.target &&
-           held.kicks == order.kicks;
-  };
-  // One that is left out may be in a part of the log that has yet to come here.
-  const auto is_withdrawn = [&](const Held& held) {
-    return held.author == unsaved.author && replica_.ledger().applied() >= unsaved.after &&
-           std::ranges::none_of(unsaved.orders, [&](const auto& order) { return is(held, order); });
-  };
-  if (std::erase_if(held_, is_withdrawn) > 0) replica_.revision.raise();
-  for (const Unsaved::Order& order : unsaved.orders) {
-    const auto held = std::ranges::find_if(held_, [&](const Held& one) { return is(one, order); });
-    if (held != held_.end()) {
-      held->number = order.number;
-      held->heard = now;
-    } else if (stands(unsaved.author, order)) {
-      held_.push_back({order, unsaved.author, now});
-      replica_.revision.raise();
+  list = {unsaved, std::move(earlier), now + kHoldsFor, now + 2 * kRepeatEvery};
+  pass_on(from, unsaved);
+}
+
+void UnsavedOrders::pass_on(MemberId from, const Unsaved& unsaved) {
+  std::vector<MemberId> receivers = replica_.tree.children();
+  receivers.push_back(replica_.tree.parent());
+  // The kicked are out of the tree, and must know that they are not to host.
+  if ((unsaved.author == replica_.seat() || replica_.tree.parent() == kNobody) &&
+      replica_.host.age() > kHostIsGoneAfter) {
+    for (const Unsaved::Order& order : unsaved.orders) {
+      if (order.kicks && order.target != replica_.id()) receivers.push_back(order.target);
     }
   }
-  obey_microphone_mutes(unsaved);
-  const auto pass_on = [&](MemberId to) {
+  for (const MemberId to : receivers) {
     if (to != from && to != kNobody) replica_.post.send_urgently(to, unsaved);
-  };
-  pass_on(replica_.tree.parent());
-  for (const MemberId child : replica_.tree.children()) pass_on(child);
+  }
+}
+
+void UnsavedOrders::tell(MemberId member) {
+  for (const auto& [run, list] : lists_) {
+    if (!standing_in(list).empty()) replica_.post.send_urgently(member, list.latest);
+  }
 }
 
 bool UnsavedOrders::has_muted_microphone(const Seat& author, uint64_t number) const {
-  const auto last = microphone_mutes_.find(author.member);
-  return last != microphone_mutes_.end() && last->second.first == author.boot &&
-         last->second.second >= number;
+  const auto last = microphone_mutes_.find(author);
+  return last != microphone_mutes_.end() && last->second >= number;
 }
 
-void UnsavedOrders::obey_microphone_mutes(const Unsaved& unsaved) {
-  const Account* by = replica_.ledger().present(unsaved.author);
-  const Account* own = replica_.ledger().account(replica_.id());
-  if (!by || !own || (by->member.stand_in && own->member.appointed())) return;
-  for (const auto& [target, number] : unsaved.microphones) {
-    const bool is_meant = target == kNobody ? !own->member.moderator : target == replica_.id();
-    if (!is_meant || number <= by->last_request || has_muted_microphone(unsaved.author, number))
-      continue;
-    microphone_mutes_[by->member.id] = {by->boot, number};
-    replica_.context.driver.notify(MicrophoneMuted{.by = by->member.name});
+void UnsavedOrders::obey_microphone_mutes() {
+  for (const auto& [run, list] : lists_) {
+    if (list.latest.microphones.empty() || list.lapses_at == kLongAgo) continue;
+    const std::optional<PresentRun> by = moderator_of(list.latest, replica_.ledger());
+    const Account* own = replica_.ledger().account(replica_.id());
+    if (!by || !own || (by->account->member.stand_in && own->member.appointed())) continue;
+    for (const auto& [target, number] : list.latest.microphones) {
+      const bool is_meant = target == kNobody ? !own->member.moderator : target == replica_.id();
+      if (!is_meant || number <= by->last_request || has_muted_microphone(run, number)) continue;
+      microphone_mutes_[run] = number;
+      replica_.context.driver.notify(MicrophoneMuted{.by = by->account->member.name});
+    }
   }
 }
 
 void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
-                           const Unsaved::MicrophoneMutes& microphones, Time since, Alarm& alarm) {
+                           const Unsaved::MicrophoneMutes& microphones, uint64_t last_number,
+                           Time since, Alarm& alarm) {
   const Time now = replica_.now();
   // Rounds with no order withdraw the earlier ones.
   const bool is_spreading = now < spread_at_ + kWithdrawFor;
@@ -99,22 +144,27 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
   const bool is_stalled = is_spreading || replica_.host.age() > kHostIsGoneAfter;
   // A new order goes at once, ahead of any line that its author writes after it.
   const size_t weight =
-      own.size() + microphones.size() + std::ranges::count_if(own, &Unsaved::Order::kicks);
+      own.size() + microphones.size() + std::ranges::count(own, false, &Unsaved::Order::lifts);
   const Time due = std::max(is_stalled ? now : std::min(since, now) + kSpreadAfter,
                             weight > spread_ ? now : next_round_);
   if (now < due) return alarm.no_later_than(due);
 
-  Unsaved unsaved{replica_.seat(), rounds_[replica_.id()].second + 1, replica_.ledger().applied()};
-  for (const bool kicks : {true, false}) {
+  Unsaved unsaved{.author = replica_.seat(),
+                  .rank = replica_.attendance.generations_after(),
+                  .round = ++rounds_,
+                  .after = replica_.ledger().applied(),
+                  .last_number = last_number};
+  for (const auto& [kicks, lifts] :
+       {std::pair(true, false), {false, false}, {true, true}, {false, true}}) {
     for (const Unsaved::Order& order : own) {
-      if (order.kicks == kicks && stands(unsaved.author, order) && !unsaved.orders.full())
+      if (order.kicks == kicks && order.lifts == lifts && stands(unsaved, order) &&
+          !unsaved.orders.full())
         unsaved.orders.push_back(order);
     }
   }
   spread_ = weight;
   alarm.no_later_than(next_round_ = now + kRepeatEvery);
-  const Account* self = replica_.ledger().present(unsaved.author);
-  if (self && self->member.moderator) unsaved.microphones = microphones;
+  if (moderator_of(unsaved, replica_.ledger())) unsaved.microphones = microphones;
   const bool is_empty = unsaved.orders.empty() && unsaved.microphones.empty();
   if (is_empty && !is_spreading) return;
   if (!is_empty) spread_at_ = now;
@@ -122,46 +172,22 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
   take(kNobody, unsaved);
 }
 
-void UnsavedOrders::poll(std::span<const Unsaved::Order> own,
-                         const Unsaved::MicrophoneMutes& microphones, Time since, Alarm& alarm) {
-  spread(own, microphones, since, alarm);
-  const auto is_over = [this](const Held& held) {
-    return replica_.now() >= held.heard + kHoldsFor || !stands(held.author, held);
-  };
-  if (std::erase_if(held_, is_over) > 0) replica_.revision.raise();
-  for (Held& held : held_) {
-    held.shuns |= held.kicks && replica_.host.age() > kHostIsGoneAfter;
-    alarm.no_later_than(held.heard + kHoldsFor);
+void UnsavedOrders::poll(Alarm& alarm) {
+  const Time now = replica_.now();
+  // Until a host works, nobody can tell whether the order is stored, or its author is gone.
+  const bool is_stalled = replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter;
+  for (auto& [run, list] : lists_) {
+    if (list.lapses_at == kLongAgo) continue;
+    if (is_stalled) list.lapses_at = now + kHoldsFor;
+    if (now >= list.lapses_at) list.lapses_at = kLongAgo;
+    if (standing_in(list).empty()) continue;
+    if (now >= list.hand_on_at) {
+      list.hand_on_at = now + 2 * kRepeatEvery;
+      pass_on(kNobody, list.latest);
+    }
+    alarm.no_later_than(std::min(list.hand_on_at, list.lapses_at));
   }
-}
-
-std::vector<std::pair<Seat, uint64_t>> UnsavedOrders::numbered_mutes_of(MemberId target) const {
-  std::vector<std::pair<Seat, uint64_t>> mutes;
-  for (const Held& held : held_) {
-    if (held.target == target && !held.kicks && held.number != 0)
-      mutes.emplace_back(held.author, held.number);
-  }
-  return mutes;
-}
-
-std::vector<MemberId> UnsavedOrders::kicked() const {
-  std::vector<MemberId> members;
-  for (const Held& held : held_) {
-    if (held.kicks) members.push_back(held.target);
-  }
-  return members;
-}
-
-std::vector<MemberId> UnsavedOrders::shunned() const {
-  std::vector<MemberId> members;
-  for (const Held& held : held_) {
-    if (held.shuns) members.push_back(held.target);
-  }
-  return members;
-}
-
-void UnsavedOrders::add_silenced_to(std::vector<MemberId>& silenced) const {
-  for (const Held& held : held_) silenced.push_back(held.target);
+  std::erase_if(microphone_mutes_, [&](const auto& each) { return !lists_.contains(each.first); });
 }
 
 }  // namespace lanternhall::control

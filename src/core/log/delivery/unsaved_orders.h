@@ -6,46 +6,54 @@
 
 namespace lanternhall::control {
 
-// Mutes and kicks that wait for the keeper, or for a host. Their author repeats them through the
-// tree, and each member acts on the signature for as long as it does. Nothing here is an event.
+// Each moderator's signed list of its orders that wait for the keeper, or for a host. Its author
+// repeats it through the tree, and once that has gone the members hand it on.
 class UnsavedOrders {
  public:
+  struct Signed : Unsaved::Order {
+    const Unsaved* list = nullptr;
+  };
+
   explicit UnsavedOrders(Replica& replica) : replica_(replica) {}
 
   // Passes on what is news. False if it is forged.
   bool on_message(MemberId from, const Unsaved& unsaved);
   // Both are this peer's orders, which have been waiting since then.
-  void poll(std::span<const Unsaved::Order> own, const Unsaved::MicrophoneMutes& microphones,
-            Time since, Alarm& alarm);
-  void add_silenced_to(std::vector<MemberId>& silenced) const;
-  // The author and the number of each such request.
-  std::vector<std::pair<Seat, uint64_t>> numbered_mutes_of(MemberId target) const;
+  void spread(std::span<const Unsaved::Order> own, const Unsaved::MicrophoneMutes& microphones,
+              uint64_t last_number, Time since, Alarm& alarm);
+  void poll(Alarm& alarm);
+  // For a peer whose ledger is current.
+  void obey_microphone_mutes();
+  // Sends it every list that still has an order.
+  void tell(MemberId member);
+
+  // Those that are neither applied nor withdrawn, and are within their authors' rights.
+  std::vector<Signed> standing() const;
   // That request, or a later one of the same run, has muted this peer's microphone already.
   bool has_muted_microphone(const Seat& author, uint64_t number) const;
-  std::vector<MemberId> kicked() const;
-  // Those of them whose kick no host can be counted on to carry out.
-  std::vector<MemberId> shunned() const;
 
  private:
-  struct Held : Unsaved::Order {
-    Seat author;
-    Time heard;
-    bool shuns = false;
+  struct List {
+    Unsaved latest;
+    // Left out of the latest round, perhaps for being in a part of the log that has yet to come.
+    std::vector<Unsaved::Order> earlier;
+    Time lapses_at = kLongAgo;
+    Time hand_on_at = kLongAgo;
   };
 
-  bool stands(const Seat& author, const Unsaved::Order& order) const;
+  bool stands(const Unsaved& list, const Unsaved::Order& order) const;
+  std::vector<Unsaved::Order> standing_in(const List& list) const;
   void take(MemberId from, const Unsaved& unsaved);
-  void obey_microphone_mutes(const Unsaved& unsaved);
-  void spread(std::span<const Unsaved::Order> own, const Unsaved::MicrophoneMutes& microphones,
-              Time since, Alarm& alarm);
+  void make_room_for(const Seat& run);
+  void pass_on(MemberId from, const Unsaved& unsaved);
 
   Replica& replica_;
-  std::vector<Held> held_;
-  std::map<MemberId, std::pair<BootId, uint64_t>> rounds_;            // each moderator's latest
-  std::map<MemberId, std::pair<BootId, uint64_t>> microphone_mutes_;  // likewise, of this peer
-  size_t spread_ = 0;          // this peer's orders at its latest round, a kick counting twice
+  std::map<Seat, List> lists_;
+  std::map<Seat, uint64_t> microphone_mutes_;  // the latest of this peer, by each run
+  size_t spread_ = 0;  // this peer's orders at its latest round, all but lifts counting twice
   Time spread_at_ = kLongAgo;  // of the latest round that had any
   Time next_round_ = kLongAgo;
+  uint64_t rounds_ = 0;
 };
 
 }  // namespace lanternhall::control

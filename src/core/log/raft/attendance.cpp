@@ -35,6 +35,18 @@ void Attendance::on_regard(bool needed, Duration round_trip) {
   needed_until_ = needed ? kNever : std::min(needed_until_, settled);
 }
 
+// Without a join it is random: above any incarnation, and still exact as a number of JSON.
+uint64_t Attendance::run_number(BootId boot) const {
+  constexpr uint64_t kUnjoined = uint64_t{1} << 52;
+  if (incarnation_ != 0 || !is_vouched_for_) return incarnation_;
+  return kUnjoined + static_cast<uint64_t>(boot) % kUnjoined;
+}
+
+void Attendance::on_vouched_for(Generation after) {
+  is_vouched_for_ = true;
+  if (reentered_after_ == Generation{}) reentered_after_ = after;
+}
+
 void Attendance::on_joined(Position position) {
   if (position <= join_position_) return;
   join_position_ = position;

@@ -18,6 +18,14 @@ class Attendance {
   Position join_position() const { return join_position_; }
   // The same, but offset by the history, so that it also rises where a history has lost entries.
   uint64_t incarnation() const { return incarnation_; }
+  // No host can admit it, and other members have vouched for it instead.
+  bool is_vouched_for() const { return is_vouched_for_; }
+  // Above all that earlier runs have used. Empty until it has joined or been vouched for.
+  Generation generations_after() const {
+    return incarnation_ != 0 ? Generation{incarnation_} : reentered_after_;
+  }
+  // Sets its epochs apart from every other run's. 0 while it may be no root.
+  uint64_t run_number(BootId boot) const;
   Intent intent() const { return context_.now < dismissed_until_ ? Intent::kGoing : own_intent(); }
   Intent own_intent() const;
   Time dismissed_until() const { return dismissed_until_; }
@@ -30,6 +38,8 @@ class Attendance {
   uint64_t unreleased_rest() const;
 
   void on_joined(Position position);
+  void on_vouched_for(Generation after);
+  void on_disowned() { is_vouched_for_ = false; }
   void set_resting(bool resting);
   void on_released(uint64_t rest) { released_ = std::max(released_, rest); }
   void on_regard(bool needed, Duration round_trip);
@@ -44,6 +54,8 @@ class Attendance {
   Revision& revision_;
   Position join_position_ = 0;
   uint64_t incarnation_ = 0;
+  Generation reentered_after_;
+  bool is_vouched_for_ = false;
   Time needed_until_ = kLongAgo;
   Time dismissed_until_ = kLongAgo;
   Time resting_since_ = kNever;

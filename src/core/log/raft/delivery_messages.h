@@ -84,8 +84,9 @@ struct Deferral {
 struct Witness {
   static constexpr MessageType kType = MessageType::kWitness;
   LogEnd commit;
+  bool mute_waits = false;  // so it may only listen
 
-  static void fields(auto& self, auto& codec) { codec(self.commit); }
+  static void fields(auto& self, auto& codec) { codec(self.commit, self.mute_waits); }
 };
 
 // One moderator's mutes and kicks that are yet to be committed. It passes through the tree.
@@ -95,8 +96,12 @@ struct Unsaved {
     MemberId target = kNobody;
     bool kicks = false;
     uint32_t number = 0;  // of the request, once it has one
+    bool lifts = false;   // it is the unmute or unban, which ends such an order that still waits
 
-    static void fields(auto& self, auto& codec) { codec(self.target, self.kicks, self.number); }
+    static void fields(auto& self, auto& codec) {
+      codec(self.target, self.number);
+      codec.flags(self.kicks, self.lifts);
+    }
   };
 
   struct MicrophoneMute {
@@ -108,14 +113,17 @@ struct Unsaved {
   using MicrophoneMutes = ShortList<MicrophoneMute, 12>;
 
   Seat author;
-  uint64_t round = 0;  // rises with each repeat
-  Position after = 0;  // its earlier orders are in the log by there
+  Generation rank;           // higher in each later run of that member
+  uint64_t round = 0;        // rises with each repeat
+  Position after = 0;        // its earlier orders are in the log by there
+  uint64_t last_number = 0;  // of the requests that it takes into account
   ShortList<Order, 64> orders;
   Signature signature{};
   MicrophoneMutes microphones;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.author, self.round, self.after, self.orders, self.signature, self.microphones);
+    codec(self.author, self.rank, self.round, self.after, self.last_number, self.orders,
+          self.signature, self.microphones);
   }
 };
 

@@ -83,16 +83,17 @@ std::optional<OldHeader> LogStore::load_header(ByteView header) {
     Decoder{in}(join_offset_, tenants_, imported_, kept_);
     const ByteView receipt = in.blob();
     receipt_.assign(receipt.begin(), receipt.end());
+    if (in.remaining() > 0) Decoder{in}(reentry_);
   }
   if (!in.ok()) note_damage("its header cannot be read");
   return old;
 }
 
 Bytes LogStore::encode_header() const {
-  Bytes header((12 + Tenants::kMost) * kLongestVarint + receipt_.size());
+  Bytes header((13 + Tenants::kMost) * kLongestVarint + receipt_.size());
   Writer out(header);
   Encoder{out}(kFormatVersion, term_, voted_for_, join_offset_, tenants_, imported_, kept_,
-               ByteView(receipt_));
+               ByteView(receipt_), reentry_);
   header.resize(out.size());
   return header;
 }
@@ -140,6 +141,12 @@ void LogStore::raise_join_offset(uint64_t offset) {
   if (offset <= join_offset_) return;
   join_offset_ = offset;
   ++header_;
+  note_change();
+}
+
+void LogStore::set_reentry(uint64_t number) {
+  reentry_ = number;
+  vote_header_ = ++header_;
   note_change();
 }
 

@@ -41,6 +41,9 @@ class LogStore {
   // Added to the position of a join. It never falls.
   uint64_t join_offset() const { return join_offset_; }
   void raise_join_offset(uint64_t offset);
+  // Rises with each run that comes back while no host can admit it.
+  uint64_t reentry() const { return reentry_; }
+  void set_reentry(uint64_t number);
 
   // The disk holds the entries after oldest() as far as durable(), and perhaps some earlier ones.
   // Memory holds those after base().
@@ -155,6 +158,7 @@ class LogStore {
   std::optional<Imported> imported_;
   HistoryId followed_ = 0;
   uint64_t join_offset_ = 0;
+  uint64_t reentry_ = 0;
   Tenants tenants_;
 
   Summary base_;

@@ -7,23 +7,27 @@ namespace {
 constexpr Duration kStalledAfter = 3s;
 constexpr Duration kServersAnswerWithin = 1500ms;
 constexpr Duration kBetweenRounds = 400ms;
+constexpr uint64_t kGenerationsOfARun = 1 << 20;
 constexpr size_t kAskedPerRound = 16;
 
 }  // namespace
 
-void Reentry::on_knock(const Contact& from) {
+void Reentry::on_knock(const Contact& from, bool mute_waits) {
   const Ledger& ledger = replica_.ledger();
   if (replica_.host.age() < kStalledAfter || replica_.host.current_at() < woken_at_ ||
       !ledger.roster().find(from.id) || ledger.present({from.id, from.boot})) {
     return;
   }
-  replica_.post.send(from.id, Witness{replica_.news().commit});
+  replica_.post.send(from.id, Witness{replica_.news().commit, mute_waits});
 }
 
 void Reentry::on_witness(MemberId from, const Witness& witness) {
   if (replica_.attendance.has_joined()) return;
+  // The folder orders two runs that come back to the same log, or the clock if that is an old copy.
+  if (LogStore& store = replica_.store; !witnessed_)
+    store.set_reentry(std::max<uint64_t>(store.reentry() + 1, replica_.wall_clock() / 1s));
   witnessed_ = std::max(witnessed_.value_or(witness.commit), witness.commit);
-  witnesses_.insert(from);
+  if (!witness.mute_waits) witnesses_.insert(from);
 }
 
 // Any member may have hosted or stood in meanwhile, and a moderator may have come back.
@@ -68,7 +72,9 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
                         : store.entry_at(later.applied() + 1);
     if (!entry) return Grant::kNothing;
     const Outcome outcome = later.apply(*entry);
-    const bool mutes = entry->kind == EntryKind::kMute || entry->kind == EntryKind::kMuteMicrophone;
+    // A mute in this peer's own log is obeyed as any that waits, and can be lifted.
+    const bool mutes = (entry->kind == EntryKind::kMute && keeper_has_more) ||
+                       entry->kind == EntryKind::kMuteMicrophone;
     is_silenced |=
         outcome.verdict == Verdict::kAccepted &&
         ((mutes && outcome.subject == self) ||
@@ -112,11 +118,11 @@ void Reentry::poll(Alarm& alarm) {
     replica_.revision.raise();
     alarm.no_later_than(replica_.now());
   }
-  if (!is_granted() || generation_ != Generation{}) return;
-  // Only the clock can order two runs that come back to the same log, whatever their folders.
-  const Duration clock = replica_.context.config.wall_clock + (replica_.now() - replica_.started);
-  generation_ = {std::max(store.join_offset(), store.history()) + ledger.applied(),
-                 static_cast<uint64_t>(std::max<int64_t>(clock / 1ms, 0))};
+  if (grant_ == Grant::kNothing) return replica_.attendance.on_disowned();
+  // These lie below all that follow its join.
+  replica_.attendance.on_vouched_for(
+      {std::max(store.join_offset(), store.history()) + ledger.applied(),
+       store.reentry() * kGenerationsOfARun});
 }
 
 }  // namespace lanternhall::control

@@ -16,18 +16,15 @@ class Reentry {
  public:
   Reentry(Replica& replica, const Joiner& joiner) : replica_(replica), joiner_(joiner) {}
 
-  // For a member that has caught up, and knows of no waiting order against the one who knocks.
-  void on_knock(const Contact& from);
+  // For a member that knows every order, and of no waiting kick of the one who knocks.
+  void on_knock(const Contact& from, bool mute_waits);
   // It may have slept through an order, and so is no witness until it has had a host again.
   void on_woken() { woken_at_ = replica_.now(); }
 
   // These are for a run that is yet to join.
   void on_witness(MemberId from, const Witness& witness);
   void poll(Alarm& alarm);
-  bool is_granted() const { return grant_ != Grant::kNothing; }
   bool may_speak() const { return grant_ == Grant::kSpeaking && has_every_witness_; }
-  // Above all that earlier runs have used, and below all that follow a join.
-  Generation generation() const { return generation_; }
 
  private:
   enum class Grant : uint8_t { kNothing, kListening, kSpeaking };
@@ -47,7 +44,6 @@ class Reentry {
   Time asked_servers_at_ = kNever;
   std::tuple<Position, LogEnd, keeper::LogEnd, bool> judged_{};
   Grant grant_ = Grant::kNothing;
-  Generation generation_;
 };
 
 }  // namespace lanternhall::control
