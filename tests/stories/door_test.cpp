@@ -80,9 +80,10 @@ TEST_P(Door, NorOneWhoWasOfflineForLongMeanwhile) {
   const Names visitors{"flo", "gus", "hal", "ida", "jo", "kit"};
   for (const std::string& name : visitors) wait(name);
   call.partition(visitors, 25s);
+  call.run_for(15s);
   for (const std::string& name : visitors) ask("ada", kAdmit, name);
   ask("ada", kDoor, "locked");
-  call.run_for(25s);
+  call.run_for(10s);
   for (const std::string& name : visitors)
     EXPECT_TRUE(comes_to(name, PeerState::kConnected)) << name;
 }
