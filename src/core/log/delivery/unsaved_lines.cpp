@@ -172,7 +172,7 @@ bool UnsavedLines::any_of_members() const {
 }
 
 size_t UnsavedLines::own_lines() const {
-  const auto own = authors_.find(replica_.id());
+  const auto own = authors_.find(replica_.seat());
   return own == authors_.end() ? 0 : own->second.lines.size();
 }
 
