@@ -19,6 +19,7 @@ constexpr double kSeatedBonus = 2.5;
 constexpr double kBackupRootBonus = 50;
 constexpr double kOtherDomainBonus = 1.5;
 constexpr double kBonusPerRankHeld = 1.25;
+constexpr double kMeritWorthANewHub = 2;
 constexpr Duration kRoundTripThatHalvesMerit = 300ms;
 
 // A seat's worth for each factor of e in merit, where sharing a domain with one voter costs 1.
@@ -32,6 +33,18 @@ using Choice = ShortList<const Applicant*, kMaxSeats>;
 double merit_as_heir(const Applicant& applicant) {
   return hosting_merit(applicant) * nearness(applicant) *
          (applicant.backup_root ? kBackupRootBonus : 1);
+}
+
+// The second in line is a hub, so replacing it can cost every page a new connection. A page's
+// measured uplink wanders, so one in that place counts as the equal of any that is not far better.
+double merit_as_hub(const Applicant& hub, std::span<const Applicant> voters) {
+  const double own = merit_as_heir(hub);
+  double merit = own;
+  for (const Applicant& voter : voters) {
+    const double rivals = merit_as_heir(voter);
+    if (rivals < kMeritWorthANewHub * own) merit = std::max(merit, rivals);
+  }
+  return merit;
 }
 
 // A relayed path may run through the very host whose death the voters must agree on.
@@ -170,7 +183,9 @@ MemberList rank_succession(std::span<const Applicant> voters, const Domain& host
                            const MemberList& previous) {
   std::vector<Applicant> ranked(voters.begin(), voters.end());
   std::ranges::stable_sort(ranked, std::greater{}, [&](const Applicant& voter) {
-    double merit = merit_as_heir(voter);
+    const bool is_second = previous.size() > 1 && previous[1] == voter.id;
+    double merit =
+        is_second && voter.profile.page ? merit_as_hub(voter, voters) : merit_as_heir(voter);
     merit *= std::lerp(kOtherDomainBonus, 1, together(voter.domain, hosts));
     for (const MemberId* held = std::ranges::find(previous, voter.id); held != previous.end();
          ++held) {
