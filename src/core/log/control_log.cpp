@@ -33,7 +33,8 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
   }
   replica_.keeper.objects = [this](const Seat& candidate, uint32_t supporters) {
     if (guests().shuns(replica_.id())) return false;
-    return leader() ? leader()->objects_to(candidate, supporters) : replica_.store.is_kept();
+    if (leader()) return leader()->objects_to(candidate, supporters);
+    return replica_.store.is_kept() || keeper_election_.is_about_to_win();
   };
   alarm_.no_later_than(context.now);
   publish();

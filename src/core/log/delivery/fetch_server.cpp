@@ -87,7 +87,9 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   if (is_fresh || fetch.purpose == Fetch::Purpose::kStart) {
     // A run that is yet to be let in will be offered a snapshot then, unless it has a seat: the
     // leader may need its disk to let anyone in.
-    const bool joined = replica_.ledger().present({from.id, from.boot}) != nullptr;
+    // One that is left over from a meeting is let in only once the log has told it so.
+    const Seat run{from.id, from.boot};
+    const bool joined = replica_.ledger().present(run) || replica_.ledger().is_left_over(run);
     const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
     if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id, is_fresh);
     if (joined && !job->reading && first.after == 0 && fetch.wanted.size() == 1 &&

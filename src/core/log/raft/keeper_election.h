@@ -79,6 +79,8 @@ class KeeperElection {
   std::string why_waiting() const;
   // The keeper is sending events that this peer has missed.
   bool is_catching_up() const;
+  // It has just shown the keeper's vote, and members' votes are on their way.
+  bool is_about_to_win() const;
 
  private:
   // Most who join have been shown the host by then.

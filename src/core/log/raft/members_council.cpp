@@ -121,6 +121,8 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
   return {};
 }
 
+bool KeeperElection::is_about_to_win() const { return std::holds_alternative<Claiming>(state_); }
+
 KeeperElection::Outcome KeeperElection::step(const Claiming& claiming, Alarm& alarm) {
   const keeper::Client& client = replica_.keeper.open();
   const Term term = replica_.store.term();
