@@ -1,15 +1,24 @@
-# A retry after a crash is stored twice (open)
+# A retry after a crash is stored twice
 
 **Found by** a test from outside, of programs that use the JSON lines.
 
 **How it showed.** A bot posted a vote, crashed, and sent the same line under the same id. The vote got two indexes.
 
-**Cause.** `RequestBook` lives in memory, and the log knows a request only by its run and number.
+**Cause.** `RequestBook` lives in memory, and the log knew a request only by its run and number.
 
-**Not built yet.** An entry would carry a hash of its request's id and content. A new run would rebuild the book from its own entries, and hold a request
-with an id until it has caught up. A book in the folder would not do, since every request would then wait for the disk.
+**Fix.** An entry carries a token, which is a keyed hash of its request's id and content. A new run notes its member's tokens as it applies the log, and answers a retry with the first index. It offers nothing with a token until it has applied its own join, since an earlier run's entry can still come before that. A retry that already has a number goes into the log marked as one, and does nothing. Tokens are stored with the profile only when a snapshot is about to pass over their entries, so no request waits for the disk.
 
-**Beware.** Many programs number their requests from 1 in each run. If the book outlived every run, next week's `{"do":"end","request":1}` would be
-acknowledged and do nothing. So it must close when a run leaves in good order with its answers read.
+Many programs count their requests from 1 in each run, and a `mute_all` with id 1 must not be swallowed because an earlier run sent the same. So numbers match only until the count begins again. A run that leaves in good order, with its reader there and no answer `unknown`, drops the key, which frees every id.
 
-**Test.** `test_a_retry_after_a_crash_takes_no_second_effect`, which is expected to fail.
+| option | why not |
+| --- | --- |
+| A book in the folder, written before each request | Every request waits for the disk, and one that the crash cut off has no known fate. |
+| Tokens in the ledger | Every snapshot grows by up to 80 kB for each program. |
+| Holding the stored snapshot back | An archiver that asked once would replay a month after a crash. |
+| Forgetting orders when their meeting ends | A retried `delete_chat` would wipe the next meeting. |
+
+A refused request took no effect, so its retry in a later run is judged anew. Nothing can tell a retry of request 1 from a new count.
+
+**Test.** `tests/console/test_retries.py`. Six of its eight cases fail without the fix, and the other two guard against false retries.
+
+**Cost.** 8 bytes for each entry whose request had an id. After a crash, such requests wait until the run has caught up.

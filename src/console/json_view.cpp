@@ -187,6 +187,10 @@ void JsonView::on_line(std::string_view text) {
   } catch (const std::invalid_argument& error) {
     return reject(error.what());
   }
+  // Many programs count their requests from the start in each run, and those are no retries.
+  if (id && line["request"].is_number() && !std::exchange(has_counted_, true) &&
+      (line["request"] == 0 || line["request"] == 1))
+    session_.begin_series();
   if (!fault.empty()) {
     const std::string why(fault);
     const bool id_is_whole = id && id->find("\ufffd") == std::string::npos;
@@ -220,6 +224,7 @@ void JsonView::on_line(std::string_view text) {
 
 void JsonView::carry_out(const Line& line, RequestId number) {
   const std::string name = text_field(line, "do");
+  const bool has_id = !line.value("request", Line()).is_null();
   if (const Verb* verb = verb_of(line, name)) {
     if (verb->argument == "to" && !line.value("target", Line()).is_null()) {
       throw std::invalid_argument(fmt::format("'{}' takes 'to', not 'target'", name));
@@ -230,9 +235,10 @@ void JsonView::carry_out(const Line& line, RequestId number) {
     const std::string argument = verb->argument.empty()
                                      ? text_field(line, "target", true)
                                      : text_field(line, verb->argument, verb->argument_optional);
-    return session_.submit(boot_time(), request_for(*verb, number, argument));
+    Request request = request_for(*verb, number, argument);
+    if (has_id) request.token = session_.token_for(line.dump(), line["request"].is_number());
+    return session_.submit(boot_time(), std::move(request));
   }
-  const bool has_id = !line.value("request", Line()).is_null();
   if (name == "network_changed") {
     native_.network_changed();
   } else if (name == "moderator_link") {

@@ -46,14 +46,18 @@ int write_all(int fd, std::string_view& text) {
   return 0;
 }
 
+bool is_closed(int fd) {
+  pollfd closed{fd};
+  return poll(&closed, 1, 0) > 0;
+}
+
 // The most that a pipe or socket can still hold of what was written. It is lost with the reader.
 uint64_t unread_in(int fd) {
   struct stat file {};
   if (fstat(fd, &file) != 0 || !(S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode))) return 0;
   int bytes = 0;
   ioctl(fd, S_ISFIFO(file.st_mode) ? FIONREAD : SIOCOUTQ, &bytes);
-  pollfd closed{fd};  // which empties a socket
-  return poll(&closed, 1, 0) > 0 ? UINT64_MAX : bytes;
+  return is_closed(fd) ? UINT64_MAX : bytes;  // closing empties a socket
 }
 
 }  // namespace
@@ -118,7 +122,7 @@ struct Output::Backlog {
 
 // The thread is detached because a write to a stuck pipe cannot be called off.
 Output::Output(int fd, size_t max_backlog_bytes, OnFailure on_failure)
-    : backlog_(new Backlog{std::move(on_failure)}), max_backlog_bytes_(max_backlog_bytes) {
+    : fd_(fd), backlog_(new Backlog{std::move(on_failure)}), max_backlog_bytes_(max_backlog_bytes) {
   std::thread([backlog = backlog_, fd] { backlog->drain_to(fd); }).detach();
 }
 
@@ -128,6 +132,8 @@ Output::~Output() {
   backlog_->closing = true;
   backlog_->changed.notify_all();
 }
+
+bool Output::has_lost_reader() const { return overflowed_ || failure() != 0 || is_closed(fd_); }
 
 bool Output::drain(Duration patience) {
   std::unique_lock lock(backlog_->mutex);

@@ -32,6 +32,8 @@ class Output {
   bool drain(Duration patience);
   // The errno of a failure for good, or 0.
   int failure() const;
+  // What is written from now on is not read.
+  bool has_lost_reader() const;
 
   // Names the place that the text has reached.
   void mark(uint64_t name);
@@ -41,6 +43,7 @@ class Output {
  private:
   struct Backlog;
 
+  int fd_;
   std::shared_ptr<Backlog> backlog_;
   size_t max_backlog_bytes_;
   bool inheriting_ = false;

@@ -37,6 +37,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
  private:
   void on_event(const Event& event) override;
   uint64_t taken_through() const override { return out_.mark_passed(); }
+  bool has_lost_reader() const override { return out_.has_lost_reader(); }
   void on_packet(const rtp::Delivery& delivery) override { ports_.on_packet(delivery); }
   void on_media(std::string_view speaker, const rtp::Delivery& delivery) override {
     ports_.on_media(speaker, delivery);

@@ -19,7 +19,8 @@ std::optional<std::string> RequestBook::close(RequestId number, Answer answer) {
   request.mapped()->second = std::move(answer);
   std::string id = request.mapped()->first.first;
   closed_.emplace(number, request.mapped());
-  if (closed_.size() > kAnswersKept) entries_.erase(closed_.extract(closed_.begin()).mapped());
+  if (closed_.size() > kRequestsRemembered)
+    entries_.erase(closed_.extract(closed_.begin()).mapped());
   return id;
 }
 

@@ -12,8 +12,6 @@ namespace lanternhall {
 // so that a line that is sent again takes no second effect.
 class RequestBook {
  public:
-  static constexpr size_t kAnswersKept = 10'000;
-
   using Answer = std::variant<Acked, Refused>;
   using Fate = std::optional<Answer>;  // nothing while the request is open
 

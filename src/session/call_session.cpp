@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/boundary/fork.h"
+#include "core/crypto/cipher_suite.h"
 #include "core/crypto/members_code.h"
 #include "session/text.h"
 
@@ -139,7 +140,31 @@ void CallSession::submit(Time now, Request request) {
   request.target = std::string(trimmed(request.target));  // as names are
   if (!request.target.empty() && falls_on_everyone(request.kind))
     return notify(Refused{request.id, "this request falls on everyone, and takes no target"});
+  // These last no longer than their run, so a new run means them anew.
+  if (request.kind == RequestKind::kRecording || request.kind == RequestKind::kRaiseHand)
+    request.token = 0;
   peer_.submit(advance(now), request);
+}
+
+// Keyed, since a token stays in the log when its line of chat is deleted.
+RequestToken CallSession::token_for(std::string_view request, bool is_counted) const {
+  const std::optional<OpenRequests>& open = saver_.profile().requests;
+  if (!open) return 0;
+  const Secret hash =
+      real_suite().derive(open->key, fmt::format("{} {}", is_counted ? open->series : 0, request));
+  return Reader(hash).fixed<RequestToken>();
+}
+
+void CallSession::begin_series() {
+  StoredProfile profile = saver_.profile();
+  if (profile.requests) ++profile.requests->series;
+  saver_.set_profile(std::move(profile));
+}
+
+void CallSession::keep_applied_requests(Bytes requests) {
+  StoredProfile profile = saver_.profile();
+  if (profile.requests) profile.requests->applied = std::move(requests);
+  saver_.set_profile(std::move(profile));
 }
 
 bool CallSession::send_rtp(Time now, rtp::Input input, ByteView datagram, Time taken) {
@@ -307,6 +332,8 @@ void CallSession::announce(const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) announced_through_ = applied->index;
   if (const auto* mutes = std::get_if<UnsavedMutes>(&event); mutes && mutes->mutes_self)
     switched_on_since_foretold_ = false;
+  if (const auto* refused = std::get_if<Refused>(&event))
+    has_said_unknown_ |= refused->may_have_applied;
   if (const auto* advice = std::get_if<SendAdvice>(&event)) outgoing_.follow(*advice);
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
     const Invite shown = invite();
@@ -326,6 +353,8 @@ void CallSession::end(const Event& last) {
   profile.kicked = change != nullptr && change->state == PeerState::kKicked;
   const auto* refusal = std::get_if<JoinRefused>(&last);
   profile.forked = refusal != nullptr && refusal->why == kCallHasForked;
+  if (entered_ && refusal == nullptr && !listener_.has_lost_reader() && !has_said_unknown_)
+    profile.requests.reset();
   // Members who are away know only their own invites' servers, so one that answers is kept.
   const auto is_former = [this](const HostPort& server) {
     return std::ranges::count(given_rendezvous_, server) == 0 && platform_.is_gone(server);

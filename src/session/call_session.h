@@ -26,6 +26,8 @@ class CallSession final : private Driver {
     virtual void on_event(const Event& event) = 0;
     // As Driver::taken_through(), and called from inside the peer.
     virtual uint64_t taken_through() const = 0;
+    // Whoever reads the answers has gone, and may retry its requests with the next run.
+    virtual bool has_lost_reader() const { return false; }
     // Trouble that the user should hear of, though the call goes on.
     virtual void on_warning(const std::string& text) = 0;
     virtual void on_ready_to_sleep() {}
@@ -62,6 +64,9 @@ class CallSession final : private Driver {
 
   // From the user.
   void submit(Time now, Request request);
+  // For a request with this id and content. One whose id is a count matches only in its series.
+  RequestToken token_for(std::string_view request, bool is_counted) const;
+  void begin_series();
   // They act at once. The request is acknowledged once they are stored too.
   // What was taken in before `since` stays behind the switch, though it is read later.
   void set_devices(Time now, Devices devices, std::optional<RequestId> request = std::nullopt,
@@ -122,6 +127,7 @@ class CallSession final : private Driver {
   }
   void close_socket(uint16_t spare) override { platform_.close_socket(spare); }
   void keep_mappings(uint32_t count) override { platform_.keep_mappings(count); }
+  void keep_applied_requests(Bytes requests) override;
   void write(DiskWrite write) override { platform_.write(std::move(write)); }
   void read(const DiskRead& read) override { platform_.read(read); }
   void deliver(MemberId speaker, const MediaPacket& packet) override {
@@ -170,6 +176,7 @@ class CallSession final : private Driver {
 
   bool going_to_sleep_ = false;
   bool leaves_last_ = false;
+  bool has_said_unknown_ = false;  // of a request's fate, which the next run can find out
   bool ended_ = false;
   Time ending_ = kNever;  // when the listener is told
   Time ended_at_ = kLongAgo;

@@ -56,7 +56,10 @@ Result<Membership> membership_of(Applicant applicant) {
   if (has_forked) {
     applicant.stored = {};
     profile.switched_on_after = profile.microphone_muted_at = 0;  // as indexes are used again
+    if (profile.requests) profile.requests->applied.clear();
   }
+  const bool may_retry = profile.requests.has_value();
+  if (!may_retry) profile.requests = {.key = real_suite().derive(applicant.entropy, "requests")};
   const Invite invite = profile.brought_up_to_date(applicant.invite);
   if (!was_let_in) {
     profile.name = *name;
@@ -75,6 +78,8 @@ Result<Membership> membership_of(Applicant applicant) {
                     .name = *name,
                     .region = *region,
                     .wall_clock = applicant.wall_clock,
+                    .applied_requests = profile.requests->applied,
+                    .may_retry = may_retry,
                     .folders_code = profile.invite.code};
   return Membership{!returning || has_forked,
                     std::move(profile),

@@ -51,7 +51,8 @@ Invite StoredProfile::brought_up_to_date(Invite given) const {
 
 Bytes encode(const StoredProfile& profile) {
   const size_t secrets = profile.retired.size() + profile.retired_codes.size();
-  Bytes bytes(kMaxBytesWithoutSecrets + secrets * sizeof(Secret));
+  Bytes bytes(kMaxBytesWithoutSecrets + secrets * sizeof(Secret) +
+              (profile.requests ? profile.requests->applied.size() : 0));
   Writer writer(bytes);
   writer.text(profile.name);
   writer.fixed(profile.member);
@@ -62,7 +63,12 @@ Bytes encode(const StoredProfile& profile) {
   writer.flag(profile.switches.camera);
   write_secrets(writer, profile.retired_codes);
   writer.varint(profile.switched_on_after);
-  if (profile.microphone_muted_at != 0) writer.varint(profile.microphone_muted_at);
+  writer.varint(profile.microphone_muted_at);
+  if (const auto& requests = profile.requests) {
+    writer.fixed(requests->key);
+    writer.varint(requests->series);
+    writer.blob(requests->applied);
+  }
   bytes.resize(writer.size());
   return bytes;
 }
@@ -80,6 +86,11 @@ Result<StoredProfile> decode_profile(ByteView bytes) {
   if (reader.remaining() > 0) profile.retired_codes = read_secrets(reader);
   if (reader.remaining() > 0) profile.switched_on_after = reader.varint();
   if (reader.remaining() > 0) profile.microphone_muted_at = reader.varint();
+  if (reader.remaining() > 0) {
+    profile.requests = {.key = reader.fixed<Secret>(), .series = reader.varint()};
+    const ByteView applied = reader.blob();
+    profile.requests->applied.assign(applied.begin(), applied.end());
+  }
   const Result<Invite> read = read_invite(invite);
   if (!reader.ok()) return Failure{"the state folder is damaged: it names no call"};
   if (!read) return Failure{read.why()};

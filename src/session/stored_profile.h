@@ -12,6 +12,14 @@ struct Switches {
   friend bool operator==(const Switches&, const Switches&) = default;
 };
 
+// What a run that does not end in good order hands on, so that the next knows its retries.
+struct OpenRequests {
+  Secret key{};         // of their tokens
+  uint64_t series = 0;  // how often their caller has begun to count anew
+  Bytes applied;
+  friend bool operator==(const OpenRequests&, const OpenRequests&) = default;
+};
+
 // Whose a state folder is, and of which call. Once the folder holds a log, the name and the invite
 // are those that the call has confirmed, and not those that a user last typed.
 struct StoredProfile {
@@ -25,6 +33,7 @@ struct StoredProfile {
   uint64_t switched_on_after = 0;    // the last event known when a device was last switched on
   uint64_t microphone_muted_at = 0;  // the last event that switched the microphone off
   bool forked = false;  // its last run found that the call has gone on without events of its log
+  std::optional<OpenRequests> requests;
 
   // The call has this invite now, so the stored one is of the past.
   void confirm(const Invite& current);

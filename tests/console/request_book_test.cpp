@@ -7,7 +7,7 @@ namespace {
 
 TEST(RequestBook, RemembersAnOrderThatWasAnsweredBeforeEarlierChat) {
   RequestBook book;
-  std::vector<RequestId> chat(RequestBook::kAnswersKept);
+  std::vector<RequestId> chat(kRequestsRemembered);
   for (size_t at = 0; at < chat.size(); ++at) chat[at] = book.open(std::to_string(at), 0);
   const RequestId mute = book.open("mute", 0);
   book.close(mute, Acked{mute});

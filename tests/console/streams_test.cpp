@@ -132,7 +132,7 @@ TEST(Output, AMarkPassesOnlyOnceTheReaderHasTakenItsText) {
 TEST(RequestBook, ForgetsOnlyTheOldestAnswersAndNoOpenRequest) {
   RequestBook book;
   book.open("open", 0);
-  for (size_t count = 0; count <= RequestBook::kAnswersKept; ++count) {
+  for (size_t count = 0; count <= kRequestsRemembered; ++count) {
     const RequestId number = book.open(std::to_string(count), 0);
     EXPECT_EQ(book.close(number, Acked{number}), std::to_string(count));
   }

@@ -252,17 +252,3 @@ def test_a_burst_of_packets_beyond_the_mtu_arrives_whole(
     ada.resume()
     wait_until(lambda: sorted(bo.heard[Kind.VIDEO].unknown) == sorted(packets), "every packet")
     assert ada.stats()["packetsDiscardedOnSend"] == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="answers are kept only in memory")
-def test_a_retry_after_a_crash_takes_no_second_effect(call: Call) -> None:
-    ada, bot = call.gather(2)
-    vote = b'{"do":"post","request":"vote-17","body":"aye"}\n'
-    bot.write(vote)
-    ada.wait_for("applied", kind="post")
-    bot.kill()
-    call.restart(bot)
-    bot.write(vote)
-    ada.wait_for("applied", index=bot.chat().answer()["index"])
-
-    assert len(ada.events("applied", kind="post")) == 1

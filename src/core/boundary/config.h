@@ -46,6 +46,8 @@ struct PeerConfig {
   uint32_t max_children = 8;
   Duration wall_clock{};  // Unix time at the start. It only dates events and histories
   EarlierMappings earlier_mappings;
+  std::vector<uint8_t> applied_requests;
+  bool may_retry = false;  // an earlier run's requests, under their tokens
   // The code that the call had when this state folder was last in it. The invite's may be later.
   std::optional<Secret> folders_code;
 };

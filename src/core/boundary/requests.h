@@ -42,6 +42,9 @@ constexpr bool has_text(RequestKind kind) {
 }
 
 using RequestId = uint64_t;
+// Is the same for a request and its retry by a later run, and otherwise as good as random.
+using RequestToken = uint64_t;
+inline constexpr size_t kRequestsRemembered = 10'000;
 
 // Each request is answered by one Acked or one Refused that carries its id.
 struct Request {
@@ -50,6 +53,7 @@ struct Request {
   std::string target;  // a member's name
   std::string text;
   MemberId meant = kNobody;  // if given, an order is refused unless its name still leads there
+  RequestToken token = 0;    // 0 if it is never retried
 };
 
 }  // namespace lanternhall

@@ -117,7 +117,10 @@ void ControlLog::apply_committed() {
   }
   tell_of_blanks();
   guests_.publish(caught_up_);
-  replica_.snapshots.store_those_due(replica_.context.driver);
+  while (replica_.snapshots.one_is_due(replica_.context.driver)) {
+    replica_.context.driver.keep_applied_requests(requests_.applied().encode());
+    replica_.snapshots.store_next();
+  }
 }
 
 // An entry's effects beyond the ledger. A newcomer replays history, and must not act that out.

@@ -64,6 +64,8 @@ std::string_view explain(Verdict verdict) {
       return "the server's operator has removed this call, so start a new one";
     case Verdict::kMeetingOver:
       return "the meeting has ended";
+    case Verdict::kRepeated:
+      return "it has taken effect before";
     case Verdict::kCallFull:
       return "the call is full";
     case Verdict::kKicked:
@@ -185,6 +187,7 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (entry.kind == EntryKind::kJoin) return judge_join(entry);
   const Account* author = present(entry.author);
   if (!author) return Verdict::kOutOfTurn;
+  if (entry.token == Entry::kRetry) return Verdict::kRepeated;
   if (!in_session() && entry.kind != EntryKind::kLeave) return Verdict::kMeetingOver;
   if (entry.kind == EntryKind::kChat && !may_chat(author->member.id))
     return Verdict::kOnlyModeratorsChat;

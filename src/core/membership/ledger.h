@@ -48,6 +48,7 @@ enum class Verdict : uint8_t {
   kNeedsToken,
   kCallRemoved,
   kMeetingOver,
+  kRepeated,
 };
 
 std::string_view explain(Verdict verdict);

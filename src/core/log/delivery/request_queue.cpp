@@ -141,10 +141,14 @@ void RequestQueue::submit(const Request& request) {
   number_more();
 }
 
+bool RequestQueue::has_applied_own_join() const {
+  const Account* own = replica_.ledger().account(replica_.id());
+  return own && own->boot == replica_.seat().boot;
+}
+
 // Until then the ledger tells of people who may be long gone.
 bool RequestQueue::has_caught_up() const {
-  const Account* own = replica_.ledger().account(replica_.id());
-  return (own && own->boot == replica_.seat().boot) || replica_.attendance.is_vouched_for();
+  return has_applied_own_join() || replica_.attendance.is_vouched_for();
 }
 
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
@@ -192,7 +196,11 @@ void RequestQueue::number_more() {
 
 void RequestQueue::number(const Unnumbered& next) {
   const Request& request = next.request;
-  Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat)};
+  Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat), .token = request.token};
+  // Others count a run's lines of chat, and may have been shown this one.
+  if (const auto answer = earlier_answer(request.id, request.token);
+      answer && entry.kind != EntryKind::kChat)
+    return replica_.context.driver.notify(*answer);
   const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
   if (has_text(entry.kind)) {
     entry.text = request.text;
@@ -210,6 +218,31 @@ void RequestQueue::number(const Unnumbered& next) {
   }
   entry.binds = entry.kind == EntryKind::kMute;
   enqueue(request.id, entry, next.made_at);
+  void_if_retry(waiting_.back());
+}
+
+std::optional<Acked> RequestQueue::earlier_answer(RequestId id, RequestToken token) const {
+  const AppliedRequests::Effect* effect = applied_.find(token);
+  if (!effect) return std::nullopt;
+  return Acked{id, effect->index != 0 ? std::optional(effect->index) : std::nullopt};
+}
+
+void RequestQueue::void_if_retry(Waiting& request) const {
+  if (!request.id || request.answer) return;
+  Entry entry = decode_trusted(request.body);
+  request.answer = earlier_answer(*request.id, entry.token);
+  if (!request.answer) return;
+  entry.token = Entry::kRetry;
+  entry.targets = {};
+  entry.consent.reset();
+  request.body = encode(entry);
+}
+
+void RequestQueue::note_effect(const Entry& entry, const Outcome& outcome) {
+  const bool is_of_this_run = entry.author == replica_.seat();
+  applied_.note({entry.token, outcome.event ? outcome.event->index : 0, is_of_this_run});
+  if (is_of_this_run) return;
+  for (Waiting& request : waiting_) void_if_retry(request);
 }
 
 // False if the order is refused. An unknown or former name may be a newcomer's. A first entry
@@ -337,6 +370,7 @@ void RequestQueue::give_up_for_next_meeting(Time since, Rejoin& rejoin) {
       rejoin.lines += entry.kind == EntryKind::kChat;
     } else {
       enqueue(request.id, entry, request.made_at);
+      waiting_.back().answer = request.answer;
     }
   }
   for (const Unnumbered& order : std::exchange(orders_, {})) refuse(order.request.id, why);
@@ -364,6 +398,9 @@ Secret RequestQueue::fresh_secret() const {
 
 void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   log_moved_at_ = replica_.now();
+  if (entry.token != 0 && entry.author.member == replica_.id() &&
+      outcome.verdict == Verdict::kAccepted)
+    note_effect(entry, outcome);
   if (entry.kind == EntryKind::kCouncil || entry.kind == EntryKind::kSetCouncil)
     answer_changes_of_council();
   if (entry.kind == EntryKind::kJoin && entry.author == replica_.seat()) return number_more();
@@ -372,6 +409,7 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
     return;
   }
   const std::optional<RequestId> id = waiting_.front().id;
+  const std::optional<Acked> answer = waiting_.front().answer;
   const bool again = id && asks_again(*id, outcome.verdict);
   waiting_.pop_front();
   answered_at_ = unanswered_since_ = replica_.now();
@@ -381,6 +419,7 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
       entry.seating.policy == CouncilPolicy::kServers && !replica_.ledger().seating().is_kept();
   if (id && is_under_way) awaiting_keeper_.push_back(*id);
   number_more();
+  if (answer) return replica_.context.driver.notify(*answer);
   if (!id || again || is_under_way) return;
   if (outcome.verdict == Verdict::kNoSuchMember && replica_.ledger().lobby().expected(entry.name))
     return refuse(*id, "that visitor has not joined, and can only be admitted or turned away");
@@ -539,6 +578,11 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   if (waiting_.empty() || !replica_.attendance.has_joined()) return {};
   // The snapshot that an empty log starts from could cover a request, and hide its answer.
   if (replica_.store.last() == 0 && waiting_.front().id) return {};
+  // Up to that join, an earlier run's request may yet turn out to have taken effect.
+  const auto has_token = [](const Waiting& each) { return decode_trusted(each.body).token != 0; };
+  if (replica_.context.config.may_retry && !has_applied_own_join() &&
+      std::ranges::any_of(waiting_, has_token))
+    return {};
   if (replica_.leader.id() == kNobody && replica_.tree.parent() == kNobody) return {};
   const Time now = replica_.now();
   Writer out(buffer);

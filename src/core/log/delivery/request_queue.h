@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/log/delivery/applied_requests.h"
 #include "core/log/raft/replica.h"
 
 namespace lanternhall::control {
@@ -15,7 +16,8 @@ inline constexpr std::string_view kNoRoomForChat =
 // passes an order. Whatever needs no moderator, such as a post or a hand, waits with the chat.
 class RequestQueue {
  public:
-  explicit RequestQueue(Replica& replica) : replica_(replica) {}
+  explicit RequestQueue(Replica& replica)
+      : replica_(replica), applied_(replica.context.config.applied_requests) {}
 
   void submit(const Request& request);
   // Goes last, once every request has its answer.
@@ -46,6 +48,7 @@ class RequestQueue {
     return last_order() != 0 || (!waiting_.empty() && waiting_.back().leaves);
   }
   uint64_t last_number() const { return last_number_; }
+  const AppliedRequests& applied() const { return applied_; }
   // For each target, the last mute or unmute and the last kick or unban.
   std::vector<Unsaved::Order> waiting_orders() const;
   // Only those that have a number, by which their targets know them again in the log.
@@ -74,6 +77,7 @@ class RequestQueue {
     bool order = false;
     Time made_at;
     bool leaves = false;
+    std::optional<Acked> answer;  // of a retry
   };
 
   struct Unnumbered {
@@ -90,6 +94,7 @@ class RequestQueue {
   // Gives the number of the last that fitted.
   uint64_t pack(uint64_t after, Writer& out) const;
   void number_more();
+  bool has_applied_own_join() const;
   bool has_caught_up() const;
   bool has_room_for_window() const;
   bool may_number(const std::list<Unnumbered>& queue) const;
@@ -100,11 +105,15 @@ class RequestQueue {
   void give_up_enquiry(const Request& order);
   bool asks_again(RequestId id, Verdict verdict);
   void enqueue(std::optional<RequestId> id, Entry entry, Time made_at = {});
+  void note_effect(const Entry& entry, const Outcome& outcome);
+  std::optional<Acked> earlier_answer(RequestId id, RequestToken token) const;
+  void void_if_retry(Waiting& request) const;
   Secret fresh_secret() const;
   void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
   void answer_changes_of_council();
 
   Replica& replica_;
+  AppliedRequests applied_;
   std::list<Waiting> waiting_;  // numbered
   std::list<Unnumbered> orders_;
   std::list<Unnumbered> chats_;

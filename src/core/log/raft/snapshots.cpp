@@ -33,11 +33,10 @@ void Snapshots::on_meeting_began() {
       std::make_shared<StoredSnapshot>(ledger_.snapshot(store_.term_at(ledger_.applied())));
 }
 
-void Snapshots::store_those_due(const Driver& driver) {
-  for (; !due_.empty() && due_.front().after_index <= driver.taken_through(); due_.pop_front()) {
-    stored_ = due_.front().snapshot;
-    store_.compact(*stored_);
-  }
+void Snapshots::store_next() {
+  stored_ = due_.front().snapshot;
+  due_.pop_front();
+  store_.compact(*stored_);
 }
 
 void Snapshots::on_arrival(MemberId member, bool is_first) {

@@ -31,7 +31,10 @@ class Snapshots {
   // Earlier entries go only to members who ask for them.
   Position meeting_began() const { return start_of_meeting_ ? start_of_meeting_->covers : 0; }
   // The next run starts from the stored snapshot, so that trails what the application has taken.
-  void store_those_due(const Driver& driver);
+  bool one_is_due(const Driver& driver) const {
+    return !due_.empty() && due_.front().after_index <= driver.taken_through();
+  }
+  void store_next();
   // The member has entered the roster. With no folder, it is owed every event since the time
   // before, in however many runs and however far the log moves on before it asks.
   void on_arrival(MemberId member, bool is_first);

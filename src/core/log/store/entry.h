@@ -162,6 +162,7 @@ struct Entry {
   Rules rules = Rules::kFirst;  // in a council entry: those that hold from here on
   uint8_t setting = 0;
   uint64_t time_ms = 0;  // Unix time at the host that took it in. No signature covers it
+  uint64_t token = 0;    // its request's, or kRetry
 
   // What follows was added later. It comes last, after a byte of flags, and only if there is any.
   // So older entries stay as they are, and their verdicts stand.
@@ -184,17 +185,24 @@ struct Entry {
   std::optional<Consent> consent;
   std::optional<Rejoin> rejoin;
 
-  static constexpr uint8_t kTimeFollows = 128;  // in the byte of the kind
+  // Its author had numbered it before it saw that an earlier run's took effect.
+  static constexpr uint64_t kRetry = 1;
+  // In the byte of the kind.
+  static constexpr uint8_t kTimeFollows = 128;
+  static constexpr uint8_t kTokenFollows = 64;
 
   static void head(const Entry& self, Encoder& out) {
-    out(static_cast<uint8_t>(static_cast<uint8_t>(self.kind) | (self.time_ms ? kTimeFollows : 0)));
+    out(static_cast<uint8_t>(static_cast<uint8_t>(self.kind) | (self.time_ms ? kTimeFollows : 0) |
+                             (self.token ? kTokenFollows : 0)));
     if (self.time_ms != 0) out(self.time_ms);
+    if (self.token != 0) out.fixed(self.token);
   }
   static void head(Entry& self, Decoder& in) {
     uint8_t first = 0;
     in(first);
-    self.kind = static_cast<EntryKind>(first & ~kTimeFollows);
+    self.kind = static_cast<EntryKind>(first & ~(kTimeFollows | kTokenFollows));
     if ((first & kTimeFollows) != 0) in(self.time_ms);
+    if ((first & kTokenFollows) != 0) in.fixed(self.token);
   }
   static void fields(auto& self, auto& codec) {
     head(self, codec);

@@ -1,0 +1,103 @@
+"""A request that a program sends again, under its id, to the next run of its peer."""
+
+import json
+
+import pytest
+
+from harness import Call, Event, Peer, now
+from harness.clock import PATIENCE_S
+
+VOTE = {"do": "post", "request": "vote-17", "body": "aye"}
+
+
+def send(peer: Peer, line: dict) -> float:
+    since = now()
+    peer.write(json.dumps(line).encode() + b"\n")
+    return since
+
+
+def acked(peer: Peer, line: dict) -> Event:
+    return peer.wait_for("acked", send(peer, line), request=line["request"])
+
+
+def crash(call: Call, peer: Peer) -> None:
+    peer.kill()
+    call.restart(peer)
+
+
+def indexes(reader: Peer, author: Peer, **fields: object) -> list[int]:
+    reader.wait_for("applied", index=author.chat().acked()["index"])
+    return [event["index"] for event in reader.events("applied", **fields)]
+
+
+@pytest.mark.parametrize("line", [VOTE, {"do": "chat", "request": 17, "text": "aye"}])
+def test_a_retry_after_a_crash_gets_the_first_answer(call: Call, line: dict) -> None:
+    ada, bot = call.gather(2)
+    index = acked(bot, line)["index"]
+    for _ in range(2):
+        crash(call, bot)
+        assert acked(bot, line)["index"] == index
+    content = {key: line[key] for key in ("body", "text") if key in line}
+    assert indexes(ada, bot, **content) == [index]
+
+
+def test_a_retried_order_does_not_undo_what_came_after_it(call: Call) -> None:
+    chair, bo = call.gather(2)
+    mute = {"do": "mute", "request": "m", "target": "bo"}
+    index = acked(chair, mute)["index"]
+    chair.request("unmute", target="bo").acked()
+    crash(call, chair)
+    assert acked(chair, mute)["index"] == index
+    assert indexes(bo, chair, kind="mute") == [index]
+
+
+def test_a_retry_is_known_though_the_next_run_starts_after_its_event(call: Call) -> None:
+    ada, bot = call.gather(2, uplink_kbps=100_000)
+    index = acked(bot, VOTE)["index"]
+    [ada.request("chat", text="x" * 900) for _ in range(450)][-1].acked(60)
+    bot.chat().acked()
+    since = now()
+    crash(call, bot)
+    assert acked(bot, VOTE)["index"] == index
+    assert indexes(ada, bot, kind="post") == [index]
+    assert not bot.events("applied", since, index=index)
+
+
+def test_a_request_that_the_crash_cut_off_takes_effect_at_its_retry(call: Call) -> None:
+    ada, bot = call.gather(2)
+    ada.kill()  # the host
+    send(bot, VOTE)
+    bot.stats()
+    crash(call, bot)
+    call.restart(ada)
+    assert [acked(bot, VOTE)["index"]] == indexes(ada, bot, kind="post")
+
+
+def test_a_retry_is_known_after_only_the_reader_crashed(call: Call) -> None:
+    (ada,) = call.gather(1)
+    bot = call.add("bot", read_output=False)
+    send(bot, VOTE)
+    index = ada.wait_for("applied", kind="post")["index"]
+    assert bot.run.process.stdout
+    bot.run.process.stdout.close()
+    ada.chat()
+    bot.run.process.wait(PATIENCE_S)
+    call.restart(bot)
+    assert acked(bot, VOTE)["index"] == index
+
+
+def test_a_program_that_counts_from_one_again_is_not_retrying(call: Call) -> None:
+    _, bot = call.gather(2)
+    lines = [VOTE | {"request": 1}, VOTE | {"request": 2}, VOTE]
+    before = [acked(bot, line)["index"] for line in lines]
+    crash(call, bot)
+    after = [acked(bot, line)["index"] for line in lines]
+    assert before[2] == after[2] < after[0] < after[1]
+
+
+def test_ids_are_free_again_after_a_run_that_left_in_good_order(call: Call) -> None:
+    _, bot = call.gather(2)
+    index = acked(bot, VOTE)["index"]
+    bot.stop()
+    call.restart(bot)
+    assert acked(bot, VOTE)["index"] > index
