@@ -189,7 +189,7 @@ void JsonView::on_line(std::string_view text) {
   }
   // Many programs count their requests from the start in each run, and those are no retries.
   if (id && line["request"].is_number() && !std::exchange(has_counted_, true) &&
-      (line["request"] == 0 || line["request"] == 1))
+      (id == "0" || id == "1"))
     session_.begin_series();
   if (!fault.empty()) {
     const std::string why(fault);

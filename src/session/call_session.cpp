@@ -161,9 +161,9 @@ void CallSession::begin_series() {
   saver_.set_profile(std::move(profile));
 }
 
-void CallSession::keep_applied_requests(Bytes requests) {
+void CallSession::keep_applied_requests(const Bytes& requests) {
   StoredProfile profile = saver_.profile();
-  if (profile.requests) profile.requests->applied = std::move(requests);
+  if (profile.requests) profile.requests->applied = requests;
   saver_.set_profile(std::move(profile));
 }
 

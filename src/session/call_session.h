@@ -127,7 +127,7 @@ class CallSession final : private Driver {
   }
   void close_socket(uint16_t spare) override { platform_.close_socket(spare); }
   void keep_mappings(uint32_t count) override { platform_.keep_mappings(count); }
-  void keep_applied_requests(Bytes requests) override;
+  void keep_applied_requests(const Bytes& requests) override;
   void write(DiskWrite write) override { platform_.write(std::move(write)); }
   void read(const DiskRead& read) override { platform_.read(read); }
   void deliver(MemberId speaker, const MediaPacket& packet) override {

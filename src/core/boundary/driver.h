@@ -29,7 +29,7 @@ class Driver {
   // So many mappings of port hunts may stand. The next run needs that, in its PeerConfig.
   virtual void keep_mappings(uint32_t /*count*/) {}
   // Likewise, and stored before any later write.
-  virtual void keep_applied_requests(Bytes /*requests*/) {}
+  virtual void keep_applied_requests(const Bytes& /*requests*/) {}
   // Answered later by Peer::handle_write_done.
   virtual void write(DiskWrite write) = 0;
   // Answered later by Peer::handle_read_done, in order, with as much as could be read.
