@@ -1,12 +1,15 @@
-# A server that has missed a deletion hands out the chat (open)
+# A server that had missed a deletion handed out the chat
 
 **Found by** a test from outside, of three servers.
 
-**How it shows.** A guest wakes, reaches a server that is cut off from the others, and is shown five lines that were deleted.
+**How it showed.** A guest woke, reached a server that was cut off from the others, and was shown five lines that had been deleted.
 
-**Cause.** A reader takes text from any one server.
+**Cause.** A reader took text from any one server.
 
-**Tried.** The reader held an answer with text until a second server, asked since the read began, had shown no newer log. That ended the case. It also silenced a member who restarts while only one server is up,
-so re-entry needs a read without text. With that, the keeper's tests and the stories passed. The change touches every election at three servers, and has yet to be run through the scenarios and the search.
+**Fix.** It holds an answer with text until a second server, asked since the read began, has shown no newer log. Otherwise it drops the answer and asks that one. Of any two servers, one has every committed deletion.
 
-**Test.** `WithholdingAtThree.KnownIssueAServerThatMissedADeletionIsNotBelieved`.
+**What is left.** The lagging server still sends the sealed text, since it cannot know better, so an altered program could show it.
+
+**Tests.** `WithholdingAtThree.AServerThatMissedADeletionIsNotBelieved`.
+
+**Cost.** A read of chat waits for the second nearest server, and gives no chat while only one of three answers.

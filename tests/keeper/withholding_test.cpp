@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -215,18 +214,23 @@ TEST_P(WithholdingAtThree, ADeletionThatWasNeverCommittedErasesNothing) {
   EXPECT_EQ(bed.texts_on_disks(), 3);
 }
 
-// An open bug. The test fails once it is mended.
-TEST_P(WithholdingAtThree, KnownIssueAServerThatMissedADeletionIsNotBelieved) {
+TEST_P(WithholdingAtThree, AServerThatMissedADeletionIsNotBelieved) {
   Member& bo = bed.add(2);
   ASSERT_TRUE(ada.say("join", {Change::admit(bo.id())}));
+  ASSERT_TRUE(bo.look());
+  bo.is_up = false;
   chat(ada, "secret");
   bed.run_for(1s);
   for (const Address& other : {ada.address, Bed::address_of(1), Bed::address_of(2)})
     bed.set_cut(Bed::address_of(0), other);
   ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
-  for (const size_t sound : {1, 2}) bed.set_cut(bo.address, Bed::address_of(sound));
-  bo.read();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(bo.texts(), ">secret"), 0), "secret");
+  bo.is_up = true;
+  bo.client.read(0);
+  for (const bool is_cut : {true, false}) {
+    for (const size_t sound : {1, 2}) bed.set_cut(bo.address, Bed::address_of(sound), is_cut);
+    EXPECT_FALSE(bed.run_until([&] { return std::ranges::count(bo.texts(), ">secret") > 0; }));
+  }
+  EXPECT_THAT(bo.texts(), ElementsAre("first", "join", ">", "signed"));
 }
 
 TEST_P(WithholdingAtThree, AServerThatWasAwayErasesThoughAnElectionCameToNothing) {

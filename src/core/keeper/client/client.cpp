@@ -346,6 +346,11 @@ void Client::read(Position after) {
   if (const auto& certificate = parts_->certificate) reader.aim_at(certificate->base().link);
 }
 
+void Client::read_without_text(Position after) {
+  read(after);
+  if (!parts_->is_candidate() && parts_->reader) parts_->reader->leave_out_text();
+}
+
 void Client::read_whole_log() { parts_->context.config.reads_whole_log = true; }
 
 bool Client::is_reading() const { return parts_->reader.has_value(); }

@@ -151,6 +151,8 @@ class Client {
 
   // Reads as far as view().end, or for a host exactly to base(). Standing ends a read.
   void read(Position after);
+  // Unlike that, it needs no quorum.
+  void read_without_text(Position after);
   bool is_reading() const;
   void read_whole_log();  // from now on: see ClientConfig
 

@@ -147,6 +147,7 @@ void Connection::on_report(const Report& report) {
   unanswered_since_ = kNever;
   ping = {};
   const Time sent = sent_at(report.serial);
+  reported_at_ = std::max({reported_at_, began_, sent});
   if (sent == kLongAgo) return;
   if (report.serial > answered_ + 1) lossy_until_ = context_.now + kLossyFor;
   answered_ = std::max(answered_, report.serial);

@@ -37,6 +37,8 @@ class Connection {
   bool can_send() const { return session_.has_value(); }
   // Since the handshake.
   const std::optional<Report>& report() const { return report_; }
+  // The server wrote that report no earlier. It may have lain long in a sleeper's socket since.
+  Time reported_at() const { return reported_at_; }
   // The key of the log that the report tells of.
   std::optional<Secret> log_key() const;
   // It showed the invite that the client has now.
@@ -94,6 +96,7 @@ class Connection {
   std::optional<Report> report_;
   Retry handshake_;
   Time began_;
+  Time reported_at_ = kLongAgo;
   Time last_sent_ = kLongAgo;
   Time unanswered_since_ = kNever;
   Time lossy_until_ = kLongAgo;

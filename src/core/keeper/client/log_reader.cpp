@@ -17,6 +17,7 @@ constexpr Duration kLongestBurst = 50ms;
 void LogReader::start_again() {
   cursor_.reset();
   reached_ = after_;
+  doubted_.reset();
   early_.clear();
   waiting_.clear();
   snapshot_at_ = 0;
@@ -59,7 +60,45 @@ void LogReader::fit_pages_to_downlink() {
   pages_ = static_cast<uint8_t>(std::clamp<int64_t>(std::min(in_time, whole), 2, Read::kMostPages));
 }
 
+void LogReader::note_reports() {
+  for (const Connection* member : quorum_.members()) {
+    const std::optional<Report>& report = member->report();
+    if (!report || member->reported_at() < began_ || first_tips_[report->runs.server]) continue;
+    if (report->standing >= Standing::kForgotten || report->standing == Standing::kNoRecord)
+      first_tips_[report->runs.server] = report->tip;
+  }
+}
+
+std::optional<bool> LogReader::is_current(const Report& report) const {
+  if (quorum_.needed() == 1) return true;
+  std::optional<bool> verdict;
+  for (size_t server = 0; server < kMaxServers; ++server) {
+    if (server != report.runs.server && first_tips_[server] && verdict != true)
+      verdict = first_tips_[server] <= report.tip;
+  }
+  return verdict;
+}
+
+void LogReader::judge_doubted() {
+  note_reports();
+  if (!doubted_) return;
+  const std::optional<bool> verdict = is_current(doubted_->report);
+  const auto* end = std::get_if<ReadEnd>(&doubted_->report.answer);
+  const bool is_whole = end && end->attempt == attempt_;
+  if (!verdict || !(*verdict || is_whole)) return;
+  Doubted answer = std::move(*doubted_);
+  doubted_.reset();
+  if (!*verdict) {
+    failures_ = 0;
+    retry_ = {};
+    return;
+  }
+  for (Page& page : answer.pages) take_page(answer.key, std::move(page), quorum_.round_trip());
+  if (is_whole) on_end(answer.report, std::get<ReadEnd>(answer.report.answer));
+}
+
 void LogReader::poll(Alarm& alarm) {
+  judge_doubted();
   if (done_) return;
   if (retry_.due <= context_.now) {
     if (awaits_answer_ && retry_.tries > 1) ++failures_;
@@ -69,6 +108,11 @@ void LogReader::poll(Alarm& alarm) {
     source->send(
         Read{++attempt_, after_, cursor_, target_, context_.config.reads_whole_log, pages_});
     awaits_answer_ = true;
+    doubted_.reset();
+    for (Connection* other : quorum_.members()) {
+      if (other->report() && !first_tips_[other->report()->runs.server] && !other->awaits_answer())
+        other->ping = {kLongAgo, 1};
+    }
     // A repeat may bring many pages again, so none is sent early.
     retry_.tries = std::max(retry_.tries, 1);
     source->back_off(retry_, false);
@@ -81,6 +125,21 @@ void LogReader::on_page(const Connection& from, Page page) {
   const std::optional<Secret> key = from.log_key();
   if (done_ || !key || page.attempt < first_attempt_ || page.attempt > attempt_) return;
   burst_ = {burst_.pages + 1, std::min(burst_.first, context_.now), context_.now};
+  for (Stamped& item : page.items) {
+    if (!takes_text_) item.text.clear();
+  }
+  note_reports();
+  const std::optional<Report>& report = from.report();
+  const auto has_text = [](const Stamped& item) { return !item.text.empty(); };
+  if (!report || is_current(*report) == true || std::ranges::none_of(page.items, has_text))
+    return take_page(*key, std::move(page), from.round_trip());
+  if (page.attempt != attempt_) return;
+  if (!doubted_) doubted_ = {*key, *report};
+  if (doubted_->pages.size() < Read::kMostPages) doubted_->pages.push_back(std::move(page));
+}
+
+void LogReader::take_page(const Secret& key, Page page, Duration round_trip) {
+  if (done_ || page.attempt < first_attempt_) return;
   if (!cursor_) {
     cursor_ = page.start;
     snapshot_at_ = page.snapshot_at;
@@ -94,10 +153,10 @@ void LogReader::on_page(const Connection& from, Page page) {
     const std::vector<Stamped> items = std::move(next->second);
     early_.erase(next);
     for (const Stamped& stamped : items) {
-      if (cursor_ != target_) take(*key, stamped);
+      if (cursor_ != target_) take(key, stamped);
       if (!cursor_) return;
     }
-    retry_ = {context_.now + 2 * from.round_trip() + 15ms};
+    retry_ = {context_.now + 2 * round_trip + 15ms};
   }
   if (!awaits_answer_) retry_ = {burst_.pages >= pages_ ? kLongAgo : context_.now + kReordering};
   std::erase_if(early_, [this](const auto& early) { return early.first.index < cursor_->index; });
@@ -151,6 +210,10 @@ void LogReader::take_part(const Item& item, const Bytes& text) {
 
 void LogReader::on_end(const Report& report, const ReadEnd& end) {
   if (done_ || end.attempt != attempt_) return;
+  if (doubted_) {
+    doubted_->report = report;
+    return judge_doubted();
+  }
   awaits_answer_ = false;
   if (end.lacks_it) {
     ++failures_;

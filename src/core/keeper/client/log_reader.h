@@ -15,6 +15,7 @@ class LogReader {
 
   // From now on the read is of the chain that ends there.
   void aim_at(const Link& target);
+  void leave_out_text() { takes_text_ = false; }
   bool is_done() const { return done_; }
   // The listener has, or had, every entry so far.
   Position reached() const { return reached_; }
@@ -31,6 +32,18 @@ class LogReader {
     Bytes body;
   };
 
+  // An answer with text, from a server that may have missed the deletion of that.
+  struct Doubted {
+    Secret key;
+    Report report;
+    std::vector<Page> pages;
+  };
+
+  void note_reports();
+  // A second server, asked since this read began, had no newer log. Nothing if none has answered.
+  std::optional<bool> is_current(const Report& report) const;
+  void judge_doubted();
+  void take_page(const Secret& key, Page page, Duration round_trip);
   void start_again();
   void fit_pages_to_downlink();
   Connection* choose_source() const;
@@ -45,6 +58,7 @@ class LogReader {
   std::optional<Link> target_;
   bool is_past_gap_ = false;
   bool done_ = false;
+  bool takes_text_ = true;
 
   uint32_t attempt_ = static_cast<uint32_t>(context_.random.below(1 << 20));
   uint32_t first_attempt_ = attempt_ + 1;  // of those whose pages are still of use
@@ -59,6 +73,10 @@ class LogReader {
   Burst burst_;  // since the last request
   Retry retry_;
   bool awaits_answer_ = false;
+
+  Time began_ = context_.now;
+  std::array<std::optional<Tip>, kMaxServers> first_tips_;  // since then
+  std::optional<Doubted> doubted_;
 
   std::optional<Link> cursor_;
   std::map<Link, std::vector<Stamped>> early_;  // by what they follow

@@ -60,7 +60,7 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
   const Ledger& applied = replica_.ledger();
   if (keeper_has_more && (reading.after > applied.applied() ||
                           reading.after + reading.entries.size() < end.position)) {
-    if (!client.is_reading()) client.read(applied.applied());
+    if (!client.is_reading()) client.read_without_text(applied.applied());
     return std::nullopt;
   }
   const MemberId self = replica_.id();
