@@ -18,15 +18,37 @@ Only the last was built. It needed no change to clients. Two answers already cou
 
 `models/keeper_pledges.pml` has 2.7 million states, and fails with 0.5.0's rule. The first design was safe for one old disk, but not for a second after the first had caught up. An old disk can bring back a pledge that was released long ago. So a server drops its stored pledges as it begins to answer, and until then vouches only for a partner that holds its own. A first repair, in which two holders cancelled each other, still failed.
 
-## What waits now
+## A crash needs no pledge
 
-Both waits end when the missing server returns, or when an empty one replaces it. Neither needs a reopening.
+With pledges alone, given after 2 s, random faults from outside met a wait in one round of six, and the search in one call of 700. So we looked for other proof that a disk is not old.
 
-**Two servers fail within about 3 s, and only one returns.** A pledge takes 2 s and three round trips. This includes a power cut of all three from which two return. No rule can avoid it. In one story A and B crash together and B returns. In the other, C loses its network for a moment, A and B confirm a write, and then A dies and B is rolled back. B and C see the same in both. A server that is stopped in good order pledges first, so this takes a crash.
+| evidence | result |
+| --- | --- |
+| Members' receipts | They can show that a disk is old, but never that it is not. The member with the newest one may be away. |
+| What the partner last saw | The other two confirm a write before it hears of it. |
+| A pledge before the first write that the third misses | Every restart would be safe. But any slow server would then be shut out, and each such write would cost two more round trips. |
+| A dead holder's ICMP errors, to release a pledge | A firewall sends the same. |
+| A note of each commit in the machine's memory | Chosen. Unlike a boot id, it shows a file system that was rolled back in place. |
 
-**One server is away for over 2 s, a second fails, and only the first returns.** This is the price of restarting beside a dead server. Say that C was away and A has fallen silent. If B and C went on, C could then die and B be rolled back. A, which was only cut off, would see nothing but B's restart beside the dead C, and would vouch.
+If the note names the store's last commit, the new run has all that the last one confirmed, and its crash was as harmless as a pause. It keeps that run's pledges, and answers beside either partner. A snapshot that brings back a machine's memory with its disk defeats this, as it defeats a running process. A partner that saw more still exposes it.
 
-The random search meets these waits when outages overlap, and reported one in 700 calls (`search --council servers --seed 9101`). A test from outside that restarts or swaps a server within 3 s of another's fault meets them in about one round of six.
+The model found one more story. A server is moved to another machine, and later goes back to the folder that it left, whose note is still there. So partners store which machine they last met, and a run resumes only beside one that has met no other. The first rule for that still failed, since the third may have vouched for the move and released its pledge since. The pledges that count are those stored with the run.
+
+## What must wait
+
+Take a moment when C has been away, A and B have gone on, and one of two things happens.
+
+1. B loses power and boots again. We want A and B to go on.
+2. A falls silent and C returns. We want B and C to go on.
+
+No rule allows both. Suppose that A was only cut off in the second story. B and C confirm a write, C dies, and B boots from a snapshot that was taken as A fell silent. A and B now see exactly the first story, and would lose that write.
+
+A pledge allows the first story, and without one the second is allowed. So the only choice is when to change over. A server that has just gone is usually restarting or briefly cut off, and one that has been gone for a minute may stay away for days. The change therefore comes after a minute, and two cases wait:
+
+- A machine loses power while all three are up, or within a minute of another's failure, and only two come back.
+- A server is away for over a minute, a second fails, and only the first returns.
+
+A server that is stopped in good order pledges at once, since it may be about to reboot. It then waits if that very partner dies before its return. Every such wait ends when the missing server returns, or when an empty one replaces it. None needs a reopening.
 
 One bad link gives no pledge, since the server in the middle would become a single point of failure. That server passes on what the far one has instead.
 

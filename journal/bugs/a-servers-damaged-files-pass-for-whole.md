@@ -8,7 +8,7 @@
 
 **Fix.** A start checks the journal as members do, and the index against its table. A shard that finds a row beyond its last, as when its summary is lost, is damaged too. `--restore` takes what is whole.
 
-**What is left.** Damage in the very last commit, or a zeroed block that hides where that began, looks like a power cut. A bit of the index that goes bad during a run is noticed at the next start.
+**What is left.** Damage that looks like a power cut needed [a mark](a-journal-that-is-cut-short-passes.md). A bit of the index that goes bad during a run is noticed at the next start.
 
 **Tests.** The two `test_a_bad_bit_*` of `test_keepers_disk.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The two vouched for each other, and nothing told them of the restore.
 
-**Fix.** Two that crashed together now hold no [pledge](../pledges.md), and wait. For two that only lost their network, the lone server answers their next datagram with a dismissal, which they store before they exit. It does so only once a call has had a host there. A review showed that a needless restore would otherwise stop two servers that alone had the latest events.
+**Fix.** Two that lost power together now hold no [pledge](../pledges.md), and wait. For any other two, the lone server answers their next datagram with a dismissal, which they store before they exit. It does so only once a call has had a host there. A review showed that a needless restore would otherwise stop two servers that alone had the latest events.
 
 **Test.** `Vouching.TwoThatReturnStopForOneThatWentOnAlone`.
 

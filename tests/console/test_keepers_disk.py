@@ -8,6 +8,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
@@ -81,8 +82,8 @@ def test_a_copy_waits_for_the_operators_word(call: Call, word: str) -> None:
         assert hosts.lost() == 0
 
 
-def test_a_bad_bit_before_synced_commits_stops_the_server(call: Call) -> None:
-    server = Server(call)
+def kill_after_commits(call: Call, server: Server) -> tuple[bytearray, list[int]]:
+    """Gives SQLite's journal, and where the frames that end its commits begin."""
     server.start()
     hosts = Hosts(call, server)
     journal = server.folder / "keeper.db-wal"
@@ -92,13 +93,40 @@ def test_a_bad_bit_before_synced_commits_stops_the_server(call: Call) -> None:
         content = bytearray(journal.read_bytes())
         frames = [at for at in range(32, len(content), 4120)
                   if content[at + 8:at + 16] == content[16:24]]
-        if sum(any(content[at + 4:at + 8]) for at in frames) > 3:
-            break
+        commits = [at for at in frames if any(content[at + 4:at + 8])]
+        if len(commits) > 3:
+            return content, commits
         server.start()
+
+
+def test_a_bad_bit_before_synced_commits_stops_the_server(call: Call) -> None:
+    server = Server(call)
+    content, _ = kill_after_commits(call, server)
     content[2000] ^= 1
-    journal.write_bytes(content)
+    (server.folder / "keeper.db-wal").write_bytes(content)
     code, words = server.run()
     assert (code, "keeper.db-wal fails its checksums" in words) == (1, True), words
+    assert server.run("--restore")[0] == 0
+    server.start()
+
+
+DAMAGES: dict[str, Callable[[bytearray, list[int]], bytes]] = {
+    "emptied": lambda wal, commits: b"",
+    "cut at a commit": lambda wal, commits: wal[:commits[-3] + 4120],
+    "zeroed to its end": lambda wal, commits: wal[:commits[-2]].ljust(len(wal), b"\0"),
+    "zeroed before the last commit":
+        lambda wal, commits: wal[:commits[-2]] + bytes(4096) + wal[commits[-2] + 4096:],
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_a_journal_that_looks_like_a_power_cut_stops_the_server(call: Call, damage: str) -> None:
+    server = Server(call)
+    content, commits = kill_after_commits(call, server)
+    (server.folder / "keeper.db-wal").write_bytes(DAMAGES[damage](content, commits))
+    for _ in range(2):
+        code, words = server.run()
+        assert (code, "it is damaged" in words) == (1, True), words
     assert server.run("--restore")[0] == 0
     server.start()
 

@@ -89,6 +89,30 @@ def test_after_a_power_cut_an_empty_server_makes_up_for_one_that_is_lost(three: 
     three.await_words("has caught up", *PORTS)
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_crashed_server_goes_on_beside_a_dead_one_unless_its_disk_is_old(
+        three: Three, is_old: bool) -> None:
+    three.internet.name("c.test", HERE)
+    a, b, c = map(three.start, PORTS)
+    three.await_words("has caught up", *PORTS)
+    for server in c, a, b:
+        server.kill()
+        server.wait()
+    if is_old:
+        copy = {file: file.read_bytes() for file in three.folder.glob("b.test/keeper.db*")}
+        b = three.start("b.test")
+        three.await_words("waiting to catch up", "b.test")
+        b.kill()
+        b.wait()
+        for file, content in copy.items():
+            file.write_bytes(content)
+    three.start("a.test")
+    three.start("b.test")
+    three.await_words("has caught up", "a.test")
+    three.await_words("waiting to catch up" if is_old else "has caught up", "b.test")
+    assert ("has caught up" in three.words("b.test")) != is_old
+
+
 def test_a_partner_of_another_release_is_named(three: Three) -> None:
     partner = three.internet.open_socket()
     partner.settimeout(30)

@@ -17,6 +17,16 @@ class Trial {
   Trial(size_t servers, uint64_t seed, bool mends_at_once = true)
       : servers_(servers), mends_at_once_(mends_at_once), bed_(servers, seed) {}
 
+  // Servers also lose power and are stopped in good order, and pledge as soon as they miss one.
+  Trial& with_pledges() {
+    has_pledges_ = true;
+    for (size_t server = 0; server < servers_; ++server) {
+      bed_.server(server).config().pledge_after = {};
+      bed_.restart(server);
+    }
+    return *this;
+  }
+
   void play() {
     Member& creator = bed_.add(1);
     ASSERT_TRUE(creator.create());
@@ -45,7 +55,14 @@ class Trial {
     const size_t who = random_.below(kMembers);
     Member& member = *members_[who];
     const size_t server = random_.below(servers_);
-    switch (random_.below(16)) {
+    switch (random_.below(has_pledges_ ? 18 : 16)) {
+      case 16:
+        bed_.server(server).lose_power();
+        return bed_.restart(server);
+      case 17:
+        if (Server* one = bed_.server(server).server()) one->retire(bed_.now);
+        bed_.run_until([this] { return attend(), false; }, random_.between({}, 1s));
+        return bed_.restart(server);
       case 0:
         member.is_up = false;
         members_[who] = &bed_.add(who + 1);
@@ -168,6 +185,7 @@ class Trial {
 
   size_t servers_;
   bool mends_at_once_;  // after a disk is put back by a few seconds or less
+  bool has_pledges_ = false;
   Bed bed_;
   Random& random_ = bed_.random;
   std::vector<Member*> members_;
@@ -189,6 +207,10 @@ TEST(RandomKeeper, ThreeServersLoseNothingWithOneBadDiskAtATime) {
 
 TEST(RandomKeeper, ThreeServersLoseNothingToAShortRollbackDuringOutages) {
   for_each_seed(100, [](uint64_t seed) { Trial(3, seed, false).play(); });
+}
+
+TEST(RandomKeeper, ThreeServersLoseNothingAsTheyPledgeAndLosePower) {
+  for_each_seed(100, [](uint64_t seed) { Trial(3, seed, false).with_pledges().play(); });
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace {
 enum class Ailment : uint8_t {
   kDead,
   kFailingDisk,
+  kHungDisk,
   kShortOfRoom,
   kCutFromPartners,
   kCutFromNext,
@@ -29,6 +30,7 @@ class SickServer : public ThreeServers,
     ASSERT_TRUE(ada.say("large"));
     if (ailment == Ailment::kDead) bed.server(sick).stop();
     if (ailment == Ailment::kFailingDisk) bed.server(sick).set_disk_failing(true);
+    if (ailment == Ailment::kHungDisk) bed.server(sick).set_disk_hung(true);
     if (ailment == Ailment::kShortOfRoom) bed.server(sick).server()->set_short_of_room(true);
     bed.tap = [this](const Address& from, const Address& to, Bytes& /*datagram*/) {
       if (to == Bed::address_of(sick)) return ailment != Ailment::kDeaf && reaches(from);
@@ -74,13 +76,27 @@ TEST_P(SickServer, LetsAnotherRestart) {
 
 TEST_P(SickServer, LetsAnotherReboot) {
   for (const bool is_orderly : {true, false}) {
-    is_orderly ? stop_in_good_order(next) : bed.server(next).stop();
+    if (!is_orderly) await_pledges();
+    is_orderly ? stop_in_good_order(next) : bed.server(next).lose_power();
     bed.run_for(10s);
     bed.restart(next);
     EXPECT_TRUE(comes_to_serve(next, 3s));
     ASSERT_TRUE(ada.say("two"));
     bed.run_for(3s);
   }
+}
+
+TEST_P(SickServer, RecoversAsAnotherDies) {
+  bed.server(next).lose_power();
+  bed.tap = nullptr;
+  ModelServer& server = bed.server(sick);
+  if (!server.is_up()) bed.restart(sick);
+  server.set_disk_failing(false);
+  server.set_disk_hung(false);
+  server.server()->set_short_of_room(false);
+  const Time began = bed.now;
+  EXPECT_TRUE(ada.say("two"));
+  EXPECT_LE(bed.now - began, 3500ms);
 }
 
 // It alone has the host's last line, and its vote is among the first two.

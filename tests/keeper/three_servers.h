@@ -29,8 +29,13 @@ class ThreeServers : public ::testing::Test {
     server.retire(bed.now);
     server.poll(bed.now);
     EXPECT_TRUE(bed.run_until([&] { return server.has_retired(); }, 1s));
-    bed.server(index).stop();
+    bed.server(index).lose_power();
   }
+  void reboot(size_t index) {
+    bed.server(index).lose_power();
+    bed.restart(index);
+  }
+  void await_pledges() { bed.run_for(ServerConfig{}.pledge_after + 1s); }
   // By a newcomer who cannot reach that server.
   Texts inherited_without(size_t server) {
     ada.is_up = false;

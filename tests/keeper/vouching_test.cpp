@@ -36,6 +36,46 @@ TEST_F(Vouching, IsNotForAServerThatWasAway) {
   expect_the_old_disk_to_wait();
 }
 
+TEST_F(Vouching, IsNotForAServerThatWasAwayForLong) {
+  store_without_the_third();
+  await_pledges();
+  expect_the_old_disk_to_wait();
+}
+
+TEST_F(Vouching, AnOldDiskGainsNothingByCrashingAgain) {
+  store_without_the_third();
+  bed.server(0).stop();
+  bed.restart(1, backup);
+  bed.heal();
+  bed.run_for(5s);
+  bed.restart(1);
+  EXPECT_FALSE(comes_to_serve(1));
+}
+
+// That machine still vouches for the disk that was left in it.
+TEST_F(Vouching, AServerDoesNotResumeOnAMachineThatItHadLeft) {
+  const uint64_t first_machine = bed.server(1).config().custody;
+  reboot(1);
+  ASSERT_TRUE(comes_to_serve(1));
+  store_without_the_third();
+  bed.server(0).stop();
+  bed.server(1).stop();
+  bed.server(1).roll_back_to(backup);
+  bed.server(1).config().custody = first_machine;
+  bed.restart(1);
+  bed.heal();
+  EXPECT_FALSE(comes_to_serve(1));
+}
+
+TEST_F(Vouching, APledgeOutlastsItsGiversCrash) {
+  cut_off(2);
+  await_pledges();
+  bed.server(0).stop();
+  bed.restart(1);
+  bed.heal();
+  EXPECT_FALSE(ada.say("one"));
+}
+
 TEST_F(Vouching, IsNotForAServerThatMissedOnlyAMoment) {
   store_without_the_third();
   expect_the_old_disk_to_wait();
@@ -43,7 +83,7 @@ TEST_F(Vouching, IsNotForAServerThatMissedOnlyAMoment) {
 
 TEST_F(Vouching, IsNotForAServerThatOnceHeldAPledge) {
   cut_off(0);
-  bed.run_for(5s);
+  await_pledges();
   bed.heal();
   bed.run_for(3s);
   backup = bed.now;
@@ -53,7 +93,7 @@ TEST_F(Vouching, IsNotForAServerThatOnceHeldAPledge) {
 
 TEST_F(Vouching, APledgeStandsUntilItsHolderIsBackOrReplaced) {
   cut_off(0);
-  bed.run_for(5s);
+  await_pledges();
   bed.server(2).stop();
   bed.heal();
   EXPECT_FALSE(ada.say("one"));
@@ -74,6 +114,23 @@ TEST_F(Vouching, ComesAfterACrashBesideAServerThatHasBeenMissed) {
   }
   bed.restart(0);
   bed.restart(1);
+  EXPECT_TRUE(ada.say("after both"));
+}
+
+TEST_F(Vouching, ComesAfterAPowerCutBesideAServerThatIsLongGone) {
+  bed.server(2).stop();
+  await_pledges();
+  for (const size_t server : {0, 1, 1, 0}) {
+    bed.restart(1 - server);
+    ASSERT_TRUE(ada.say("one"));
+    bed.run_for(1s);
+    reboot(server);
+    const Time began = bed.now;
+    EXPECT_TRUE(ada.say("two"));
+    EXPECT_LE(bed.now - began, 3500ms);
+  }
+  reboot(0);
+  reboot(1);
   EXPECT_TRUE(ada.say("after both"));
 }
 
@@ -155,7 +212,7 @@ TEST_F(Vouching, TheOperatorsWordOutlastsARestart) {
   ASSERT_TRUE(comes_to_serve(2));
   bed.server(1).stop();
   bed.restart(0, backup);
-  bed.restart(2);
+  reboot(2);
   EXPECT_FALSE(comes_to_serve(0) || bed.serves(2)) << "an old disk does not bring the word back";
 }
 
@@ -184,8 +241,11 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   bed.heal();
   bed.run_for(3s);
   ASSERT_TRUE(ada.say("one")) << "it has confirmed nothing, so the two go on";
+  EXPECT_EQ(bed.server(0).server()->condition(), Condition::kOutnumbered);
 
   cut_off(0);
+  bed.run_for(1s);
+  bed.restart(0);
   cut(ada, 1);
   cut(ada, 2);
   ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
@@ -207,24 +267,33 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   EXPECT_TRUE(comes_to_serve(1) && comes_to_serve(2));
 }
 
-void crash_two_and_restart_one(size_t returns, Duration between) {
+void crash_two_and_restart_one(size_t returns, Duration between, bool loses_power = false) {
   Bed bed(3);
   Member& ada = bed.add(1);
   ASSERT_TRUE(ada.create());
   bed.server(0).stop();
   bed.run_for(between);
   bed.server(1).stop();
+  if (loses_power) bed.server(returns).lose_power();
   bed.restart(returns);
   EXPECT_TRUE(ada.say("on two sound servers")) << "it waits";
 }
 
-// journal/pledges.md shows why these two wait.
-TEST(KnownIssueOfThree, AServerThatCrashesJustAfterAnotherDiedAnswersAgain) {
-  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(1, 50ms), "it waits");
+TEST(TwoFailures, AServerThatCrashesJustAfterAnotherDiedAnswersAgain) {
+  crash_two_and_restart_one(1, 50ms);
 }
 
-TEST(KnownIssueOfThree, AServerThatReturnsAfterAnotherDiedMakesAQuorum) {
-  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(0, 5s), "it waits");
+TEST(TwoFailures, AServerThatReturnsAfterAnotherDiedMakesAQuorum) {
+  crash_two_and_restart_one(0, 5s);
+}
+
+// journal/pledges.md shows why these two wait.
+TEST(KnownIssueOfThree, AServerThatLosesPowerJustAfterAnotherDiedAnswersAgain) {
+  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(1, 50ms, true), "it waits");
+}
+
+TEST(KnownIssueOfThree, AServerThatWasLongGoneReturnsAfterAnotherDiedAndMakesAQuorum) {
+  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(0, 2min), "it waits");
 }
 
 }  // namespace

@@ -233,6 +233,48 @@ TEST_P(WithholdingAtThree, AServerThatMissedADeletionIsNotBelieved) {
   EXPECT_THAT(bo.texts(), ElementsAre("first", "join", ">", "signed"));
 }
 
+TEST_P(WithholdingAtThree, AServerWhoseDateStaysAheadNeitherErasesNorHidesChat) {
+  chat(ada, "fresh");
+  bed.server(0).config().wall_clock += 60 * 24h;
+  bed.restart(0);
+  bed.run_for(10min);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+  EXPECT_THAT(lines_for(1), ElementsAre(">fresh"));
+  for (const size_t server : {1, 2}) {
+    bed.server(server).config().wall_clock += 60 * 24h;
+    bed.restart(server);
+    bed.run_for(10min);
+  }
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
+// One server alone has the second snapshot, and the beginning of a third from the next host.
+TEST_P(WithholdingAtThree, ASnapshotThatWasNeverCommittedSpendsNoEarlierOne) {
+  ada.client.offer({{ada.reign.term, 1}, Bytes(100, 1)});
+  bed.run_for(1s);
+  cut_off_one_site();
+  ada.client.offer({{ada.reign.term, 1}, Bytes(100, 2)});
+  bed.run_for(100ms);
+  ada.is_up = false;
+  Member& bo = bed.add(2);
+  bed.set_cut(bo.address, Bed::address_of(2));
+  ASSERT_TRUE(bo.win());
+  bed.set_cut(bo.address, Bed::address_of(1));
+  bo.lead();
+  bo.client.offer({{ada.reign.term, 1}, Bytes(2000, 3)});
+  bed.run_for(200ms);
+  bo.is_up = false;
+  Member& cy = bed.add(3);
+  bed.set_cut(cy.address, Bed::address_of(0));
+  ASSERT_TRUE(cy.host() && cy.say("goes on"));
+  bed.heal();
+  bed.run_for(5s);
+  bed.server(1).stop();
+  Member& newcomer = bed.add(4);
+  ASSERT_TRUE(newcomer.read());
+  EXPECT_EQ(newcomer.snapshot.value_or(Snapshot{}).bytes, Bytes(100, 1));
+}
+
 TEST_P(WithholdingAtThree, AServerThatWasAwayErasesThoughAnElectionCameToNothing) {
   chat(ada, "rude");
   bed.run_for(1s);

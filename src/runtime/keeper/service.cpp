@@ -293,6 +293,14 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   if (owner && owner != key && !restore) throw refuse("is another keeper's");
   // One of three catches up whatever its disk is.
   if (writer_.is_copy() && !restore && !has_partners_) throw Copied();
+  uint64_t custody = 0;
+  if (has_partners_) {
+    const Secret names = real_suite().derive(secret, "lanternhall 1 commit marks");
+    custody = writer_.mark_commits_in_memory(
+        real_suite().short_hash(names, encode(static_cast<uint8_t>(options.server))));
+  } else {
+    writer_.mark_commits_on_disk();
+  }
   writer_.adopt();
   if (owner != key) writer_.set_owner(key);
   // So that each thread spends the same share of its time on them, however many shards it has.
@@ -305,6 +313,7 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
           .servers = options.servers,
           .server = options.server,
           .restore = restore,
+          .custody = custody,
           .limits = limits,
           .commons = std::make_shared<Commons>()};
 }
@@ -352,6 +361,11 @@ void Service::review_condition() {
     throw std::runtime_error(
         "another of the three servers was restored, and calls have gone on there. To make three "
         "again, move keeper.db and keeper.db-wal away. Keep them if calls went on here too");
+  }
+  if (condition == Condition::kOutnumbered) {
+    throw std::runtime_error(
+        "it was restored to go on alone, but the other two servers still serve its calls. To join "
+        "them, move keeper.db and keeper.db-wal away, and give the same --servers as before");
   }
   if (condition == Condition::kForeign) {
     throw std::runtime_error(fmt::format(

@@ -1,6 +1,7 @@
 #include "runtime/keeper/sqlite_storage.h"
 
 #include "core/keeper/wire/channel.h"
+#include "runtime/os/entropy.h"
 
 namespace lanternhall::keeper {
 namespace {
@@ -10,6 +11,8 @@ int64_t key_of_row(size_t shard, RowId row) { return static_cast<int64_t>(shard 
 uint64_t free_bytes_in(Database& database) {
   return database.integer("PRAGMA freelist_count") * database.integer("PRAGMA page_size");
 }
+
+uint64_t random_tag() { return Reader(random_secret()).fixed<uint64_t>() | 1; }
 
 template <class Key>
 void put(Database::Statement& statement, Key key, ByteView body) {
@@ -28,13 +31,34 @@ SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change, bool
       put_head_(database_.prepare(
           "INSERT INTO heads VALUES(?, ?) ON CONFLICT DO UPDATE SET body = excluded.body")),
       put_fact_(database_.prepare("INSERT OR REPLACE INTO facts VALUES(?, ?)")),
+      commits_(decode<Commits>(fact(kCommitsFact)).value_or(Commits{})),
       on_change_(std::move(on_change)),
       free_bytes_(free_bytes_in(database_)) {}
 
-std::optional<PublicKey> SqliteWriter::owner() {
+Bytes SqliteWriter::fact(int64_t fact) {
   Database::Statement query = database_.prepare("SELECT body FROM facts WHERE fact = ?");
-  if (!query.bind(kOwnerFact).step()) return std::nullopt;
-  return Reader(query.blob(0)).fixed<PublicKey>();
+  const ByteView body = query.bind(fact).step() ? query.blob(0) : ByteView{};
+  return {body.begin(), body.end()};
+}
+
+std::optional<PublicKey> SqliteWriter::owner() {
+  const Bytes key = fact(kOwnerFact);
+  return key.empty() ? std::nullopt : std::optional(Reader(key).fixed<PublicKey>());
+}
+
+void SqliteWriter::mark_commits_on_disk() {
+  const auto note = mark_.emplace(CommitMark::beside(file_)).read();
+  if (note && note->commit.number > commits_.last.number)
+    throw Damaged(file_.filename().native() + "-wal lacks commits that were synced");
+}
+
+uint64_t SqliteWriter::mark_commits_in_memory(uint64_t name) {
+  mark_ = CommitMark::in_memory(name);
+  const auto note = mark_ ? mark_->read() : std::nullopt;
+  if (!note || (note->commit != commits_.last && note->commit != commits_.marked))
+    return custody_ = random_tag();
+  commits_.marked = note->commit;
+  return custody_ = note->custody;
 }
 
 void SqliteWriter::set_owner(const PublicKey& key) { put(put_fact_, kOwnerFact, key); }
@@ -101,8 +125,12 @@ void SqliteWriter::commit_waiting() {
   try {
     database_.execute("BEGIN IMMEDIATE");
     for (const Job& job : jobs) add(job.shard, *job.batch);
+    commits_.last = {commits_.last.number + 1, random_tag()};
+    put(put_fact_, kCommitsFact, encode(commits_));
     database_.execute("COMMIT");
-  } catch (const DatabaseError& error) {
+    if (mark_) mark_->write({commits_.last, custody_});
+    commits_.marked = commits_.last;
+  } catch (const std::runtime_error& error) {
     database_.roll_back();
     failure = error.what();
   }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "core/keeper/server/storage.h"
+#include "runtime/keeper/commit_mark.h"
 #include "runtime/keeper/store_file.h"
 #include "runtime/os/loop_handle.h"
 #include "runtime/os/workers.h"
@@ -27,6 +28,10 @@ class SqliteWriter {
   void set_owner(const PublicKey& key);
   bool is_copy() { return keeper::is_copy(database_, file_); }
   void adopt() { keeper::adopt(database_, file_); }
+  // A lone server has no partner to show it a loss. Throws Damaged if a marked commit is missing.
+  void mark_commits_on_disk();
+  // For one of three. Gives ServerConfig::custody.
+  uint64_t mark_commits_in_memory(uint64_t name);
 
   // From any thread.
   void write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written);
@@ -44,6 +49,14 @@ class SqliteWriter {
     OnWritten on_written;
   };
 
+  struct Commits {
+    Commit last;
+    Commit marked;  // before that one was
+
+    static void fields(auto& self, auto& codec) { codec(self.last, self.marked); }
+  };
+
+  Bytes fact(int64_t fact);
   void run(std::function<void()> work);
   void commit_waiting();
   void add(size_t shard, const Batch& batch);
@@ -54,6 +67,9 @@ class SqliteWriter {
   Database::Statement put_row_;
   Database::Statement put_head_;
   Database::Statement put_fact_;
+  Commits commits_;
+  std::optional<CommitMark> mark_;
+  uint64_t custody_ = 0;
   OnWritten on_change_;
   std::string failure_;
   bool holds_erased_ = true;  // an earlier run may have left some

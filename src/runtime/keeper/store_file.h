@@ -10,6 +10,7 @@ inline constexpr int kFormatVersion = 3;
 // The other facts are the shards' metas.
 inline constexpr int64_t kOwnerFact = -1;
 inline constexpr int64_t kFileFact = -2;
+inline constexpr int64_t kCommitsFact = -3;
 
 // Creates it if it is missing. Throws std::runtime_error, naming the cause. Of one that
 // `is_restored`, it takes whatever is whole.

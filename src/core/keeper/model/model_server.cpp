@@ -10,7 +10,9 @@ ModelServer::ModelServer(ServerConfig config, Server::Output& output, Duration l
       output_(output),
       least_sync_(least_sync),
       most_sync_(most_sync),
-      random_(Reader(config_.suite->derive(config_.entropy, "disk")).fixed<uint64_t>()) {}
+      random_(Reader(config_.suite->derive(config_.entropy, "disk")).fixed<uint64_t>()) {
+  config_.custody = 1;
+}
 
 void ModelServer::start(Time now) {
   stop();
@@ -29,8 +31,14 @@ void ModelServer::stop() {
   synced_at_ = kNever;
 }
 
+void ModelServer::lose_power() {
+  stop();
+  ++config_.custody;
+}
+
 void ModelServer::roll_back_to(Time time) {
   LANTERNHALL_REQUIRE(!server_);
+  ++config_.custody;
   std::erase_if(synced_, [time](const auto& synced) { return synced.first > time; });
   meta_.clear();
   rows_.clear();
@@ -61,7 +69,7 @@ void ModelServer::handle_datagram(Time now, const Address& from, ByteView datagr
 void ModelServer::handle_timer(Time now) {
   if (!server_) return;
   now_ = now;
-  if (synced_at_ <= now) {
+  if (synced_at_ <= now && !hung_) {
     synced_at_ = kNever;
     if (!failing_) apply(*synced_.emplace_back(now, unsynced_).second);
     server_->handle_write_done(now, !failing_);

@@ -16,12 +16,17 @@ class ModelServer final : private Storage {
               Duration most_sync = 8ms);
 
   void start(Time now);
+  // The process is killed.
   void stop();
+  // The machine forgets what it has seen of the disk too.
+  void lose_power();
   // For a stopped server: its disk is as it was then. kLongAgo empties it.
   void roll_back_to(Time time);
   void replace_disk(const Batch& whole);
   // While it is, every write fails.
   void set_disk_failing(bool failing) { failing_ = failing; }
+  // While it is, no write ends.
+  void set_disk_hung(bool hung) { hung_ = hung; }
   void set_pace(Pace pace) { pace_ = pace; }
   void shift_date(Time now, Duration step);
   // For the next start.
@@ -34,7 +39,9 @@ class ModelServer final : private Storage {
 
   void handle_datagram(Time now, const Address& from, ByteView datagram);
   void handle_timer(Time now);
-  Time deadline() const { return server_ ? std::min(server_->deadline(), synced_at_) : kNever; }
+  Time deadline() const {
+    return server_ ? std::min(server_->deadline(), hung_ ? kNever : synced_at_) : kNever;
+  }
 
  private:
   std::optional<Bytes> meta() override { return meta_; }
@@ -51,6 +58,7 @@ class ModelServer final : private Storage {
   Random random_;
   Time now_;
   bool failing_ = false;
+  bool hung_ = false;
   Pace pace_ = Pace::kKeepingUp;
 
   Bytes meta_;

@@ -54,8 +54,8 @@ void Calendar::start(Duration date) {
 
 void Calendar::advance(Duration time) {
   now_ += time;
-  uptime_ += time;
-  if (uptime_ >= kDateIsSetWithin) doubted_ = {};
+  undisputed_ += time;
+  if (undisputed_ >= kDateIsSetWithin) doubted_ = {};
   if (date_) *date_ += time;
 }
 

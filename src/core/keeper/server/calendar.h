@@ -26,6 +26,9 @@ class Calendar {
   // A machine may boot with any date. This much of every age may yet be disproved, since NTP has
   // not had time to set the clock after a long stop.
   Duration doubted() const { return doubted_; }
+  // Whatever is doubted stays so for as long again.
+  void dispute() { undisputed_ = {}; }
+  Duration date() const { return date_.value_or(Duration{}); }
 
   void start(Duration date);
   void advance(Duration time);
@@ -57,7 +60,7 @@ class Calendar {
   std::optional<Duration> date_;
   Duration set_back_{};  // how far the date is behind where it has been
   Duration doubted_{};
-  Duration uptime_{};
+  Duration undisputed_{};
   std::vector<Stop> stops_;     // the longest, in their order
   std::vector<Duration> ends_;  // of the latest runs, as far as they were written
 };

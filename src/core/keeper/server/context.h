@@ -32,6 +32,7 @@ struct ServerContext {
   Time now;
   bool is_behind = false;       // see Pace
   bool is_trusted = is_lone();  // see Trust
+  bool is_resuming = false;
   const Time started = now;
   Journal journal;
   Records records{suite, journal, now, seed};

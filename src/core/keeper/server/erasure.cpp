@@ -118,6 +118,13 @@ void Record::erase_deleted_text() {
   if (sweep.next <= sweep.done) sweep = {.before = sweep.before, .done = sweep.before};
 }
 
+// A host begins a snapshot only once a quorum has all its earlier items, if it has written any.
+void Record::on_snapshot_begun(const Reign& reign) {
+  if (head_.to_spend != 0 || reign != tip().reign) return;
+  head_.to_spend = log().node.last_notable();
+  head_.spend_before = log().summary.snapshot.index;
+}
+
 // An opening's snapshot stays, since the entries that it covers are not in the log.
 void Record::spend_snapshots() {
   for (size_t n = 0; n < kItemsAtOnce && head_.to_spend != 0; ++n) {
@@ -125,8 +132,7 @@ void Record::spend_snapshots() {
     const Item::Kind kind = decode<Item>(row.item).value_or(Item{}).kind;
     const bool is_last = kind == Item::Kind::kOpened || kind == Item::Kind::kSpent;
     head_.to_spend = is_last ? 0 : row.node.notable;
-    if (kind != Item::Kind::kSnapshotPart ||
-        row.node.tip.link.index >= log().summary.snapshot.index)
+    if (kind != Item::Kind::kSnapshotPart || row.node.tip.link.index >= head_.spend_before)
       continue;
     ItemRow left = row;
     left.item = encode(Item{.kind = Item::Kind::kSpent, .hash = row.node.tip.link.hash});

@@ -57,6 +57,18 @@ struct Meta {
     static void fields(auto& self, auto& codec) { codec(self.copied, self.seen); }
   };
 
+  // What a run needs to resume the last one that was trusted. See ServerConfig::custody.
+  struct Custodies {
+    std::array<uint64_t, kMaxServers> of{};  // that run's, and those that the partners last told
+    std::array<bool, kMaxServers> bound{};   // that run's Pledge::binds()
+
+    friend bool operator==(const Custodies&, const Custodies&) = default;
+    static void fields(auto& self, auto& codec) {
+      codec.fixed(self.of[0], self.of[1], self.of[2]);
+      codec.flags(self.bound[0], self.bound[1], self.bound[2]);
+    }
+  };
+
   uint8_t server = 0;
   uint8_t servers = 0;       // 0 on an empty disk
   std::vector<Cursor> runs;  // the latest, each with the last row before it
@@ -77,6 +89,7 @@ struct Meta {
   Run outlived = 0;         // eras up to this one, but for the present, came before the present
   RowId backdated = 0;      // the last row whose text is older than that of rows before it
   std::array<bool, kMaxServers> pledges{};  // those of partners that it holds
+  Custodies custodies;
   // Until it has served beside a partner.
   bool is_restored = false;
   bool began_alone = false;  // so its era is no sign of a loss
@@ -91,10 +104,10 @@ struct Meta {
     codec(self.era, self.distrusted, self.last, self.checkpoint, self.bytes, self.records,
           self.minute, self.expired);
     for (auto& partner : self.partners) codec(partner);
-    const bool is_whole =
-        added(codec, self.calendar, self.earlier_runs, self.unlisted_before, self.outlived,
-              self.backdated, self.pledges[0], self.pledges[1], self.pledges[2], self.is_restored,
-              self.began_alone, self.left_three, self.went_on_alone, self.is_superseded);
+    const bool is_whole = added(
+        codec, self.calendar, self.earlier_runs, self.unlisted_before, self.outlived,
+        self.backdated, self.pledges[0], self.pledges[1], self.pledges[2], self.is_restored,
+        self.began_alone, self.left_three, self.went_on_alone, self.is_superseded, self.custodies);
     if constexpr (requires { self.is_of_store_2 = true; }) self.is_of_store_2 = !is_whole;
   }
 };

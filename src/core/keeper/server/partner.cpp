@@ -42,9 +42,16 @@ void Partner::ask_on_behalf_of(Run third) {
   hurry();
 }
 
+void Partner::note_custody(uint64_t custody) {
+  if (context_.journal.meta().custodies.of[index()] != custody)
+    context_.journal.commit_meta().custodies.of[index()] = custody;
+}
+
 void Partner::end_runs_other_than(Run present) {
   release();
-  if (run() != present) link_.close();
+  if (run() == present) return;
+  link_.close();
+  note_custody(0);
 }
 
 bool Partner::has_copied(const std::optional<RowId>& through) const {
@@ -62,6 +69,7 @@ void Partner::on_datagram(const Header& header, ByteView datagram) {
     copier_.clear();
     taken_ = stored().copied;
     catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
+    unanswered_.reset();
     vouches_ = false;
     era_ = 0;
     hurry();
@@ -94,8 +102,12 @@ void Partner::on(const Follow& follow) {
     journal.commit_meta().distrusted = true;
   }
   examined_ = true;
+  known_custody_ = follow.your_custody;
+  if (!follow.is_resuming) note_custody(follow.custody);
+  hour_ = follow.hour;
   if (follow.third != 0) third().end_runs_other_than(follow.third);
-  tell(follow.after, follow.third);
+  unanswered_ = journal.meta_is_durable() ? std::nullopt : std::optional(follow);
+  if (!unanswered_) tell(follow.after, follow.third);
 }
 
 void Partner::tell(const Cursor& asked, Run third) {
@@ -182,11 +194,13 @@ void Partner::follow(Alarm& alarm) {
   if (!context_.journal.meta_is_durable() || copier_.is_busy()) return;
   if (follow_at_ <= context_.now) {
     asked_ = taken_;
-    link_.send(Follow{taken_, stored().seen, third_});
+    const Meta& meta = context_.journal.meta();
+    link_.send(Follow{taken_, stored().seen, third_, context_.config.custody,
+                      meta.custodies.of[index()], context_.is_resuming,
+                      static_cast<uint32_t>(meta.calendar.date() / 1h)});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
-    const bool is_pledging =
-        is_heard() &&
-        (third().is_silent() && posture().misses_third ? !pledge().is_held() : pledge().binds());
+    const bool is_pledging = is_heard() && pledge().binds() &&
+                             !(pledge().is_given() && pledge().is_held() && third().is_silent());
     follow_at_ = context_.now + (is_behind || is_pledging ? kFollowAgainAfter : kFollowEvery);
   }
   alarm.no_later_than(follow_at_);
@@ -198,6 +212,7 @@ void Partner::poll(Alarm& alarm) {
   copier_.poll(alarm);
   move_cursor();
   if (!journal.meta_is_durable()) return;
+  if (const auto follow = std::exchange(unanswered_, {})) tell(follow->after, follow->third);
   if (told_ && *told_ < journal.durable_row()) {
     tell_at_ = std::min(tell_at_, now + kTellAfter);
     if (tell_at_ <= now) tell({journal.run(), *told_});

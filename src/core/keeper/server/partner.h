@@ -29,6 +29,8 @@ class Partner {
   bool serves() const { return posture().serves && era_ == context_.era(); }
   // It has calls of its own, which this server's era would cost their seats.
   bool refuses_this_disk() const;
+  // Its date is hours before this server's.
+  bool disputes_date() const { return hour_ + 2 < context_.journal.meta().calendar.date() / 1h; }
   void set_own_posture(const Posture& posture);
   void hurry() { follow_at_ = kLongAgo; }
   // After anything that may have hurried it.
@@ -38,6 +40,9 @@ class Partner {
   bool is_caught_up() const { return caught_up_; }
   // And all that makes up for the third server.
   bool has_vouched() const { return examined_ && has_copied(vouched_through_); }
+  // It has met no run of this server on another machine, or since a reboot.
+  bool knows_custody() const { return examined_ && known_custody_ == context_.config.custody; }
+  void note_custody(uint64_t custody);
   // For the partner's present run.
   void vouch() { vouches_ = true; }
 
@@ -73,6 +78,8 @@ class Partner {
   PartnerLink link_;
   Copier copier_{context_, link_};
   Run era_ = 0;
+  uint64_t known_custody_ = 0;
+  int64_t hour_ = 0;
   bool is_relayed_ = false;  // the last message
   Pledge::Number told_pledge_ = 0;
 
@@ -93,6 +100,7 @@ class Partner {
   // Of this server's.
   bool examined_ = false;  // the partner has told how far it has ever seen it
   bool vouches_ = false;
+  std::optional<Follow> unanswered_;  // while nothing may be sent
   std::optional<RowId> told_;  // while the partner is at its end, and is told of new rows unasked
   Time tell_at_ = kNever;
 };

@@ -6,6 +6,12 @@ namespace {
 constexpr Duration kSilentAfter = 2s;
 constexpr size_t kClearBytes = Header::kBytes + 1;
 
+Secret secret_for(const ServerContext& context, size_t from, size_t to, ConnectionId salt) {
+  return context.suite.hash(context.config.secret,
+                            encode(std::string_view("lanternhall 1 partners"),
+                                   static_cast<uint8_t>(from), static_cast<uint8_t>(to), salt));
+}
+
 }  // namespace
 
 PartnerLink::PartnerLink(ServerContext& context, size_t partner)
@@ -13,7 +19,7 @@ PartnerLink::PartnerLink(ServerContext& context, size_t partner)
       partner_(partner),
       salt_(id_of(context.suite.derive(context.config.entropy, "keeper partner salt"),
                   context.shard)),
-      sealer_(context.suite, secret_for(context.config.server, partner, salt_), 0),
+      sealer_(context.suite, secret_for(context, context.config.server, partner, salt_), 0),
       challenge_(partner),
       heard_at_(context.now) {
   renew_challenge();
@@ -23,10 +29,15 @@ size_t PartnerLink::sender_of(ByteView datagram) {
   return datagram.size() < kClearBytes ? kMaxServers : datagram[Header::kBytes];
 }
 
-Secret PartnerLink::secret_for(size_t from, size_t to, ConnectionId salt) const {
-  return context_.suite.hash(context_.config.secret,
-                             encode(std::string_view("lanternhall 1 partners"),
-                                    static_cast<uint8_t>(from), static_cast<uint8_t>(to), salt));
+std::optional<Posture> PartnerLink::overhear(const ServerContext& context, const Header& header,
+                                             ByteView datagram) {
+  for (size_t to = 0; to < kMaxServers; ++to) {
+    Opener opener(context.suite, secret_for(context, sender_of(datagram), to, header.connection));
+    const auto opened = opener.open(datagram, kClearBytes);
+    if (const auto message = opened ? decode<PartnerMessage>(opened->text) : std::nullopt)
+      return message->posture;
+  }
+  return std::nullopt;
 }
 
 void PartnerLink::renew_challenge() {
@@ -44,9 +55,9 @@ void PartnerLink::close() {
 
 std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView datagram) {
   const bool is_known = opener_ && header.connection == their_salt_;
-  Opener fresh(
-      context_.suite,
-      is_known ? Secret{} : secret_for(partner_, context_.config.server, header.connection));
+  Opener fresh(context_.suite, is_known ? Secret{}
+                                        : secret_for(context_, partner_, context_.config.server,
+                                                     header.connection));
   const auto opened = (is_known ? *opener_ : fresh).open(datagram, kClearBytes);
   std::optional<PartnerMessage> message =
       opened ? decode<PartnerMessage>(opened->text) : std::nullopt;

@@ -14,6 +14,9 @@ class PartnerLink {
 
   // The server that claims to have sent a datagram.
   static size_t sender_of(ByteView datagram);
+  // What that one says of itself, for a server that has left the three.
+  static std::optional<Posture> overhear(const ServerContext& context, const Header& header,
+                                         ByteView datagram);
 
   size_t partner() const { return partner_; }
   // A partner that only talks counts as silent.
@@ -41,7 +44,6 @@ class PartnerLink {
   Pledge pledge;
 
  private:
-  Secret secret_for(size_t from, size_t to, ConnectionId salt) const;
   void send(PartnerMessage::Body body, uint64_t echo, const RecordId* through = nullptr);
   void renew_challenge();
 

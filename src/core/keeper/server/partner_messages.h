@@ -17,8 +17,15 @@ struct Follow {
   Cursor seen;  // see Meta::Partner
   // This run of the third server cannot reach the one that is asked, which is to name no other.
   Run third = 0;
+  uint64_t custody = 0;  // see ServerConfig
+  uint64_t your_custody = 0;
+  bool is_resuming = false;  // so it may be on a machine that the server had left
+  uint32_t hour = 0;         // of its date
 
-  static void fields(auto& self, auto& codec) { codec(self.after, self.seen, self.third); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.after, self.seen, self.third, self.is_resuming, self.hour);
+    codec.fixed(self.custody, self.your_custody);
+  }
 };
 
 // How the records of some rows stand now.

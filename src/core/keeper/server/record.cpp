@@ -61,8 +61,10 @@ Branch* Record::branch_to_grow(Draft& draft, const Link& link, const Item& next)
 void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped& stamped,
                  const Item& item, bool replaces_any, Duration age) {
   const bool is_newer = new_tip > tip();
-  chain().grow(branch, new_tip, item);
   const bool is_log = &branch == &head_.log;
+  if (is_log && item.kind == Item::Kind::kSnapshotPart && item.part == 0)
+    on_snapshot_begun(new_tip.reign);
+  chain().grow(branch, new_tip, item);
   const bool is_tip = is_log || (!branch.summary.opening && (is_newer || replaces_any));
   const auto minute = static_cast<uint64_t>(journal_.meta().calendar.ago(age) / 1min);
   append_row({id_, ItemRow{branch.node, stamped.item, is_tip, stamped.text, minute,
@@ -74,8 +76,6 @@ void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped
     head_.log = std::move(branch);
     head_.deleted = 0;
   }
-  if (is_log && item.kind == Item::Kind::kSnapshotPart && item.part == 0 && head_.to_spend == 0)
-    head_.to_spend = log().node.notable;
   draft.reset();
   head_.promises.raise_to(new_tip.reign);
 }

@@ -28,14 +28,15 @@ struct Head {
   uint64_t charged = 0;
   Sweep sweep;
   std::optional<Tip> removed;  // see Fate
-  RowId to_spend = 0;          // the next item to look at, for snapshots before the last whole one
+  RowId to_spend = 0;          // the next item to look at, for parts of earlier snapshots
+  uint64_t spend_before = 0;   // the index of a snapshot that a quorum holds whole
   Hosting hosting;
 
   static void fields(auto& self, auto& codec) {
     codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,
           self.to_erase);
     if (added(codec, self.last_item, self.charged, self.sweep, self.removed, self.to_spend,
-              self.hosting))
+              self.hosting, self.spend_before))
       return;
     if constexpr (requires { self.charged = 0; }) {
       self.last_item = self.log.node.row;
@@ -143,6 +144,7 @@ class Record {
   void apply(const Deletion& deletion);
   void erase_deleted_text();
   void erase_removed_items();
+  void on_snapshot_begun(const Reign& reign);
   void spend_snapshots();
   void shorten(const ItemRow& row, const ItemRow& left);
   void count_row(RowId id, size_t bytes);

@@ -1,5 +1,6 @@
 #include "core/keeper/server/server.h"
 
+#include <bitset>
 #include <deque>
 #include <utility>
 
@@ -62,12 +63,18 @@ class Server::Parts {
   void set_time(Time now) {
     Meta& meta = journal.edit_meta();
     const bool had_doubt = doubts_date();
+    if (is_date_disputed()) meta.calendar.dispute();
     meta.calendar.advance(now - std::exchange(context.now, now));
     if (had_doubt && !doubts_date()) journal.hurry();
     meta.minute = meta.calendar.now() / 1min;
   }
 
   bool doubts_date() const { return journal.meta().calendar.doubted() > Duration{}; }
+
+  bool is_date_disputed() const {
+    const auto agrees = [](const Partner& one) { return one.is_heard() && !one.disputes_date(); };
+    return doubts_date() && !partners_.empty() && std::ranges::none_of(partners_, agrees);
+  }
 
   void on_date(Duration date) {
     if (!journal.edit_meta().calendar.set_date(date) && context.now < save_calendar_at_) return;
@@ -80,9 +87,10 @@ class Server::Parts {
     if (misplaced_) return Condition::kMisplaced;
     if (std::ranges::any_of(partners_, &Partner::refuses_this_disk)) return Condition::kForeign;
     if (journal.meta().is_superseded && journal.meta_is_durable()) return Condition::kSuperseded;
+    if (former_partners_.count() > 1) return Condition::kOutnumbered;
     if (journal.durable_batch() == 0) return Condition::kStarting;
-    return trust.may_answer() && !trust.is_stranded() ? Condition::kServing
-                                                      : Condition::kCatchingUp;
+    return trust.may_answer() && trust.is_stored() && !trust.is_stranded() ? Condition::kServing
+                                                                           : Condition::kCatchingUp;
   }
 
   void on_datagram(const Address& from, const Address& source, ByteView datagram) {
@@ -181,7 +189,7 @@ class Server::Parts {
       return true;
     if (const auto* read = std::get_if<Read>(&request.body)) {
       if (doubts_date() && journal.chat_days > 0 &&
-          context.now < context.started + kReadsAwaitDateFor)
+          (context.now < context.started + kReadsAwaitDateFor || is_date_disputed()))
         return true;
       return (context.is_behind && read->after == 0 && !read->from) ||
              !quotas.take_read(visitor.source);
@@ -198,7 +206,14 @@ class Server::Parts {
       return trust.review(alarm);
     }
     ++context.counters.malformed;
-    if (!journal.meta().went_on_alone || !journal.meta_is_durable()) return;
+    if (!journal.meta().left_three || sender >= kMaxServers) return;
+    if (!journal.meta().went_on_alone) {
+      if (const auto posture = PartnerLink::overhear(context, header, datagram);
+          posture && posture->serves && !posture->misses_third)
+        former_partners_[sender] = true;
+      return;
+    }
+    if (!journal.meta_is_durable()) return;
     const Bytes dismissal = context.notary.dismissal_of(header.connection);
     if (dismissal.size() <= datagram.size()) context.send(from, dismissal);
   }
@@ -312,6 +327,7 @@ class Server::Parts {
   Desk desk_{context, connections, quotas};
   Elections elections_{context, connections, desk_, quotas, journal.meta().servers != 0};
   std::deque<Partner> partners_;
+  std::bitset<kMaxServers> former_partners_;  // that still serve
   Time save_calendar_at_ = context.started + kSaveCalendarEvery;
   bool was_distrusted_ = false;  // in this run
 };

@@ -40,6 +40,12 @@ struct ServerConfig {
   size_t server = 0;             // this one, among those
   // The operator's word that this disk is the best that is left, though it may lack something.
   bool restore = false;
+  // It is the last run's only if this machine has seen every write since, and the disk has them
+  // all. 0 if the machine cannot tell.
+  uint64_t custody = 0;
+  // How long a server is missed before the others pledge. Until then its return makes up for the
+  // loss of another, and afterwards another may lose power. See journal/pledges.md.
+  Duration pledge_after = 1min;
   Limits limits;
   // A server may be kShards of these, each with its own journal and entropy. All must be
   // constructed before any is used.
@@ -94,7 +100,8 @@ enum class Condition : uint8_t {
   kDamaged,
   kMisplaced,  // the disk is that of another of three servers. A lone server needs `restore` for it
   kForeign,    // the disk is a lone server's, and the partners have calls of their own
-  kSuperseded,  // a partner was restored, and goes on alone
+  kSuperseded,   // a partner was restored, and goes on alone
+  kOutnumbered,  // it was restored to go on alone, but its partners still serve
 };
 
 // One server of a keeper. It stores calls' sealed logs, votes for their hosts, and never leads. It

@@ -8,11 +8,15 @@ Trust::Trust(ServerContext& context, std::deque<Partner>& partners)
     : context_(context), partners_(partners) {}
 
 void Trust::start() {
-  if (!context_.config.restore) return;
+  const ServerConfig& config = context_.config;
+  const Meta::Custodies& stored = context_.journal.meta().custodies;
+  context_.is_resuming = config.custody != 0 && stored.of[config.server] == config.custody;
   for (Partner& partner : partners_) {
-    partner.pledge().annul();
+    if (config.restore || (context_.is_resuming && !stored.bound[partner.index()]))
+      partner.pledge().annul();
   }
-  grant();
+  if (!context_.is_resuming) context_.journal.commit_meta().custodies = {};
+  if (config.restore) grant();
 }
 
 bool Trust::is_whole() const { return std::ranges::all_of(partners_, &Partner::is_caught_up); }
@@ -63,11 +67,34 @@ void Trust::take_vouching(Partner& partner) {
   grant();
 }
 
+// A run on another machine has met this partner, unless the third could vouch for it.
+void Trust::resume_beside(const Partner& partner) {
+  const Partner& third = partner.third();
+  if (!context_.is_resuming || !partner.is_caught_up() || !partner.knows_custody() ||
+      !third.is_silent() || context_.journal.meta().custodies.bound[third.index()])
+    return;
+  context_.is_resuming = false;
+  context_.is_trusted = true;
+}
+
+void Trust::store_custody() {
+  if (!context_.is_trusted || context_.is_lone()) return;
+  Meta::Custodies custodies = context_.journal.meta().custodies;
+  custodies.of[context_.config.server] = context_.config.custody;
+  for (const Partner& partner : partners_)
+    custodies.bound[partner.index()] = partner.pledge().binds();
+  if (custodies != context_.journal.meta().custodies)
+    context_.journal.commit_meta().custodies = custodies;
+  if (!stored_in_) stored_in_ = context_.journal.meta_batch();
+}
+
 // The pledges on this disk may have been withdrawn since, unless it holds its own voucher's.
 void Trust::grant() {
+  context_.is_resuming = false;
   if (std::exchange(context_.is_trusted, true)) return;
   for (Partner& partner : partners_) {
     if (!partner.pledge().is_given()) partner.release();
+    if (!partner.is_caught_up()) partner.note_custody(0);
   }
 }
 
@@ -91,8 +118,12 @@ bool Trust::takes_pledge_of(const Partner& partner) {
   Journal& journal = context_.journal;
   std::optional<BatchId>& trial = trial_batches_[partner.index()];
   const Posture& theirs = partner.posture();
+  const Partner& third = partner.third();
+  // A run that has just begun learns from its partner how long the third has been away.
+  const bool is_long_gone = context_.now >= third.heard_at() + context_.config.pledge_after ||
+                            (theirs.takes_pledge && !is_retiring_);
   if (!partner.is_heard() ||
-      !(theirs.is_retiring || (theirs.misses_third && partner.third().is_silent()))) {
+      !(theirs.is_retiring || (theirs.misses_third && third.is_silent() && is_long_gone))) {
     trial.reset();
   } else if (!trial) {
     journal.hurry();
@@ -126,6 +157,7 @@ void Trust::review(Alarm& alarm) {
   for (Partner& partner : partners_) {
     take_operators_word(partner);
     take_vouching(partner);
+    resume_beside(partner);
     if (!partner.is_silent()) alarm.no_later_than(partner.silent_at());
   }
   const bool is_settled = std::ranges::all_of(partners_, [this](const Partner& partner) {
@@ -143,6 +175,7 @@ void Trust::review(Alarm& alarm) {
       settled.is_restored = settled.began_alone = false;
     }
   }
+  store_custody();
   for (Partner& partner : partners_) publish(partner);
 }
 

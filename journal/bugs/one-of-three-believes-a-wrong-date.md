@@ -1,0 +1,15 @@
+# One of three servers believed a date that its partners contradicted
+
+**Found by** a test from outside, of clocks.
+
+**How it showed.** A server whose date stayed 60 days ahead told readers after 12 s that fresh chat was gone, and erased its copy after 100 s.
+
+**Cause.** It waited only for NTP, though two other clocks were at hand.
+
+**Fix.** Partners tell each other the hour. A long stop stays in doubt until a partner's date has reached this server's. Until then it erases and removes nothing by that stop, and leaves reads to the others.
+
+**What is left.** A lone server, or two with the same wrong date, [cannot tell](../what-a-server-believes.md) a leap from a long stop.
+
+**Test.** `WithholdingAtThree.AServerWhoseDateStaysAheadNeitherErasesNorHidesChat`.
+
+**Cost.** Three bytes in a message between partners.
