@@ -26,4 +26,4 @@ It did not mend two seconds of queue, which took over 6 s to notice and drain. O
 80%, 60% and then 40% arrived, where all had before. Over the whole run 49% was in time, against 81%. Each new dip passed for the peer's own relapse. Dips are far commoner than a line that is too thin for audio.
 A test of the return after a cap had failed, and was made easier: that was the warning. A fix must measure that the line is back, as with a train.
 
-**Test.** `KnownIssue.AudioThatFillsItsTalkersUplinkIsInTimeOrItsListenerSaysSo`, an expected failure.
+**Test.** `KnownIssue.AudioThatFillsItsTalkersUplinkIsInTime`, an expected failure. Listeners [now say so](late-speech-passes-for-connected.md).

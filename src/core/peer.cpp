@@ -37,7 +37,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         media(context, links, log.view(), *this),
         tree(context, links, log.view(), log, media),
         silent_members(context, links),
-        status(context, links, log.view(), log, tree.upstream()) {
+        status(context, links, log.view(), log, tree.upstream(), media.late_speech()) {
     if (!log.failure().empty()) context.departure.reach(Stage::kGone, now);
   }
 

@@ -5,11 +5,11 @@
 namespace lanternhall {
 namespace {
 
+using media::kFreshWithin;
+
 constexpr Duration kRecoveringAfter = 500ms;
 // The promise is 6 s. The rest is margin for a late timer and a slow reader.
 constexpr Duration kDisconnectedAfter = 5s;
-// Nobody can hold a conversation through anything older.
-constexpr Duration kFreshWithin = 1s;
 // One syllable between two silences is no recovery.
 constexpr Duration kSteadyFor = 400ms;
 // A host that lasts this long has served, though nothing was asked of it.
@@ -23,14 +23,20 @@ void Status::begin() {
 }
 
 void Status::review() {
-  if (call_.waits && links_.reaches_rendezvous()) started_ = in_touch_at_ = context_.now;
-  if (call_.waits && context_.now - started_ < kDisconnectedAfter)
-    return announce(PeerState::kWaiting);
+  if (call_.waits) {
+    started_ = in_touch_at_ = std::max(started_, links_.rendezvous_heard_at());
+    if (!is_overdue(started_)) return announce(PeerState::kWaiting);
+  }
   if (state_ == PeerState::kWaiting)
     announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);
   note_arrivals();
   note_host();
   announce(derive());
+}
+
+// Each thing that a peer needs is dated by when it last had it, and never by when it found out.
+bool Status::is_overdue(Time last_had) const {
+  return last_had <= context_.now - kDisconnectedAfter;
 }
 
 void Status::note_arrivals() {
@@ -48,6 +54,7 @@ void Status::note_arrivals() {
   if (call_.host_root == kNobody || call_.host_root == context_.place.source) {
     hosted_at_ = std::min(call_.current_at, upstream_.heard_above_at());
   }
+  hosted_at_ = std::min(hosted_at_, call_.minority_since);
 }
 
 void Status::note_host() {
@@ -64,7 +71,7 @@ void Status::note_host() {
   if (has_answered || host_seen_at_ >= term_since_ + kTimeToServe) hosts_since_served_ = 0;
   if (hosts_since_served_ == 0) served_at_ = std::max(served_at_, host_seen_at_);
   // The application knows of this wait, so the next hosts get the whole time.
-  if (now - hosted_at_ >= kDisconnectedAfter) served_at_ = now;
+  if (is_overdue(hosted_at_)) served_at_ = now;
 }
 
 // Each brings word of an able host, which would put off `disconnected` for as long as they come.
@@ -72,27 +79,23 @@ void Status::note_host() {
 bool Status::hosts_only_give_up() const {
   const Time now = context_.now;
   const bool newest_may_last = now - std::max(host_seen_at_, term_since_) < kRecoveringAfter;
-  return hosts_since_served_ > (newest_may_last ? 2U : 1U) &&
-         now - served_at_ >= kDisconnectedAfter;
-}
-
-bool Status::is_in_minority() const {
-  return call_.minority_since <= context_.now - kDisconnectedAfter;
+  return hosts_since_served_ > (newest_may_last ? 2U : 1U) && is_overdue(served_at_);
 }
 
 PeerState Status::derive() const {
   const Time now = context_.now;
   // A host that commits something now and then may still never get to this peer's lines.
-  const bool hosted = now - std::min(hosted_at_, call_.chat_waits_since) < kDisconnectedAfter &&
-                      !hosts_only_give_up();
+  const bool hosted =
+      !is_overdue(std::min(hosted_at_, call_.chat_waits_since)) && !hosts_only_give_up();
   // Until then it can name nobody, so the application has neither a root nor media.
   const bool caught_up = !call_.roster().members().empty() && call_.incarnation != 0;
-  if (is_in_minority()) return PeerState::kDisconnected;
+  if (is_overdue(std::min(call_.minority_since, late_speech_.since(now))))
+    return PeerState::kDisconnected;
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
   // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
-  if (now - in_touch_at_ >= kDisconnectedAfter) return PeerState::kDisconnected;
-  if (now - started_ >= kDisconnectedAfter && (!hosted || now - fed_at_ >= kDisconnectedAfter)) {
+  if (is_overdue(in_touch_at_)) return PeerState::kDisconnected;
+  if (is_overdue(started_) && (!hosted || is_overdue(fed_at_))) {
     return PeerState::kDisconnected;
   }
   return state_ == PeerState::kConnected ? PeerState::kRecovering : state_;
@@ -105,11 +108,12 @@ std::string Status::why_disconnected() const {
     return awaited.empty() ? trouble : trouble + ". Meanwhile " + awaited;
   }
   if (links_.budget().deaf) return "this peer's downlink loses most datagrams, or is a second late";
-  if (now - call_.hosted_at >= kDisconnectedAfter) return trouble_.why_no_host();
-  if (now - in_touch_at_ >= kDisconnectedAfter) return "this peer hears no other member";
-  if (is_in_minority()) return "the call is split, and this peer is in the smaller part";
+  if (is_overdue(call_.hosted_at)) return trouble_.why_no_host();
+  if (is_overdue(in_touch_at_)) return "this peer hears no other member";
+  if (is_overdue(call_.minority_since))
+    return "the call is split, and this peer is in the smaller part";
   if (hosts_only_give_up()) return "the call's last hosts each gave up within a second";
-  if (now - call_.current_at >= kDisconnectedAfter) {
+  if (is_overdue(call_.current_at)) {
     if (std::string awaited = trouble_.awaited(); !awaited.empty()) return awaited;
     return "this peer is seconds behind on the call's events, and is catching up";
   }
@@ -117,10 +121,12 @@ std::string Status::why_disconnected() const {
     return "no parent took this peer: they are full, have no media, or do not hear it";
   }
   if (upstream_.age() > kFreshWithin) return "media arrives over a second late";
-  if (now - upstream_.heard_above_at() >= kDisconnectedAfter) {
+  if (is_overdue(late_speech_.since(now)))
+    return "speech arrives over a second late: the speaker's uplink is overloaded";
+  if (is_overdue(upstream_.heard_above_at())) {
     return "this peer hears the call, but is not heard";
   }
-  if (call_.chat_waits_since <= now - kDisconnectedAfter) {
+  if (is_overdue(call_.chat_waits_since)) {
     return "this peer's chat gets no answer: the call's disks or paths are slow, or it is flooded";
   }
   return "the call is split, and the host is in another part, which this peer cannot join";

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "core/log/host_role.h"
+#include "core/media/late_speech.h"
 #include "core/membership/call_view.h"
 #include "core/network/links.h"
 #include "core/tree/upstream.h"
@@ -16,8 +17,13 @@ namespace lanternhall {
 class Status {
  public:
   Status(Context& context, const Links& links, const CallView& call, const HostTrouble& trouble,
-         const tree::Upstream& upstream)
-      : context_(context), links_(links), call_(call), trouble_(trouble), upstream_(upstream) {}
+         const tree::Upstream& upstream, const media::LateSpeech& late_speech)
+      : context_(context),
+        links_(links),
+        call_(call),
+        trouble_(trouble),
+        upstream_(upstream),
+        late_speech_(late_speech) {}
 
   // Call ten times a second, and after each input while the state is not `connected`.
   void review();
@@ -33,7 +39,7 @@ class Status {
   void note_arrivals();
   void note_host();
   bool hosts_only_give_up() const;
-  bool is_in_minority() const;
+  bool is_overdue(Time last_had) const;
   PeerState derive() const;
   std::string why_disconnected() const;
   void announce(PeerState next);
@@ -43,6 +49,7 @@ class Status {
   const CallView& call_;
   const HostTrouble& trouble_;
   const tree::Upstream& upstream_;
+  const media::LateSpeech& late_speech_;
 
   Time started_ = context_.now;  // or it last waited in the lobby
   Time fresh_at_ = kLongAgo;     // the last fresh packet came

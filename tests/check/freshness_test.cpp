@@ -96,7 +96,7 @@ TEST_F(LateAudio, NeedsNoMoreThanSayingSo) {
   EXPECT_EQ(violations(), Counts{});
 }
 
-TEST_F(LateAudio, ThatWasAlreadyLateAtTheRootIsStillAFreshWordFromIt) {
+TEST_F(LateAudio, ThatWasAlreadyStaleAtTheRootMustBeReportedByEachListener) {
   observer.floor_passed(now, 0, speaker = 2);
   set_link(2, {.waits = {.up = 2s}});
   say(2, PeerState::kDisconnected);
@@ -108,7 +108,7 @@ TEST_F(LateAudio, ThatWasAlreadyLateAtTheRootIsStillAFreshWordFromIt) {
       deliver(seat, {.captured = captured, .number = audio_number_at(captured), .speaker = 2});
     }
   }
-  EXPECT_EQ(results.violations[static_cast<size_t>(Violation::kSilentFailure)].count, 0);
+  EXPECT_EQ(results.violations[static_cast<size_t>(Violation::kSilentFailure)].count, 4);
 }
 
 }  // namespace

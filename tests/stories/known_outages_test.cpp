@@ -6,19 +6,6 @@
 namespace lanternhall::story {
 namespace {
 
-TEST(KnownIssue, AVisitorSaysWithinSixSecondsThatItIsCutOff) {
-  Story call({.video_kbps = 0, .first_invite = true});
-  call.join("ada");
-  ASSERT_EQ(call.await(call.order("ada", RequestKind::kDoor, "lobby")), Answer::kAcked);
-  call.run_for(3s);
-  call.arrive("bo");
-  call.run_for(40s);
-  ASSERT_EQ(call.state("bo"), PeerState::kWaiting);
-  call.partition({"bo"});
-  call.run_for(6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.state("bo"), PeerState::kDisconnected), "");
-}
-
 TEST(KnownIssue, HandsThatWaitedShowInTheOrderOfRaising) {
   Story call({.video_kbps = 0});
   call.join_all({"ada", "bo", "cy"});

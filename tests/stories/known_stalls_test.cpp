@@ -5,25 +5,6 @@
 namespace lanternhall::story {
 namespace {
 
-TEST(KnownIssue, AHostsGroupThatNobodyElseHearsSaysSoWithinSixSeconds) {
-  double unaware_s = 0;
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    play_unchecked({.seed = seed, .video_kbps = 0}, [&](Story& call) {
-      const Names group{"m0", "m1"};
-      call.join_all(numbered(7));
-      call.run_for(5s);
-      call.partition(group, kForever, true, true);
-      const Time since = call.now();
-      for (const std::string& name : group) {
-        const auto says_so = [&] { return call.state(name) == PeerState::kDisconnected; };
-        ASSERT_TRUE(call.run_until(says_so, 30s)) << name;
-      }
-      unaware_s = std::max(unaware_s, to_seconds(call.now() - since));
-    });
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unaware_s, 6), "unaware_s");
-}
-
 Answer chat_after_a_death_a_join_and_a_restart(Duration from_death_to_join) {
   Answer answer = Answer::kNone;
   play_unchecked(with_a_lone_server(CouncilPolicy::kMembers), [&](Story& call) {

@@ -63,8 +63,9 @@ void talk_into_a_long_queue() {
   call.run_for(10s);
 }
 
-TEST(KnownIssue, AudioThatFillsItsTalkersUplinkIsInTimeOrItsListenerSaysSo) {
-  EXPECT_NONFATAL_FAILURE(talk_into_a_long_queue(), "orphaned");
+TEST(KnownIssue, AudioThatFillsItsTalkersUplinkIsInTime) {
+  EXPECT_NONFATAL_FAILURE(talk_into_a_long_queue(),
+                          "no timely audio for 6 s (parent nobody, root ada, says disconnected)");
 }
 
 int late_lines_among_choked_voters() {

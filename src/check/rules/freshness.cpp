@@ -24,11 +24,13 @@ void Freshness::on_delivered(Seat seat, const Stamp& stamp) {
   const std::vector<Time>& times = rooted_at_[stamp.floor];
   Time sent = stamp.number < times.size() ? times[stamp.number] : kNever;
   if (sent == kNever && call_.members[stamp.speaker].reign) sent = stamp.captured;
-  seats_[seat].stale_at = sent < call_.now - kStale ? call_.now : kLongAgo;
+  const bool is_stale =
+      sent != kNever && std::max(sent - stamp.captured, call_.now - sent) > kStale;
+  seats_[seat].stale_at = is_stale ? call_.now : kLongAgo;
 }
 
 bool Freshness::has_stale_feed(Seat seat) const {
-  return call_.now - seats_[seat].stale_at <= kStale && !call_.members[seat].reign;
+  return call_.now - seats_[seat].stale_at <= kStale;
 }
 
 bool Freshness::is_timely(const Stamp& stamp) const {

@@ -113,6 +113,15 @@ struct Contact {
   bool connectable = false;        // it is relayed only for want of Transport::need_direct()
 };
 
+// Half a round trip understates a queue on the way here, and overstates one on the way there. One
+// that is longer than the whole round trip is two clocks drifting apart.
+inline Duration trip_from(const Contact& sender) {
+  const Duration queue = std::max(sender.lateness, std::min(sender.queue, sender.round_trip));
+  Duration trip = sender.least_round_trip / 2 + queue;
+  if (!sender.queued_there) trip = std::max(trip, sender.round_trip / 2);
+  return std::max(trip, std::min(sender.rise + sender.queue, sender.round_trip));
+}
+
 // What this peer's uplink may carry now.
 struct Budget {
   uint32_t kbps = 0;  // that gets through for long, or a fair share beside housemates and uploads

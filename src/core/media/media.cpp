@@ -34,6 +34,13 @@ uint32_t with_repair(uint32_t kbps, double loss, bool layered) {
   return static_cast<uint32_t>(kbps * (1 + kRepairPerLoss * excess) + copies * kAudioCopiesKbps);
 }
 
+// The stated age counts half a round trip, which is only half of a queue on the sender's uplink.
+// Such a queue swings, so audio stays stale until it is in time again.
+bool is_stale(const media::Stream* stream, const Contact& sender, Duration stated_age) {
+  const Duration age = std::max(stated_age - sender.round_trip / 2, {}) + trip_from(sender);
+  return age > (stream && stream->is_stale ? media::kPlayable : media::kFreshWithin);
+}
+
 }  // namespace
 
 Media::Media(Context& context, Transport& transport, const CallView& call, FeedGate& gate)
@@ -84,7 +91,10 @@ void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
   intake_.on_upload(from, header, onward != Onward::kNothing);
   const Time arrival = context_.now - sender.lateness;
   while (body.remaining() > 0) {
-    const media::Entry entry = media::read_entry(body, arrival);
+    media::Entry entry = media::read_entry(body, arrival);
+    entry.is_stale =
+        context_.place.is_root && entry.stream.kind == MediaKind::kAudio &&
+        is_stale(streams_.find_live(entry.stream), sender, arrival - entry.packet.born);
     if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
     const bool video = entry.stream.kind == MediaKind::kVideo;
     const bool passes_on = onward == Onward::kAll || (video && onward == Onward::kVideo);
@@ -124,6 +134,8 @@ void Media::note_audio_age(const media::Entry& entry, Time arrived) {
     const auto* slot = own != nullptr ? own->find(entry.packet.number, Stage::kHeld) : nullptr;
     if (slot == nullptr) return;
     born = slot->born;
+  } else if (media::is_talk(entry.packet.audio_level)) {
+    late_speech_.note(context_.now, arrived - born, entry.is_stale);
   }
   audio_age_.note(context_.now, entry.stream.speaker, arrived - born);
 }

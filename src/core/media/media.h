@@ -7,6 +7,7 @@
 #include "core/media/feed_gate.h"
 #include "core/media/feeds.h"
 #include "core/media/intake.h"
+#include "core/media/late_speech.h"
 #include "core/media/noise_floor.h"
 #include "core/media/relay.h"
 #include "core/media/uplink/room.h"
@@ -64,6 +65,7 @@ class Media {
   // The reach of children that are about to move in, which counts as if they had.
   void expect_reach(Duration reach);
   const media::AudioAge& audio_age() const { return audio_age_; }
+  const media::LateSpeech& late_speech() const { return late_speech_; }
   // How much later the feed could come, and still be in time for everyone below this peer.
   Duration slack() const;
 
@@ -112,6 +114,7 @@ class Media {
   media::Relay relay_;
   media::Feeds feeds_;
   media::AudioAge audio_age_;
+  media::LateSpeech late_speech_;
   Time next_review_;
 };
 

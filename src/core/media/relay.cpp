@@ -56,6 +56,7 @@ void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   Stream* stream = open_stream(entry.stream, stage);
   if (stream == nullptr) return;
   if (stage == Stage::kHeld) stream->passed_up = onward;
+  if (stage == Stage::kReleased || context_.place.is_root) stream->is_stale = entry.is_stale;
   if (entry.pledge.mutes_obeyed > stream->pledge.mutes_obeyed) stream->pledge = entry.pledge;
   // A standby's pulse carries a speaker's own packet, which tells it as much as an echo does.
   if (stage == Stage::kReleased && entry.stream.speaker == transport_.self().id &&
@@ -201,6 +202,7 @@ void Relay::originate_now(Stream& stream, const Stream::Slot& slot) {
                          .term = context_.place.epoch.term,
                          .epoch = context_.place.epoch});
   note_carried(stream, slot.number);
+  if (stream.name().speaker == transport_.self().id) stream.is_stale = false;
   release(stream, slot);
 }
 

@@ -16,6 +16,7 @@ constexpr size_t kMostMovesTold = 8;
 constexpr Duration kFirstRetry = 250ms;
 constexpr Duration kSoonestRetry = 30ms;
 constexpr uint32_t kQuickRetries = 3;
+constexpr uint32_t kTriesAfterLoss = 6;
 constexpr Duration kEagerSeekerRetry = 800ms;
 constexpr Duration kSlowestRetry = 3s;
 // A seeker asks every server after the first of these, and slows down after the second.
@@ -131,8 +132,8 @@ void RendezvousClient::plan() {
     const bool own = server.failing() ? i < kHolders && role_.rank < kHolders
                                       : role_.rank == (position == first_working ? 0 : 1);
     const bool quick = wants_address_ || own;
-    const Time due =
-        std::max(std::min(server.due, quick ? server.quick_due : kNever), context_->now);
+    const Time due = std::max(
+        std::min({server.due, server.lost_at, quick ? server.quick_due : kNever}), context_->now);
     if (due < deadline_) {
       deadline_ = due;
       next_ = position;
@@ -180,6 +181,9 @@ std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
   await_refresh(server);
   // Anchors are a whole fleet, and must not fall on a server as it comes back.
   if (role_.seeking || !server.failing()) server.due = context_->now + retry_wait(server);
+  // However seldom a seeker asks, a lost request must not pass for seconds without a server.
+  const bool was_heard = server.answered > 0 && server.asked - server.answered < kTriesAfterLoss;
+  server.lost_at = role_.seeking && was_heard ? context_->now + kFirstRetry : kNever;
   if (const Duration wait = std::exchange(server.repeat_after, {}); wait > 0s && role_.seeking)
     server.due = std::min(server.due, context_->now + wait);
   plan();
@@ -216,6 +220,8 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   Server& server = servers_[position];
   if (reply.serial <= server.answered || reply.serial > server.asked) return false;
   server.answered = reply.serial;
+  server.lost_at = kNever;
+  heard_at_ = context_->now;
   wants_address_ = false;
   if (std::exchange(server.full, reply.full) != reply.full && reply.full) {
     context_->driver.warn("a rendezvous is full, so nobody can join through it until it has room");

@@ -50,6 +50,7 @@ class RendezvousClient {
   bool is_spare(size_t server) const;
   bool any_server_answers() const;
   bool any_server_is_full() const;
+  Time heard_at() const { return heard_at_; }  // from any server
   Time asked_at(size_t server) const { return servers_[server].asked_at; }
 
  private:
@@ -64,6 +65,7 @@ class RendezvousClient {
     uint32_t retries = 0;  // requests since the last that settled anything
     Time due = kLongAgo;
     Time quick_due = kNever;  // if this peer is its quick anchor by then, or wants its address
+    Time lost_at = kNever;    // its last request is taken to be
     Time asked_at = kLongAgo;
     Time passing_until = kLongAgo;  // it has been shown members, and may soon need no place
     Time listed_until = kLongAgo;
@@ -92,6 +94,7 @@ class RendezvousClient {
   bool wants_address_ = true;  // only a server can show that a peer has no NAT
   Time seeking_since_;
   Time moved_at_ = kLongAgo;
+  Time heard_at_ = kLongAgo;
   size_t next_ = 0;  // the server whose turn comes at the deadline
   Time deadline_ = kNever;
 };

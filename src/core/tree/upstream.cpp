@@ -194,14 +194,8 @@ void Upstream::follow(const FeedHeader& header, bool hold_label) {
   if (new_epoch || (!hold_label && offered.better_than(position_.label))) position_.label = offered;
 }
 
-// Half a round trip understates a queue on the way here, and overstates one on the way there. One
-// that is longer than the whole round trip is two clocks drifting apart.
 void Upstream::note_age(const FeedHeader& header, const Contact& parent, Duration held) {
-  const Duration queue = std::max(parent.lateness, std::min(parent.queue, parent.round_trip));
-  Duration trip = parent.least_round_trip / 2 + queue;
-  if (!parent.queued_there) trip = std::max(trip, parent.round_trip / 2);
-  trip = std::max(trip, std::min(parent.rise + parent.queue, parent.round_trip));
-  age_ = header.age * kAgeUnit + trip + held;
+  age_ = header.age * kAgeUnit + trip_from(parent) + held;
   heard_above_at_ = around_.now() - header.unheard * kUnheardUnit;
 }
 

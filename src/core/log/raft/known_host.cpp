@@ -12,6 +12,12 @@ void KnownHost::on_begun(MemberId member, uint32_t run, Term term) {
   id_ = member;
   run_ = run;
   term_ = term;
+  // The next host may be in the larger part, and then the split is as old as it was.
+  if (minority_since_ != kNever) {
+    current_at_ = std::min(current_at(), minority_since_);
+    able_at_ = std::min(able_at_, minority_since_);
+    ahead_.clear();
+  }
   minority_since_ = kNever;
   revision_.raise();
 }

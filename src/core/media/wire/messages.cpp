@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kShortUnit = 4ms;
 constexpr Number kMaxNumber = Number{1} << 56;
-constexpr uint8_t kPledgeTag = 0x80;  // no name begins with it
+constexpr uint8_t kPledgeTag = 0x80;   // no name begins with it
+constexpr uint8_t kStaleAudioTag = 2;  // in place of a track, which audio lacks
 
 // Up to a second, in one byte.
 void write_short(Writer& out, Duration duration) {
@@ -18,14 +19,16 @@ void write_short(Writer& out, Duration duration) {
 Duration read_short(Reader& in) { return in.fixed<uint8_t>() * kShortUnit; }
 
 // The kind, track and lane share a byte with what the name introduces.
-void write_tagged_name(Writer& out, EntryType type, const StreamName& stream) {
-  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | stream_tag(stream)));
+void write_tagged_name(Writer& out, EntryType type, const StreamName& stream,
+                       bool is_stale = false) {
+  const uint8_t tag =
+      is_stale && stream.kind == MediaKind::kAudio ? kStaleAudioTag : stream_tag(stream);
+  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | tag));
   out.fixed(stream.speaker);
   out.fixed(stream.run);
 }
 
-EntryType read_tagged_name(Reader& in, StreamName& stream) {
-  const auto tag = in.fixed<uint8_t>();
+EntryType read_tagged_name(uint8_t tag, Reader& in, StreamName& stream) {
   if (!apply_stream_tag(tag, stream)) in.fail();
   stream.speaker = in.fixed<MemberId>();
   stream.run = in.fixed<uint32_t>();
@@ -83,16 +86,16 @@ void write_stream_name(Writer& out, const StreamName& stream) {
 
 StreamName read_stream_name(Reader& in) {
   StreamName stream;
-  read_tagged_name(in, stream);
+  read_tagged_name(in.fixed<uint8_t>(), in, stream);
   return stream;
 }
 
 Number read_number(Reader& in) { return in.varint_up_to(kMaxNumber); }
 
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const EarlierPackets& earlier, Time arrival) {
+                  const EarlierPackets& earlier, Time arrival, bool is_stale) {
   write_tagged_name(out, earlier.empty() ? EntryType::kPacket : EntryType::kPacketWithEarlier,
-                    stream);
+                    stream, is_stale);
   out.varint(packet.number);
   if (!earlier.empty()) out.varint(earlier.size());
   for (const Packet& repeated : earlier) {
@@ -119,8 +122,8 @@ void write_parity_header(Writer& out, const StreamName& stream, const Parity& pa
   out.fixed(parity.row);
 }
 
-void write_echo(Writer& out, const StreamName& stream, Number number) {
-  write_tagged_name(out, EntryType::kEcho, stream);
+void write_echo(Writer& out, const StreamName& stream, Number number, bool is_stale) {
+  write_tagged_name(out, EntryType::kEcho, stream, is_stale);
   out.varint(number);
 }
 
@@ -130,7 +133,9 @@ Entry read_entry(Reader& in, Time arrival) {
     in.fixed<uint8_t>();
     entry.pledge = {in.varint(), read_number(in)};
   }
-  entry.type = read_tagged_name(in, entry.stream);
+  const auto tag = in.fixed<uint8_t>();
+  entry.is_stale = tag % (1 << kStreamTagBits) == kStaleAudioTag;
+  entry.type = read_tagged_name(entry.is_stale ? tag - kStaleAudioTag : tag, in, entry.stream);
   const Number number = read_number(in);
   switch (entry.type) {
     case EntryType::kPacketWithEarlier:
