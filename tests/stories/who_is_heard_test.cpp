@@ -174,7 +174,8 @@ TEST_F(WhoIsHeard, NorThoughTheRootHasJoinedSince) {
 TEST_F(WhoIsHeard, NorThoughItHasNoPathToTheHost) {
   cut_di_off_from_the_host();
   mute_and_unmute_unnoticed();
-  lose_council(call, {});  // or it would read both orders at the servers
+  // Under either council it would read both orders there.
+  for (const size_t server : {0, 1, 2}) call.set_server_up(server, false);
   EXPECT_EQ(heard("bo", "di", 1s), 0U);
 }
 
