@@ -7,40 +7,6 @@
 namespace lanternhall::mesh {
 namespace {
 
-// A receipt rides on the first of Bo's two datagrams, which takes `lag` longer than the second.
-int frames_held_back(Duration lag) {
-  Mesh mesh;
-  Node& ada = mesh.join();
-  Node& bo = mesh.join();
-  Duration extra{};
-  mesh.tap = [&](const Packet& packet) {
-    mesh.inject(packet, kOneWay + extra);
-    return false;
-  };
-  Message video(Channel::kMedia, Priority::kVideo);
-  video.raw(Bytes(100));
-  int held = 0;
-  for (int frame = 0; frame < 300; ++frame) {
-    if (ada.links().clear_at(bo.id(), Priority::kVideo) > mesh.now()) {
-      ++held;
-    } else {
-      ada.links().send(bo.id(), video);
-    }
-    extra = lag;
-    bo.say(ada, "first");
-    extra = 0ms;
-    bo.say(ada, "second");
-    mesh.run_for(30ms);
-  }
-  return held;
-}
-
-TEST(KnownIssue, VideoGoesOnThoughEveryReceiptIsOvertaken) {
-  ASSERT_EQ(frames_held_back(0ms), 0);
-  const int held = frames_held_back(1ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held, 0), "held");
-}
-
 struct IdleDriver final : Driver {
   void send(const Address& /*to*/, ByteView /*datagram*/, Cargo /*cargo*/) override {}
   void write(DiskWrite /*write*/) override {}

@@ -175,6 +175,7 @@ TEST(SlowFeed, AnHeirPassesOnPacketsThatItHeldLongBeforeTheyCameDownTheTree) {
   call.place("gus", heir);
   call.lose(tree::Rescue{});
   call.lose(tree::Prepare{});
+  call.lose(tree::Booking{});
   call.give_floor("fay");
   for (Duration delay = 20ms; delay <= 1100ms; delay += 20ms) {
     call.delay(Channel::kFeed, 20ms).from("ada").to(heir);

@@ -31,8 +31,15 @@ Duration Outflow::on_receipt(Time now, const Receipt& receipt, Stamp written) {
   totals_.arrived += static_cast<uint16_t>(receipt.arrived - newest_.arrived);
   totals_.lost += static_cast<int16_t>(receipt.lost - newest_.lost);
   newest_ = receipt;
+  newest_written_ = written;
   last_receipt_ = now;
   return stamp_difference(stamp_of(now), receipt.echo);
+}
+
+// Stamps wrap, so one that seems far ahead may be far behind.
+bool Outflow::is_newest(Stamp written) const {
+  const Duration later = stamp_difference(written, newest_written_);
+  return later > Duration{} && later <= kLongestSpacing;
 }
 
 std::optional<Duration> Outflow::queue() const {

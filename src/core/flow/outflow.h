@@ -27,6 +27,8 @@ class Outflow {
  public:
   // `written` is the receiver's own stamp. Returns the round trip that the receipt took.
   Duration on_receipt(Time now, const Receipt& receipt, Stamp written);
+  // For a receipt that other datagrams have overtaken: whether none of them had a later one.
+  bool is_newest(Stamp written) const;
 
   Time last_receipt() const { return last_receipt_; }
   std::optional<Duration> queue() const;
@@ -45,6 +47,7 @@ class Outflow {
   };
 
   Receipt newest_;
+  Stamp newest_written_ = 0;
   Mark older_;
   Mark newer_;
   float delivered_kbps_ = 0;

@@ -197,7 +197,7 @@ void Links::measure(Link& link, const Route& route, const flow::Trailer& trailer
   contact.rise = link.inflow.rise();
   contact.loss = link.inflow.loss(sender_.downlink());
   contact.missed = link.inflow.lost();
-  if (!trailer.receipt || arrival.advance == 0) return;
+  if (!trailer.receipt || (arrival.advance == 0 && !link.outflow.is_newest(trailer.sent))) return;
   const Duration round_trip = link.outflow.on_receipt(now, *trailer.receipt, trailer.sent);
   link.inflow.on_round_trip(round_trip);
   contact.queued_there = link.outflow.queue() >= flow::kStandingQueue;
