@@ -39,3 +39,5 @@ A larger comparison of 9df6e960 with all eight changes finished afterwards, on t
 
 So phones do gain, and probably from the two changes that went first. Putting the talker first failed only its own new test, perhaps by a fault of the fixture, and deserves another try.
 The shorter wait for bursts seems to cost changes of root, as its failing story said.
+
+Two have since come back by themselves: [overtaken receipts](bugs/receipts-hold-video-back.md), and [the shorter queue for routine control](bugs/new-root-among-phones-cuts-off-children.md).

@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "core/flow/delay_meter.h"
+
 namespace lanternhall::flow {
 namespace {
 
@@ -29,6 +31,14 @@ TEST(Pacer, NoPriorityGetsMoreThanThePace) {
   for (const Priority priority : {Priority::kControl, Priority::kAudio, Priority::kVideo,
                                   Priority::kForwarded, Priority::kBulk}) {
     EXPECT_NEAR(shares_among({priority})[priority], 1, 0.02);
+  }
+}
+
+TEST(Pacer, RoutineControlKeepsNoQueueThatATrialWouldCount) {
+  Pacer pacer(kKbps);
+  for (Time now{}; now < Time{5s}; now += 200us) {
+    if (pacer.clear_at(now, Priority::kRoutine) <= now) pacer.charge(now, 900, Priority::kRoutine);
+    ASSERT_LT(pacer.backlog(now), kStandingQueue);
   }
 }
 

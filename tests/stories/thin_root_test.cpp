@@ -44,5 +44,20 @@ TEST_P(ThinRoot, HandsOverIfItCannotReceiveTheCameras) {
   EXPECT_EQ(call.count("ada", TraceKind::kRootBegan), 1U);
 }
 
+// To be cut off is a gap, and the seat that an orphan finds may be too deep to hear from.
+TEST(ARootThatLosesItsRoomForTiles, CutsOffNoChildWhoseAudioFits) {
+  const Names children{"bo", "cy", "di", "eli", "fay"};
+  Story call({.layers_kbps = {300, 600, 1300}, .cameras = 6});
+  call.join("ada", {.link = kPhone});
+  call.join_all(children, {.link = kPhone, .max_children = 0});
+  call.run_for(5s);
+  call.mark();
+  call.impair({"ada"}, {.up_kbps = 1300});
+  call.run_for(10s);
+
+  for (const std::string& name : children)
+    EXPECT_EQ(call.count(name, TraceKind::kParentDropped), 0U) << name;
+}
+
 }  // namespace
 }  // namespace lanternhall::story

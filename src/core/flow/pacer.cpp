@@ -33,7 +33,8 @@ Time Pacer::clear_at(Time now, Priority priority) const {
       return std::min(std::max(held_until_, busy_until_ - kShortQueue),
                       std::max(events_owed_at_, busy_until_ - kAudioQueue - kRoutineQueue));
     case Priority::kRoutine:
-      return std::min(std::max(held_until_, busy_until_ - kRoutineQueue),
+      // A longer queue of it would outlast a trial, and pass for someone else's.
+      return std::min(std::max(held_until_, busy_until_ - kVideoQueue),
                       std::max(routine_owed_at_, busy_until_ - kAudioQueue - kRoutineQueue));
     case Priority::kAudio:
       return std::min(busy_until_ - kAudioQueue,

@@ -330,8 +330,8 @@ Room Media::room() const {
                            context_.config.max_children, ceilings);
   };
   const Budget& budget = transport_.budget();
-  const auto kbps =
-      static_cast<uint32_t>(std::lround(budget.for_media(budget.room_kbps) / kUsableUplinkShare));
+  const uint32_t media_kbps = budget.for_media(budget.room_kbps);
+  const auto kbps = static_cast<uint32_t>(std::lround(media_kbps / kUsableUplinkShare));
   // More than the whole call's rate is a burst, such as the input that a pause has held.
   const uint32_t sent_kbps =
       context_.place.is_root ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
@@ -341,9 +341,12 @@ Room Media::room() const {
   room.comfortable = std::min(room_in(kbps).comfortable, room.most);
   if (transport_.self().profile.lag_ms > 0) room.comfortable = 0;
   // Several speakers' audio can cost more than room_for() allows a child without video.
-  const uint32_t heard = budget.for_media(budget.room_kbps) / std::max(audio_kbps(), 1U);
+  const uint32_t heard = media_kbps / std::max(audio_kbps(), 1U);
   room.audio_only = std::min(room.audio_only, std::max({heard, room.most, 1U}));
-  room.bearable = std::max(room.audio_only, std::min(room_in(kbps).audio_only, heard));
+  const uint32_t without_video = std::max(
+      room_in(kbps).audio_only,
+      layered() ? std::min(media_kbps / media::kAudioFeedKbps, context_.config.max_children) : 0);
+  room.bearable = std::max(room.audio_only, std::min(without_video, heard));
   return room;
 }
 

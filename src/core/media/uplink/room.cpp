@@ -12,7 +12,6 @@ constexpr double kHeavyRepair = 1.45;
 constexpr double kLightRepair = 1.1;
 // In feeds. Less than one, since few speak and seldom under the heaviest loss.
 constexpr double kSpeakingReserve = 0.75;
-constexpr double kAudioFeedKbps = 160;
 
 // A slow link must also stand partly idle, or each keyframe leaves a queue that outlasts a frame's
 // time to spare. This clears one in a few tenths of a second.

@@ -14,7 +14,7 @@ struct Room {
   uint32_t comfortable = 0;  // with spare for heavy loss repair and for speaking
   uint32_t most = 0;         // with video at all; above this the tree sheds children
   uint32_t audio_only = 0;   // counting further children that get no video
-  uint32_t bearable = 0;     // the same if its own video yields; above this they are cut off
+  uint32_t bearable = 0;     // the same if its own and any layered video yield; more are cut off
 };
 
 namespace media {
@@ -22,6 +22,8 @@ namespace media {
 // What the link, the tree and a hop add to a payload, with IP and UDP.
 inline constexpr size_t kLinkOverheadBytes = 58;
 inline constexpr size_t kPacketOverheadBytes = kLinkOverheadBytes + 34;
+// What is set aside for a child that gets no video.
+inline constexpr uint32_t kAudioFeedKbps = 160;
 
 Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children);
 // Where video can be thinned, a child that gets only `modest_kbps` of it still has a seat. A
