@@ -1,4 +1,4 @@
-# A crowd's moves failed when their candidate moved under one of them (open in part)
+# A crowd's moves failed when their candidate moved under one of them
 
 **Found by** `test_thirty_peers_ask_for_eight_slots_at_once`, once in 39 runs on a busy machine.
 
@@ -18,5 +18,6 @@ Refusing the commit alone is not enough: the others have been told by then that 
 
 **Cost.** An advised move can wait a second longer. A repair whose only seat is below such a member takes the round trip of a hail more.
 
-**Left.** Where a member *above* the candidate goes below the asker in that same moment, the moves to that candidate can still be refused at the end of their lease. They change nothing, and can be asked again.
-It showed whenever the crowd asked 80 to 180 ms after that member, and never from 100 ms before to 60 ms after. The expected failure is `MovingHub.KnownIssueACrowdMovesThoughTheHubsParentGoesBelowOneOfThem`.
+**One level up.** The same happened where a member *above* the candidate went below the asker, 80 to 180 ms before the crowd asked. Only the asker knows of that so soon.
+So a member whose commit is overdue gives up its move if the map has the candidate below one of its own children.
+`SinkingHub.ACrowdMovesThoughTheHubsParentGoesBelowOneOfThem` failed at three of its five timings. The others' moves take about a round trip longer.

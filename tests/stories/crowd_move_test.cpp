@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/story.h"
 
 // Members ask for the hub's slots just as the hub itself goes under bo, who is one of them.
@@ -100,19 +98,25 @@ TEST_F(MovingHub, AMemberWithASlotAtTheHubIsItsStandbyNoLonger) {
   EXPECT_NE(call.stats("hub").standby, "bo");
 }
 
-// Bo's own move would now close a loop, and is rightly refused.
-TEST_F(MovingHub, KnownIssueACrowdMovesThoughTheHubsParentGoesBelowOneOfThem) {
+// How many ms after the hub's parent the crowd asks.
+class SinkingHub : public MovingHub, public testing::WithParamInterface<int> {};
+
+// Bo's own move would now close a loop, so only one of the two can be made.
+TEST_P(SinkingHub, ACrowdMovesThoughTheHubsParentGoesBelowOneOfThem) {
   gather(false);
   call.run_for(8s);
   const Ticket above = call.move("a5", "bo");
-  call.run_for(130ms);
+  call.run_for(1ms * GetParam());
   ask({"bo", "cy", "di"});
-  ASSERT_EQ(call.await(above), Answer::kAcked);
-  const bool moved =
-      call.await(moves[1]) == Answer::kAcked && call.await(moves[2]) == Answer::kAcked;
+  call.run_for(kPromptly);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(moved), "moved");
+  EXPECT_EQ(call.answer(moves[1]), Answer::kAcked);
+  EXPECT_EQ(call.answer(moves[2]), Answer::kAcked);
+  EXPECT_THAT((std::array{call.await(above), call.await(moves[0])}),
+              testing::UnorderedElementsAre(Answer::kAcked, Answer::kRefused));
 }
+
+INSTANTIATE_TEST_SUITE_P(Offsets, SinkingHub, testing::Values(0, 30, 80, 130, 180));
 
 }  // namespace
 }  // namespace lanternhall::story

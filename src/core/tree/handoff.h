@@ -29,6 +29,8 @@ struct Attempt {
   bool planned() const { return plea.planned(); }
   // Its slot opens by itself, once the candidate's media is ahead.
   bool holds_slot() const { return !planned() && answered; }
+  // A commit is repeated twice in a little over a round trip.
+  bool is_commit_overdue() const { return phase == Phase::kCommitting && sends > 2; }
   Time lease_end() const { return began + less_drift(lease); }
 };
 

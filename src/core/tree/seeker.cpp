@@ -17,8 +17,6 @@ constexpr Duration kPlannedGap = 300ms;
 // A new parent may still be a little behind the old one, or be easing.
 constexpr Duration kSoonestRollback = 4 * kHeartbeatInterval;
 constexpr size_t kMostOpenAsks = 3;
-// A commit is repeated twice in a little over a round trip.
-constexpr uint32_t kCommitsAnswered = 2;
 
 Duration backoff(uint32_t failures) {
   return std::min<Duration>(failures * kHeartbeatInterval, media::kPlayable);
@@ -76,8 +74,8 @@ void Seeker::tick(bool seeks) {
 
 // The move goes on, and whichever feed comes first wins.
 void Seeker::fall_back_on_winner(const Attempt& move) {
-  const bool overdue = move.phase == Attempt::Phase::kCommitting && move.sends > kCommitsAnswered;
-  if (overdue && usable(upstream_.rival())) start(upstream_.rival(), {Approach::kBooking, true});
+  if (move.is_commit_overdue() && usable(upstream_.rival()))
+    start(upstream_.rival(), {Approach::kBooking, true});
 }
 
 // ---- While the peer is fed ----

@@ -73,6 +73,20 @@ void Tree::give_way_to_arrivals() {
   }
 }
 
+// A relay above the candidate may have come here meanwhile. The label that this peer holds for its
+// move is then the candidate's too, and keeps everyone else's move there from ending.
+void Tree::end_move_into_own_subtree() {
+  const Attempt* move = handoff_.planned_attempt();
+  if (move == nullptr || upstream_.is_root() || !move->is_commit_overdue()) return;
+  const TreeMap map = survey_.map();
+  const auto is_above_candidate = [&](MemberId child) {
+    return map.within(map.index_of(move->candidate), map.index_of(child));
+  };
+  if (std::ranges::any_of(around_.context.place.children, is_above_candidate)) {
+    handoff_.abort(move->generation, AbortReason::kSuperseded);
+  }
+}
+
 // The asker has seen on its own map what is above this peer, but not a move that no map shows yet.
 bool Tree::will_be_above(MemberId member) const {
   if (move_request_.would_be_crossed_by(member)) return true;
@@ -278,6 +292,7 @@ void Tree::on_timer() {
   announce_root();
   keep_edge();
   handoff_.tick();
+  end_move_into_own_subtree();
   seeker_.tick(role_.seeks_parent());
   release_kept_pulse();
   move_request_.tick();

@@ -66,6 +66,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
 
   void route(MemberId from, const auto& message);
   void give_way_to_arrivals();
+  void end_move_into_own_subtree();
   void take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived);
   void take_pulse(MemberId from, const Pulse& pulse);
   void keep_pulse(MemberId from, const Pulse& pulse);
