@@ -134,6 +134,12 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     const bool asks_for_media = channel == Channel::kTree || channel == Channel::kMedia;
     if (asks_for_media && log.shuts_out(from.id)) return log.check_on(from.id);
     if (context.thawing()) return;
+    // A busy machine may read what waited through a freeze long after the thaw.
+    const bool is_media = channel == Channel::kFeed || channel == Channel::kMedia;
+    if (is_media && from.lateness > media::kPlayable &&
+        context.now - from.lateness < context.thawed_at) {
+      return;
+    }
     switch (channel) {
       case Channel::kFeed:
         tree.on_feed(from, body);

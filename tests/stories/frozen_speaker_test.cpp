@@ -29,5 +29,28 @@ TEST(AFrozenSpeaker, SendsNothingThatWaitedHoweverLateItIsRead) {
   EXPECT_GE(bytes_sent_of_speech_that_waited(10ms), 1000U);
 }
 
+// The same goes for what others sent it: a speaker to the root, and the root to a listener.
+TEST(AFrozenMember, PlaysNothingThatWaitedHoweverLateItIsRead) {
+  for (const char* sleeper : {"ada", "cy"}) {
+    Story call({.video_kbps = 0});
+    call.join_all({"ada", "bo", "cy"});
+    call.give_floor("bo");
+    call.run_for(3s);
+    Rule& waiting = call.delay(kEverything, 1700ms).to(sleeper);
+    call.pause(sleeper, 1500ms);
+    call.run_for(300ms);
+    waiting.end();
+    Rule& behind_it = call.lose(kEverything).to(sleeper);
+    call.run_for(1750ms);
+    behind_it.end();
+    call.run_for(3s);
+
+    const auto& arrivals = call.diary(sleeper).arrivals;
+    const auto is_old = [](const Arrival& one) { return one.time - one.stamp.captured > 1600ms; };
+    EXPECT_EQ(std::ranges::count_if(arrivals, is_old), 0) << sleeper;
+    EXPECT_GT(arrivals.back().stamp.captured, call.now() - 200ms) << sleeper;
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story
