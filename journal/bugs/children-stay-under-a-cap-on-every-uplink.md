@@ -17,7 +17,20 @@ a time, so no trial starts, or one starts late. In the others the trial has ende
 
 None is beyond chance, and none was kept. [Remembering an overflow](../talker-first.md) mended four fifths, but cost video under bursts.
 
+**A second attempt** traced 17 more calls, and found three further causes. A trial acquits its peer if its pace, taken from before the cap, stays above the link's rate, or if the queue drains too slowly.
+Video passes from one surplus child to another, and both are booked. And behind a bucket, a parent whose own feed is starved sees neither a queue nor a loss, so nothing tells it of the cap. Failing calls of 400, on seed 33:
+
+| change | all three links | without the bucket |
+| --- | --- | --- |
+| none | 27 | 17 |
+| a trial convicts if the queue overflowed during it, or if most is still lost behind a queue | 22 | |
+| and a child counts as having video again only once it is sent some | 19 | 23 |
+| two overflows at one rate, each behind 16 ms of queue, cap the budget for 4 s | | 13 |
+| the same behind 4 ms, with the rule for children and that for lasting loss | | 8 |
+
+None was kept. The last is close to what cost video under bursts before, and still leaves half.
+
 **Test.** `KnownIssue.ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce`, an expected failure.
 
 The shipped scenario's test played one such call, so any change of timing could fail it, and twice did. Of 200 calls, 17 fail in 0.4.0 and 12 in 0.5.0.
-`SuddenCaps` now plays 30 in its place, of which two fail. It allows five, and no other violation. That is a bound on the bug, and no fix.
+It plays that call again. `SuddenCaps` plays 30 besides, and allows five to be overbooked, and no other violation. That is a bound on the bug, and no fix.

@@ -98,7 +98,7 @@ TEST(Fleet, AWrongCallNameSaysWhy) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("GROUP:INDEX")));
 }
 
-// A known issue strikes about one such call in 16, so a single call shows only its luck.
+// A known issue strikes about one such call in 16. This keeps it from growing.
 bool caps_every_uplink(const scenario::Incident& incident) { return incident.label == "everyone"; }
 
 TEST(SuddenCaps, OnEveryUplinkOverbookFewCallsAndBreakNothingElse) {
@@ -132,7 +132,6 @@ void play_shipped(const std::filesystem::path& file, std::optional<CouncilPolicy
   if (council) scenario::set_council(scenario, *council);
   scenario::scale(scenario, 1e-5);
   for (scenario::Incident& incident : scenario.incidents) incident.share = 1;
-  if (file.stem() == "sudden-caps") std::erase_if(scenario.incidents, caps_every_uplink);
   const Fleet fleet = scenario_fleet(scenario, 1e-5, "lanternhall sim " + file.string());
   const FleetOutcome outcome = run_fleet(fleet, kThreads, kPlaces);
 

@@ -88,7 +88,7 @@ bool an_early_flood_costs_media(uint64_t seed) {
 }
 
 TEST(BusyChatAtOnce, AFloodSoonAfterSixtyHaveJoinedCostsNoMedia) {
-  for_each_seed(4, [](uint64_t seed) { EXPECT_FALSE(an_early_flood_costs_media(seed)); });
+  for_each_seed(16, [](uint64_t seed) { EXPECT_FALSE(an_early_flood_costs_media(seed)); });
 }
 
 TEST_F(BusyChat, LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent) {

@@ -24,7 +24,7 @@ TEST_P(OrderStorm, MutingEveryoneDoesNotDelayTheSpeaker) {
   }
   call.run_for(3s);
   for (const Ticket& mute : mutes) EXPECT_EQ(call.answer(mute), Answer::kAcked);
-  for (const std::string& guest : guests) EXPECT_LT(call.gap(guest), 150ms) << guest;
+  for (const std::string& guest : guests) EXPECT_LT(call.gap(guest), 100ms) << guest;
   EXPECT_EQ(call.host(), "m0");
   EXPECT_TRUE(call.settle(1s));
 }

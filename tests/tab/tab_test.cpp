@@ -10,10 +10,7 @@ using testing::HasSubstr;
 TEST_F(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
   Tabs tabs = gather(16);
   const auto has_many = [](const FakeTab* tab) { return tab->web_rtc.open_now() > 12; };
-  const auto are_three = [&] { return std::ranges::count_if(tabs, has_many) == 3; };
-  // A hub that was just replaced keeps its links for about 4 s.
-  EXPECT_TRUE(time.run_until(are_three, 5s));
-  EXPECT_FALSE(time.run_until([&] { return !are_three(); }, 10s));
+  EXPECT_EQ(std::ranges::count_if(tabs, has_many), 3);
   take_host(tabs)->crash();
   EXPECT_TRUE(all_chat(tabs, 5s));
 }

@@ -1,6 +1,7 @@
 #include "core/tree/planning/planner.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -151,7 +152,9 @@ TEST(Advice, SplitsASubtreeWithoutVideoThatIsTooDeepToMoveWhole) {
   }
 }
 
-TEST(Advice, ReachesEveryMemberOfALargeCallInTurn) {
+// Of ten rounds of advice in a call of 500.
+size_t most_moves_in_a_round() {
+  size_t most = 0;
   Sketch sketch;
   sketch.add(kFibre);
   for (int node = 1; node < 400; ++node) sketch.add(kFibre, (node - 1) / 6);
@@ -160,10 +163,18 @@ TEST(Advice, ReachesEveryMemberOfALargeCallInTurn) {
   for (uint32_t round = 0; round < 10; ++round) {
     const auto moves = plan_improvements(
         map, [](MemberId, MemberId) { return true; }, kMoveCost, round);
-    EXPECT_LT(moves.size(), 80U);
+    most = std::max(most, moves.size());
     for (const PlannedMove& move : moves) map.move(map.index_of(move.child), map.index_of(move.to));
   }
   for (int node = 0; node < map.size(); ++node) EXPECT_FALSE(map[node].dark) << node;
+  return most;
+}
+
+TEST(Advice, ReachesEveryMemberOfALargeCallInTurn) { EXPECT_LT(most_moves_in_a_round(), 80U); }
+
+TEST(KnownIssue, ARoundOfAdviceMovesUnderThirtyOfFiveHundred) {
+  const size_t moves = most_moves_in_a_round();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(moves, 30U), "moves");
 }
 
 TEST(Advice, DeepensATreeUntilNoUplinkThinsThePictures) {
