@@ -15,6 +15,15 @@ would have taken in the tree of 500 ms before. Two shaped calls had gaps of up t
 **Left.** A burst at a new root, just after a transfer. Its children cannot go back to an older epoch, and the old root takes the call back only from the dead:
 `ATransferRollsBackWhenABurstOfLossStarvesTheNewRoot`.
 
+**Tried for that, and not kept.** The old root hailed its successor every 25 ms until it had a parent itself. After 140 ms or more with no answer it took a higher epoch, and the children came back to their draining slots.
+That story's gap fell from 420 to 238 ms, though the request was acknowledged and then undone. But nobody knows at 140 ms how long a burst will last, and most end before the rollback does. In 400 calls with one transfer each:
+
+| links | transfers called off | gap's p99 in ms | changes of root a call-hour |
+| --- | --- | --- | --- |
+| 10% loss in bursts of 60 ms | 0 to 153 | 598 to 565 | 518 to 708 |
+| 3% in bursts of 200 ms | 6 to 53 | 1,098 to 1,081 | 672 to 728 |
+| six stalls a minute | 8 to 29 | 860 to 860 | 748 to 773 |
+
 **Tests.** `ABurstAfterAMove`, whose gaps were 420 to 480 ms, and `test_a_burst_explains_only_what_would_have_been_lost_without_the_handoff`.
 
 **Cost.** In 400 calls at 15% loss in bursts of 60 ms, 174 of 8,400 planned attempts were rolled back, where 46 had been. The gap's p99.9 around a move fell from 803 to 680 ms.

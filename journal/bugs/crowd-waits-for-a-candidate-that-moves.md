@@ -21,3 +21,6 @@ Refusing the commit alone is not enough: the others have been told by then that 
 **One level up.** The same happened where a member *above* the candidate went below the asker, 80 to 180 ms before the crowd asked. Only the asker knows of that so soon.
 So a member whose commit is overdue gives up its move if the map has the candidate below one of its own children.
 `SinkingHub.ACrowdMovesThoughTheHubsParentGoesBelowOneOfThem` failed at three of its five timings. The others' moves take about a round trip longer.
+
+The first version gave up pressed moves too. In a transfer the map still has the successor at its old place, so one lost commit sent a subtree of 14 phones three levels deeper, with a gap of 900 ms.
+That test is `Transfer.AChildWaitsForItsCommitAtASuccessorThatItsMapStillHasBelowIt`.

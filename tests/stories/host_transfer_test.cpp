@@ -145,6 +145,19 @@ TEST_F(Transfer, ReachesASpeakerThatTheMapDoesNot) {
   EXPECT_LT(call.gap("cy"), 100ms);
 }
 
+TEST_F(Transfer, AChildWaitsForItsCommitAtASuccessorThatItsMapStillHasBelowIt) {
+  call.place("cy", "ada");
+  call.place("gus", "cy");
+  call.place("bo", "gus");
+  call.lose(tree::Commit{}).from("cy").times(3);
+  call.mark();
+
+  EXPECT_EQ(call.await(hand_over()), Answer::kAcked);
+  call.run_for(500ms);
+  EXPECT_EQ(call.parent("cy"), "bo");
+  EXPECT_EQ(call.count("cy", kPlannedAttempt), 1U);
+}
+
 TEST(FullSuccessor, LeavesTheOldHostASeatUnderAFormerChild) {
   Story call({.rtt_same_region_ms = 120});
   call.join("ada", {.max_children = 2});

@@ -74,10 +74,11 @@ void Tree::give_way_to_arrivals() {
 }
 
 // A relay above the candidate may have come here meanwhile. The label that this peer holds for its
-// move is then the candidate's too, and keeps everyone else's move there from ending.
+// move is then the candidate's too, and keeps everyone else's move there from ending. A pressed
+// move follows a plan, which is newer than the map.
 void Tree::end_move_into_own_subtree() {
   const Attempt* move = handoff_.planned_attempt();
-  if (move == nullptr || upstream_.is_root() || !move->is_commit_overdue()) return;
+  if (move == nullptr || move->plea.desperate || !move->is_commit_overdue()) return;
   const TreeMap map = survey_.map();
   const auto is_above_candidate = [&](MemberId child) {
     return map.within(map.index_of(move->candidate), map.index_of(child));
