@@ -6,6 +6,8 @@ export class Database {
   #name;
   #store;
   #durability;
+  /** @type {(() => void) | undefined} If the browser drops the database, a new one is made for this to fill. */
+  refill;
 
   /**
    * @param {string} name
@@ -39,7 +41,13 @@ export class Database {
     return this.#opened ??= new Promise((resolve, reject) => {
       const opening = indexedDB.open(this.#name, 1);
       opening.onupgradeneeded = () => opening.result.createObjectStore(this.#store);
-      opening.onsuccess = () => resolve(opening.result);
+      opening.onsuccess = () => {
+        opening.result.onclose = () => {
+          if (this.refill) this.#opened = undefined;
+          this.refill?.();
+        };
+        resolve(opening.result);
+      };
       opening.onerror = () => reject(opening.error);
     });
   }

@@ -81,7 +81,7 @@ function resume(first) {
   pins = first.pins;
   request({ do: "clock", unix_ms: Date.now(), utc_offset_minutes: -new Date().getTimezoneOffset() });
   resumeDraft(first.name);
-  for (const { request: body, doubtful } of takeLeftovers()) {
+  for (const { request: body, doubtful } of takeLeftovers(first.name)) {
     if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
     else if (!doubtful) request(body);
   }

@@ -5,7 +5,7 @@ import { Gone } from "./errors.js";
 import { keep, recall } from "./storage.js";
 
 /** @import { RoomRequest } from "./types.js" */
-/** @typedef {{ meeting: string, run: string, page: string, number: number, request: RoomRequest }} Entry */
+/** @typedef {{ meeting: string, run: string, page: string, author?: string, number: number, request: RoomRequest }} Entry */
 
 // Requests that the user would miss are written down until they are answered, for a reload to take up.
 const LASTING = ["chat", "mute", "unmute", "kick", "unban", "promote", "mute_microphone", "mute_all", "door"];
@@ -13,6 +13,8 @@ const LASTING = ["chat", "mute", "unmute", "kick", "unban", "promote", "mute_mic
 /** @type {Promise<unknown>} */
 let last = Promise.resolve();
 let requests = 0;
+/** @type {string | undefined} */
+let author;
 let unanswered = recall("sessionStorage", "unanswered", /** @type {Entry[]} */ ([]));
 
 /** @param {Entry[]} entries */
@@ -34,7 +36,7 @@ export function act(request) {
   };
   const answered = (last = last.then(send, send));
   if (LASTING.includes(request.do)) {
-    const entry = { ...backend.identity(), number, request };
+    const entry = { ...backend.identity(), author, number, request };
     writeDown([...unanswered, entry]);
     const strikeOut = () => writeDown(unanswered.filter((other) => other !== entry));
     last.then(strikeOut, (error) => error instanceof Gone || strikeOut());
@@ -47,19 +49,25 @@ export function act(request) {
  * @param {string[]} texts
  */
 export function noteWaiting(texts) {
-  keep("sessionStorage", "waiting", { ...backend.identity(), texts });
+  keep("sessionStorage", "waiting", { ...backend.identity(), author, texts });
 }
 
-/** What earlier pages in this tab asked of this meeting, and this room never took. Of `doubtful` ones it cannot say. */
-export function takeLeftovers() {
+/**
+ * What that member asked of this meeting on earlier pages in this tab, and this room never took. Of `doubtful` ones it cannot say.
+ * @param {string} name
+ */
+export function takeLeftovers(name) {
+  author = name;
   const { meeting, run, page } = backend.identity();
+  /** @param {{ meeting: string, author?: string }} note */
+  const isOwn = (note) => note.meeting === meeting && (note.author ?? name) === name;
   const waiting = recall("sessionStorage", "waiting", { meeting, run, texts: /** @type {string[]} */ ([]) });
   /** @type {{ request: RoomRequest, doubtful: boolean }[]} */
-  const leftovers = waiting.run === run || waiting.meeting !== meeting ? []
+  const leftovers = waiting.run === run || !isOwn(waiting) ? []
     : waiting.texts.map((text) => ({ request: { do: "chat", text }, doubtful: true }));
   const earlier = unanswered.filter((entry) => entry.run !== run || entry.page !== page);
   writeDown(unanswered.filter((entry) => !earlier.includes(entry)));
-  for (const entry of earlier.filter((each) => each.meeting === meeting)) {
+  for (const entry of earlier.filter(isOwn)) {
     const taken = entry.run === run ? backend.takenFrom(entry.page) : undefined;
     if (entry.number > (taken ?? 0)) leftovers.push({ request: entry.request, doubtful: taken === undefined });
   }

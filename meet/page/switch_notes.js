@@ -18,6 +18,8 @@ const write = (key, note) => {
   return database.write((all) => all.put([key, note], key)).catch(() => notes.delete(key));
 };
 
+database.refill = () => notes.forEach((note, key) => write(key, note));
+
 export async function loadSwitchNotes() {
   for (const [key, note] of await database.read((all) => all.getAll()).catch(() => [])) notes.set(key, note);
   // Release 0.5.0 kept them in cookies, which tell the server every name.

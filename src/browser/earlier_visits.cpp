@@ -12,13 +12,18 @@ using nlohmann::json;
 
 Recollection::Recollection(const KeptMember& kept, const std::string& name, size_t most_meetings,
                            uint64_t through)
-    : minutes(name, most_meetings) {
+    : minutes(name, most_meetings, kept.unsaved) {
+  const auto on_event = [this](const Event& logged) {
+    const CallEvent event = translated_from_log(logged);
+    if (room::deletes_chat(event)) deletions.push_back(event.time_ms);
+    minutes.on_event(event);
+  };
   const control::Replay replay{
-      .on_event = [this](const Event& event) { minutes.on_event(translated_from_log(event)); },
+      .on_event = on_event,
       .on_present = [this](const std::string& who) { minutes.current().note_present(who); },
       .on_foreign =
           [&] {
-            minutes = {name, most_meetings};
+            minutes = {name, most_meetings, kept.unsaved};
           },
       .on_doubt = [this] { minutes.current().note_doubt(); }};
   const auto own = replay.run(kept.state, kept.starts, through, kept.profile.member);
@@ -60,7 +65,8 @@ std::string EarlierVisits::moderator() const {
 json EarlierVisits::summary() {
   json members = json::array();
   for (const auto& [name, kept] : members_) {
-    const Recollection past(kept, name, SIZE_MAX);
+    Recollection past(kept, name, SIZE_MAX);
+    if (kept.profile.kicked) past.minutes.note_removal();
     json meetings = json::array();
     const auto offer = [&](const Recollection& log, bool set_aside) {
       for (const room::Minutes* minutes : log.minutes.attended()) {
@@ -71,9 +77,16 @@ json EarlierVisits::summary() {
       }
     };
     offer(past, false);
-    for (const Bytes& fork : kept.forks) {
-      if (const Result<KeptMember> former = read_entries({&fork, 1}))
-        offer({*former, name, SIZE_MAX}, true);
+    // A deletion that a later log has, and this one lacks, came after all of its chat.
+    std::vector<uint64_t> later = past.deletions;
+    for (size_t place = kept.forks.size(); place-- > 0;) {
+      const Result<KeptMember> former = read_entries({&kept.forks[place], 1});
+      if (!former) continue;
+      Recollection fork(*former, name, SIZE_MAX);
+      const auto lacks = [&](uint64_t one) { return std::ranges::count(fork.deletions, one) == 0; };
+      if (std::ranges::any_of(later, lacks)) fork.minutes.delete_chat();
+      later.insert(later.end(), fork.deletions.begin(), fork.deletions.end());
+      offer(fork, true);
     }
     members.push_back({{"name", name}, {"moderator", past.is_moderator}, {"meetings", meetings}});
   }

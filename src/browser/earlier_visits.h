@@ -11,6 +11,7 @@ struct Recollection {
                uint64_t through = UINT64_MAX);
 
   room::MinuteBook minutes;
+  std::vector<uint64_t> deletions;  // of chat, by their times
   bool is_moderator = false;
 };
 

@@ -136,6 +136,7 @@ void LANTERNHALL_EXPORT(loaded)(uint32_t outcome) {
   worker.tab->on_loaded(worker.now(), static_cast<Tab::Loading>(outcome), worker.arguments);
 }
 void LANTERNHALL_EXPORT(stored)() { worker.tab->on_stored(worker.now(), worker.text(0)); }
+void LANTERNHALL_EXPORT(storage_lost)() { worker.tab->on_storage_lost(worker.now()); }
 void LANTERNHALL_EXPORT(page_message)() {
   worker.tab->on_page_message(worker.now(), worker.text(0));
 }

@@ -8,7 +8,7 @@ constexpr uint8_t kFormat = 2;
 constexpr size_t kLeastBytesToRewrite = 64 << 10;
 
 // An entry is the format, then any of these parts, each as its tag and its fields.
-enum class Tag : uint8_t { kIdentity, kProfile, kWrite, kStart, kFork };
+enum class Tag : uint8_t { kIdentity, kProfile, kWrite, kStart, kFork, kUnsaved };
 
 class Entry {
  public:
@@ -37,6 +37,14 @@ class Entry {
       for (const Bytes& record : *records) blob(record);
     }
   }
+  void add(const room::UnloggedLines& lines) {
+    for (const room::UnloggedLine& line : lines) {
+      tag(Tag::kUnsaved);
+      number(line.after_index);
+      text(line.name);
+      text(line.text);
+    }
+  }
   void add(const KeptMember& member) {
     add(member.identity);
     add(member.profile);
@@ -47,6 +55,7 @@ class Entry {
       number(start.covers);
       blob(start.bytes);
     }
+    add(member.unsaved);
     for (const Bytes& fork : member.forks) {
       tag(Tag::kFork);
       blob(fork);
@@ -67,6 +76,8 @@ class Entry {
     number(bytes.size());
     bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
   }
+
+  void text(std::string_view words) { blob(Bytes(words.begin(), words.end())); }
 
   Bytes bytes_;
 };
@@ -109,6 +120,9 @@ bool read_part(Reader& in, KeptMember& member) {
     case Tag::kFork:
       member.forks.push_back(read_blob(in));
       return in.ok();
+    case Tag::kUnsaved:
+      member.unsaved.push_back({in.varint(), std::string(in.text()), std::string(in.text())});
+      return in.ok();
     case Tag::kStart:
       member.starts.push_back({.covers = in.varint(), .bytes = read_blob(in)});
       return in.ok();
@@ -129,7 +143,8 @@ bool KeptMember::apply(DiskWrite write) {
 
 void KeptMember::set_log_aside() {
   Entry entry;
-  entry.add(KeptMember{identity, profile, std::exchange(state, {}), std::exchange(starts, {})});
+  entry.add(KeptMember{identity, profile, std::exchange(state, {}), std::exchange(starts, {}),
+                       std::exchange(unsaved, {})});
   forks.push_back(entry.bytes());
 }
 
@@ -153,6 +168,15 @@ Result<KeptMember> read_entries(std::span<const Bytes> entries) {
 PageStore::PageStore(Database& database, Listener& listener, KeptMember member)
     : database_(database), listener_(listener), member_(std::move(member)), jobs_{Rewrite{}} {}
 
+void PageStore::add(const room::UnloggedLines& lines) {
+  if (!lines.empty()) jobs_.emplace_back(lines);
+}
+
+void PageStore::on_lost() {
+  has_whole_ = false;
+  jobs_.emplace_back(Rewrite{});
+}
+
 void PageStore::run() {
   while (!storing_ && !jobs_.empty()) {
     const Job& job = jobs_.front();
@@ -170,6 +194,7 @@ void PageStore::run() {
     if (whole) entry.add(member_);
     if (write != nullptr) entry.add(*write);
     if (const auto* save = std::get_if<Save>(&job)) entry.add(save->profile);
+    if (const auto* lines = std::get_if<room::UnloggedLines>(&job)) entry.add(*lines);
     if (whole) {
       whole_bytes_ = entry.bytes().size();
       change_bytes_ = 0;
@@ -199,6 +224,8 @@ void PageStore::finish(const std::string& failure) {
     listener_.on_save_done(save->part, failure);
   } else if (const auto* read = std::get_if<DiskRead>(&job)) {
     listener_.on_read_done(member_.state.read(*read));
+  } else if (const auto* lines = std::get_if<room::UnloggedLines>(&job)) {
+    member_.unsaved.insert(member_.unsaved.end(), lines->begin(), lines->end());
   }
 }
 

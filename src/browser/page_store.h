@@ -4,6 +4,7 @@
 
 #include "core/base/result.h"
 #include "core/boundary/storage.h"
+#include "room/minute_book.h"
 #include "session/platform.h"
 
 namespace lanternhall::browser {
@@ -25,6 +26,7 @@ struct KeptMember {
   StoredState state;
   // The snapshots that followed the log's gaps, oldest first. Minutes are read from these on.
   std::vector<StoredSnapshot> starts;
+  room::UnloggedLines unsaved;
   std::vector<Bytes> forks;  // all this as it was at each, in the form of a stored entry
 
   // False if the write fails.
@@ -58,9 +60,13 @@ class PageStore {
     jobs_.emplace_back(Save{part, profile});
   }
 
+  void add(const room::UnloggedLines& lines);
+
   // Call after each input.
   void run();
   void on_stored(const std::string& failure);
+  // The browser has emptied the database.
+  void on_lost();
 
  private:
   struct Save {
@@ -68,7 +74,7 @@ class PageStore {
     StoredProfile profile;
   };
   struct Rewrite {};
-  using Job = std::variant<Rewrite, DiskWrite, DiskRead, Save>;
+  using Job = std::variant<Rewrite, DiskWrite, DiskRead, Save, room::UnloggedLines>;
 
   void finish(const std::string& failure);
 

@@ -207,9 +207,10 @@ void Tab::start(Time now, KeptMember kept) {
   membership->config.is_tab = true;
   // Tabs vanish, and so does their storage, so they hold no seats.
   membership->config.council = CouncilPolicy::kServers;
-  store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
-                 KeptMember{kept.identity, membership->profile, membership->stored,
-                            std::move(kept.starts), std::move(kept.forks)});
+  store_.emplace(
+      browser_.database, static_cast<PageStore::Listener&>(*this),
+      KeptMember{kept.identity, membership->profile, membership->stored, std::move(kept.starts),
+                 std::move(kept.unsaved), std::move(kept.forks)});
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
                   [this](const Event& event) { report(event); });
   if (!session().failure().empty()) return fail(session().failure());
@@ -254,6 +255,7 @@ void Tab::report_candidates(ConnectionId id, const Ticket& ticket) {
 void Tab::settle(Time now) {
   store_->run();
   session().flush(now);
+  store_->add(member_->take_unsaved_lines());
   store_->run();
   if (const std::optional<std::string> view = member_->next_view(now, page_is_ready_)) {
     page_is_ready_ = false;
@@ -271,6 +273,13 @@ void Tab::on_stored(Time now, const std::string& failure) {
   if (stage_ != Stage::kRunning) return;
   session().peer(now);  // so that the answers below have the time
   store_->on_stored(failure);
+  settle(now);
+}
+
+void Tab::on_storage_lost(Time now) {
+  // Whoever has left and clears the site's data means it.
+  if (stage_ != Stage::kRunning || session().has_ended()) return;
+  store_->on_lost();
   settle(now);
 }
 

@@ -62,6 +62,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_all_listed();
   void on_loaded(Time now, Loading outcome, std::span<const Bytes> entries);
   void on_stored(Time now, const std::string& failure);
+  void on_storage_lost(Time now);
   void on_page_message(Time now, std::string_view message);
   // The next view waits for this, so a slow page skips views and never falls behind.
   void on_view_taken(Time now);

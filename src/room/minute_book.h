@@ -1,16 +1,33 @@
 #pragma once
 
+#include <list>
+#include <utility>
+
 #include "room/minutes.h"
 
 namespace lanternhall::room {
+
+// Chat that was shown while the servers were down. No log may ever have it.
+struct UnloggedLine {
+  uint64_t after_index = 0;
+  std::string name;
+  std::string text;
+};
+using UnloggedLines = std::list<UnloggedLine>;
 
 // The minutes of each meeting that one member attended. Only the log says where a meeting begins.
 class MinuteBook {
  public:
   // It keeps so many meetings that are over.
-  MinuteBook(std::string own_name, size_t most) : own_name_(std::move(own_name)), most_(most) {}
+  MinuteBook(std::string own_name, size_t most, UnloggedLines of_earlier_runs = {})
+      : own_name_(std::move(own_name)), most_(most), to_recall_(std::move(of_earlier_runs)) {}
 
   void on_event(const CallEvent& event);
+  void delete_chat();
+  // Of its member, who need not get that event.
+  void note_removal() { current_.note_removal(own_name_); }
+  // Those that have come since the last call, for a later run.
+  UnloggedLines take_unlogged() { return std::exchange(unlogged_, {}); }
   // Of the meeting that the log has come to, whether or not the member is in it.
   Minutes& current() { return current_; }
   const Minutes& current() const { return current_; }
@@ -22,10 +39,14 @@ class MinuteBook {
   }
 
  private:
+  bool drop_recalled(const CallEvent& line);
   bool is_worth_keeping() const { return !current_.is_blank() && current_.lists(own_name_); }
 
   std::string own_name_;
   size_t most_;
+  UnloggedLines to_recall_;
+  UnloggedLines unlogged_;
+  uint64_t last_index_ = 0;
   std::deque<Minutes> earlier_;  // the latest first
   Minutes current_;
 };

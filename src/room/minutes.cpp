@@ -18,6 +18,7 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kLacksStart = "Anything before the first line is not on this device.";
 constexpr std::string_view kGap = "Some lines here are no longer kept.";
 constexpr std::string_view kDoubt = "This device left before it knew that the rest was saved.";
+constexpr std::string_view kUnsaved = "wrote, but it may not be saved:";
 
 // An apostrophe keeps a spreadsheet from taking text for a formula, a number or a date. Where the
 // decimal mark is a comma, spreadsheets split at each semicolon, even within these quotes.
@@ -94,10 +95,34 @@ void Minutes::follow_unsaved(const CallEvent& event) {
   const auto line = [&](std::string_view words) {
     return Line{.name = event.name, .what = {"chat", words, event.text}};
   };
-  if (event.type == Type::kUnsaved) unsaved_[event.index] = line("wrote, but it may not be saved:");
+  if (event.type == Type::kUnsaved) unsaved_[event.index] = line(kUnsaved);
   if (event.type != Type::kSaved && event.type != Type::kNeverSaved) return;
   const bool is_lost = event.type == Type::kNeverSaved && event.target != "forgotten";
   if (unsaved_.erase(event.index) > 0 && is_lost) add(line("wrote, but it was never saved:"));
+}
+
+void Minutes::recall(const std::string& name, const std::string& text) {
+  ++recalled_;
+  add({.name = name, .what = {"chat", kUnsaved, text}});
+}
+
+bool Minutes::drop_recalled(const std::string& name, const std::string& text) {
+  if (recalled_ == 0) return false;
+  const auto found = std::ranges::find_if(lines_, [&](const Line& line) {
+    return line.what.words == kUnsaved && line.name == name && line.what.object == text;
+  });
+  if (found == lines_.end()) return false;
+  --recalled_;
+  bytes_ -= found->bytes();
+  lines_.erase(found);
+  return true;
+}
+
+void Minutes::note_removal(const std::string& name) {
+  if (Stay* stay = open_stay(name)) {
+    stay->until_ms = 0;
+    add({.name = name, .what = {"kick", "was removed"}});
+  }
 }
 
 void Minutes::add(Line line) {

@@ -20,6 +20,10 @@ class Minutes {
   void note_present(const std::string& name);
   // The call may not have stored the events from here on.
   void note_doubt() { doubts_next_ = true; }
+  // An unsaved line that an earlier run was shown. It gives way if it comes again, saved or not.
+  void recall(const std::string& name, const std::string& text);
+  bool drop_recalled(const std::string& name, const std::string& text);
+  void note_removal(const std::string& name);
   void delete_chat();
 
   bool lacks_start() const { return lacks_start_; }
@@ -62,6 +66,7 @@ class Minutes {
   std::map<uint64_t, Line> unsaved_;  // by id
   size_t bytes_ = 0;
   uint64_t first_index_ = 0;
+  size_t recalled_ = 0;  // at most so many of the lines
   bool doubts_next_ = false;
   bool lacks_start_ = false;
 };

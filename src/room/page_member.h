@@ -19,6 +19,7 @@ class PageMember final : private CallSession::Listener, private Participant {
   const CallSession& session() const { return session_; }
   // As Room::recall(), before any input.
   void recall(MinuteBook minutes) { room().recall(std::move(minutes)); }
+  UnloggedLines take_unsaved_lines() { return room().take_unsaved_lines(); }
   // Takes a message from the page, and returns the answer.
   std::string receive(Time now, std::string_view message);
   // Call after each batch of input. The message for the page, if there is news and it is ready.

@@ -178,7 +178,11 @@ void Room::follow_members(bool mute_since_switched_on) {
 
 void Room::take_minutes(const CallEvent& event) {
   if (event.begins_meeting) follow_members(false);  // the list may be of an earlier one
-  if (event.type == Type::kKick || event.type == Type::kEnd) note_who_is_present();
+  // The list is today's, and this member may be catching up on a meeting that it missed.
+  if ((event.type == Type::kKick || event.type == Type::kEnd) &&
+      minutes_.current().lists(own_.name))
+    note_who_is_present();
+  if (event.type == Type::kState && event.state == CallState::kKicked) minutes_.note_removal();
   minutes_.on_event(event);
   if (event.is_logged()) {
     const uint64_t needed = event.index - minutes_.first_index() + 1;

@@ -23,6 +23,7 @@ class Room {
   static constexpr size_t kEarlierMeetings = 2;
   // From the stored events that come before the first that the call will tell of.
   void recall(MinuteBook minutes) { minutes_ = std::move(minutes); }
+  UnloggedLines take_unsaved_lines() { return minutes_.take_unlogged(); }
   void on_event(const CallEvent& event);
   // Four times a second is often enough.
   void tick(Time now);

@@ -115,6 +115,7 @@ class CallSession final : private Driver {
   const Watching& watching() const { return watching_; }
   const Peer& peer() const { return peer_; }
   std::vector<Figure> figures() const;
+  bool has_ended() const { return ended_; }
   // Of the latest input.
   Time now() const { return now_; }
 

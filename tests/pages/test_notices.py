@@ -5,6 +5,9 @@ from tests.pages.chaired_meeting import all_list, all_see, named, say, until
 from tests.pages.hand import middle_of, press
 from tests.pages.test_devices import onlooker, talker
 
+LEAVE_A_LINE_IN_DOUBT = """import("./requests.js").then(
+  (all) => addEventListener("pagehide", () => all.noteWaiting(["in doubt"])))"""
+
 
 def wait_for_focus(tab: Tab, element: str) -> None:
     until(lambda: tab.evaluate("document.activeElement.id") == element, f"the focus on {element}")
@@ -33,8 +36,7 @@ def test_a_reload_keeps_the_draft_and_shows_what_may_not_have_been_sent(call: Ta
         bo.request("chat", text=f"line {number}")
     all_see([ada], "#log .chat", "line 59")
     ada.evaluate("document.querySelector('#text').value = 'half typed'")
-    ada.evaluate('import("./requests.js").then((all) => addEventListener("pagehide", '
-                 '() => all.noteWaiting(["in doubt"])))')
+    ada.evaluate(LEAVE_A_LINE_IN_DOUBT)
     ada.visit(call.invite)
     wait_for_focus(ada, "join")
     call.enter(ada)
@@ -42,11 +44,13 @@ def test_a_reload_keeps_the_draft_and_shows_what_may_not_have_been_sent(call: Ta
     assert ada.evaluate("document.querySelector('#text').value") == "half typed"
     middle_of(ada, "#log .unsent")
 
+    ada.evaluate(LEAVE_A_LINE_IN_DOUBT)
     ada.visit(call.invite)
     ada.wait_for_screen("preview")
     ada.press("#name", "m")
     all_see([ada], "#state", "Connected")
-    assert "half typed" not in ada.evaluate("document.querySelector('#text').value")
+    assert ada.evaluate("document.querySelector('#text').value") == ""
+    assert not ada.texts("#log .unsent")
 
 
 def test_a_busy_floor_leaves_a_phone_its_talker_and_the_keyboard_its_focus(call: TabCall) -> None:

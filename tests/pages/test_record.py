@@ -42,6 +42,19 @@ def test_minutes_outlast_a_reload_the_last_screen_and_joining_again(call: TabCal
     assert minutes(ada, "#open-menu", "#menu [data-saves=earlier_minutes]") == whole
 
 
+def test_what_the_browser_drops_during_a_meeting_is_stored_again(call: TabCall) -> None:
+    chair = call.add_native("bo")
+    ada = call.enter(call.open_browser("chromium"))
+    chair.request("chat", text="Carried")
+    all_see([ada], "#log .chat", "Carried")
+    origin = call.server.url.rstrip("/")
+    ada.browser.command("Storage.clearDataForOrigin", origin=origin, storageTypes="indexeddb")
+    chair.request("end")
+    all_see([ada], "#ending", "The meeting has ended")
+    ada.visit(call.invite)
+    assert "Carried" in minutes(ada, "#save-kept")
+
+
 def test_a_recording_that_the_browser_ends_is_told_of_and_goes_on(call: TabCall) -> None:
     ada = call.open_browser("chromium")
     ada.run_in_each_page(NOTE_RECORDERS)

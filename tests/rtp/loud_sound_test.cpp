@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <opus.h>
 
 #include <cmath>
@@ -54,12 +53,8 @@ TEST(LoudSound, IsSentThoughItsChannelsWouldCancel) {
 TEST(LoudSound, IsSentWhateverAnUndeclaredExtensionSays) {
   for (const uint8_t value : std::array<uint8_t, 3>{'a', 'A', 127})
     EXPECT_EQ(packets_sent_of({.extension = value, .id = 4}), kPackets) << value;
-  EXPECT_EQ(packets_sent_of({.extension = 'a'}), kPackets);
-  EXPECT_EQ(packets_sent_of({.extension = '9'}), kPackets);
-}
-
-TEST(LoudSound, KnownIssueIsSentWithACapitalMidUnderTheUsualId) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_sent_of({.extension = 'A'}), kPackets), "kPackets");
+  for (const uint8_t mid : std::array<uint8_t, 3>{'a', 'A', '9'})
+    EXPECT_EQ(packets_sent_of({.extension = mid}), kPackets) << mid;
 }
 
 TEST(LoudSound, SilenceStillRests) {

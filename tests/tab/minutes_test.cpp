@@ -23,6 +23,23 @@ class MinutesOfTabs : public Meeting {
       files.push_back(tab.save_kept_minutes(meeting["number"]));
     return files;
   }
+  // As a fork does.
+  void set_log_aside(const std::string& name) {
+    struct Disk final : Database, PageStore::Listener {
+      void store(ByteView entry, bool /*replaces_all*/) override {
+        whole = {entry.begin(), entry.end()};
+      }
+      void on_write_done(WriteId /*write*/, const std::string& /*failure*/) override {}
+      void on_read_done(Records /*records*/) override {}
+      void on_save_done(ProfilePart /*part*/, const std::string& /*failure*/) override {}
+      Bytes whole;
+    } disk;
+    std::vector<Bytes>& entries = profiles[name].entries.begin()->second;
+    KeptMember kept = *read_entries(entries);
+    kept.set_log_aside();
+    PageStore(disk, disk, kept).run();
+    entries = {disk.whole};
+  }
 };
 
 TEST_F(MinutesOfTabs, AreTheSameAfterAReload) {
@@ -95,21 +112,25 @@ TEST_F(MinutesOfTabs, AreOfferedFromALogThatWasSetAside) {
   FakeTab& ada = join("ada");
   say(ada, "Carried");
   leave(ada);
-  struct Disk final : Database, PageStore::Listener {
-    void store(ByteView entry, bool /*replaces_all*/) override {
-      whole = {entry.begin(), entry.end()};
-    }
-    void on_write_done(WriteId /*write*/, const std::string& /*failure*/) override {}
-    void on_read_done(Records /*records*/) override {}
-    void on_save_done(ProfilePart /*part*/, const std::string& /*failure*/) override {}
-    Bytes whole;
-  } disk;
-  std::vector<Bytes>& entries = profiles["ada"].entries.begin()->second;
-  KeptMember kept = *read_entries(entries);
-  kept.set_log_aside();
-  PageStore(disk, disk, kept).run();
-  entries = {disk.whole};
+  set_log_aside("ada");
   EXPECT_THAT(offered_in_preview("ada"), testing::ElementsAre(HasSubstr("Carried")));
+}
+
+TEST_F(MinutesOfTabs, FromALogThatWasSetAsideLoseTheirChatToALaterDeletion) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  order(ada, {{"do", "delete_chat"}});
+  say(bo, "libel");
+  leave(bo);
+  set_log_aside("bo");
+  leave(join("bo"));
+  ASSERT_THAT(offered_in_preview("bo").back(), HasSubstr("libel"));
+
+  FakeTab& again = join("bo");
+  order(ada, {{"do", "delete_chat"}});
+  leave(again);
+  const std::vector<std::string> files = offered_in_preview("bo");
+  EXPECT_THAT(files, AllOf(testing::SizeIs(2), testing::Each(Not(HasSubstr("libel")))));
 }
 
 TEST_F(MinutesOfTabs, NameAndDateEveryOrderAndKeepNoDeletedChat) {
@@ -141,6 +162,28 @@ TEST_F(MinutesOfTabs, HoldTheLinesOfAnOutageAndSayThatTheyMayNotBeSaved) {
   EXPECT_THAT(tabs[0]->save(), HasSubstr("guest1 wrote, but it may not be saved: I move"));
 }
 
+TEST_F(MinutesOfTabs, KeepEachUnsavedLineOnceThroughReloads) {
+  const Tabs tabs = gather(4);
+  site.set_up(false);
+  time.run_for(10s);
+  tabs[1]->chat("I move");
+  for (int twice = 0; twice < 2; ++twice) tabs[2]->chat("Aye");
+  time.run_for(10s);
+  leave(*tabs[1]);
+  FakeTab* clerk = tabs[3];
+  site.set_up(true);
+  for (int reloads = 0; reloads < 2; ++reloads) {
+    clerk->crash();
+    clerk = &open("guest3");
+    time.run_for(15s);
+    for (const std::string& minutes : {clerk->save(), offered_in_preview("guest3").at(0)}) {
+      EXPECT_THAT(minutes, ContainsRegex("guest1 wrote, but it [a-z ]* saved: I move"));
+      EXPECT_THAT(minutes, ContainsRegex("guest2: Aye.*guest2: Aye"));
+      EXPECT_THAT(minutes, Not(ContainsRegex("Aye.*Aye.*Aye|move.*move")));
+    }
+  }
+}
+
 TEST_F(MinutesOfTabs, OfALatecomerListSomeoneWhoWasThenRemoved) {
   FakeTab& ada = join("ada");
   join("cy");
@@ -149,6 +192,34 @@ TEST_F(MinutesOfTabs, OfALatecomerListSomeoneWhoWasThenRemoved) {
   order(ada, {{"do", "kick"}, {"target", "cy"}});
   for (const std::string& minutes : {ed.save(), offered_in_preview("ed").at(0)})
     EXPECT_THAT(minutes.substr(0, 500), HasSubstr("cy: from earlier until"));
+}
+
+TEST_F(MinutesOfTabs, ListNobodyAtAMeetingThatTheyMissed) {
+  FakeTab& ada = join("ada");
+  FakeTab& clerk = join("clerk");
+  say(clerk, "Present");
+  leave(clerk);
+  leave(ada);
+  FakeTab& without = join("ada");
+  say(without, "Where is the clerk?");
+  order(without, {{"do", "end"}});
+  without.crash();
+  say(join("ada"), "Welcome back");
+  EXPECT_THAT(join("clerk").save("earlier_minutes"), HasSubstr("Present"));
+}
+
+TEST_F(MinutesOfTabs, OfSomeoneWhoWasRemovedSaySoThoughTheEventNeverCame) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  say(bo, "Objection");
+  time.run_for(5s);
+  bo.crash();
+  order(ada, {{"do", "kick"}, {"target", "bo"}});
+  FakeTab& again = open("bo");
+  time.run_for(10s);
+  ASSERT_EQ(again.view["state"], "kicked");
+  EXPECT_THAT(offered_in_preview("bo").at(0),
+              AllOf(HasSubstr("bo was removed"), Not(ContainsRegex("bo: from [-0-9: ]*, still"))));
 }
 
 TEST_F(MinutesOfTabs, AndEveryPageTellOfTheEndThoughSomeoneWasMuted) {

@@ -51,6 +51,11 @@ export class Storage {
   #key = "";
   #count = 0;
 
+  /** @param {() => void} onLost */
+  constructor(onLost) {
+    database.refill = onLost;
+  }
+
   /**
    * @param {string} key
    * @returns {Promise<{outcome: number, entries: Uint8Array[]}>}

@@ -9,7 +9,7 @@ import { list, Storage } from "./storage.js";
 
 const module = new Module(() => tell({ kind: "failed", why: "The meeting's program has stopped, so reload this page." }));
 const { input } = module;
-const storage = new Storage();
+const storage = new Storage(() => input("storage_lost"));
 const frames = new Frames(input);
 /** @type {WebSocket[]} */
 const sockets = [];

@@ -1,0 +1,13 @@
+# A page never stores again after the browser has dropped its storage
+
+**Found by** a test from outside, of the page.
+
+**How it showed.** The browser dropped the site's IndexedDB during a meeting. The only chair stayed, left in good order, and had lost her rights and all minutes.
+
+**Cause.** `Database` kept its closed connection, though the page still held the identity and the log.
+
+**Fix.** A database whose owner can fill it is made again when the browser closes it, and `PageStore` writes everything at once. A member that has left stores nothing again. Nor does a recording, whose earlier parts are gone.
+
+**Test.** `test_what_the_browser_drops_during_a_meeting_is_stored_again`.
+
+**Cost.** Clearing the site's data during a meeting no longer clears that meeting.

@@ -1,0 +1,13 @@
+# A reload drops unsaved lines from the minutes
+
+**Found by** reading the fix that derives minutes from the stored log.
+
+**How it showed.** Chat of an outage whose author left before the servers were back was in the minutes only until a reload.
+
+**Cause.** Such lines are in no log.
+
+**Fix.** A page stores each unsaved line with the index that it followed. A later run puts it there, marked as it was, and drops it if the same line comes again, saved or not.
+
+**Test.** `MinutesOfTabs.KeepEachUnsavedLineOnceThroughReloads`.
+
+**Cost.** A page stores the chat of an outage twice.

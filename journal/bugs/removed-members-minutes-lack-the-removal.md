@@ -1,0 +1,11 @@
+# A removed member's minutes have him still there
+
+**Found by** a test from outside, of the minutes.
+
+**Cause.** He may learn of the kick from a refusal, and never get its event.
+
+**Fix.** The state `kicked` ends his stay, at an unknown time, and adds a line.
+
+**Test.** `MinutesOfTabs.OfSomeoneWhoWasRemovedSaySoThoughTheEventNeverCame`.
+
+**Cost.** None.
