@@ -1,5 +1,7 @@
 // A database of the browser's IndexedDB, with one store in it.
 
+const RETRY_MS = 100;
+
 export class Database {
   /** @type {Promise<IDBDatabase> | undefined} */
   #opened;
@@ -41,15 +43,19 @@ export class Database {
     return this.#opened ??= new Promise((resolve, reject) => {
       const opening = indexedDB.open(this.#name, 1);
       opening.onupgradeneeded = () => opening.result.createObjectStore(this.#store);
-      opening.onsuccess = () => {
-        opening.result.onclose = () => {
-          if (this.refill) this.#opened = undefined;
-          this.refill?.();
-        };
-        resolve(opening.result);
+      opening.onsuccess = () => resolve(Object.assign(opening.result, { onclose: () => this.#replace() }));
+      opening.onerror = () => {
+        this.#opened = undefined;
+        reject(opening.error);
       };
-      opening.onerror = () => reject(opening.error);
     });
+  }
+
+  // Chromium aborts every opening for as long as it is dropping the site's data.
+  #replace() {
+    if (!this.refill) return;
+    this.#opened = undefined;
+    this.open().then(this.refill, (error) => error.name === "AbortError" && setTimeout(() => this.#replace(), RETRY_MS));
   }
 
   /**

@@ -49,10 +49,12 @@ def test_what_the_browser_drops_during_a_meeting_is_stored_again(call: TabCall) 
     all_see([ada], "#log .chat", "Carried")
     origin = call.server.url.rstrip("/")
     ada.browser.command("Storage.clearDataForOrigin", origin=origin, storageTypes="indexeddb")
+    until(lambda: "lanternhall" in str(ada.evaluate("indexedDB.databases()")), "a new database")
     chair.request("end")
     all_see([ada], "#ending", "The meeting has ended")
-    ada.visit(call.invite)
-    assert "Carried" in minutes(ada, "#save-kept")
+    call.enter(ada)
+    ada.chat().acked()
+    assert "Carried" in minutes(ada, "#open-menu", "#menu [data-saves=earlier_minutes]")
 
 
 def test_a_recording_that_the_browser_ends_is_told_of_and_goes_on(call: TabCall) -> None:

@@ -17,9 +17,14 @@ Standing standing_at(const Connection& connection) {
 Quorum::Quorum(ClientContext& context) : context_(context) { set_servers(context.config.servers); }
 
 void Quorum::set_servers(const std::vector<Address>& addresses) {
-  const auto is_gone = [&](const Connection& connection) {
-    return std::ranges::find(addresses, connection.address()) == addresses.end();
+  const auto is_named = [&](const Connection& connection) {
+    return std::ranges::find(addresses, connection.address()) != addresses.end();
   };
+  former_.clear();
+  for (const Connection* member : members_) {
+    if (!is_named(*member) && !member->is_silent()) former_.push_back(member->address());
+  }
+  const auto is_gone = [&](const Connection& one) { return !is_named(one) && !is_former(one); };
   std::erase_if(members_, [&](const Connection* member) { return is_gone(*member); });
   connections_.remove_if(is_gone);
   for (const Address& address : addresses) {
@@ -27,6 +32,23 @@ void Quorum::set_servers(const std::vector<Address>& addresses) {
         std::ranges::find(connections_, address, &Connection::address) == connections_.end()) {
       connections_.emplace_back(context_, address);
     }
+  }
+}
+
+bool Quorum::is_former(const Connection& connection) const {
+  return std::ranges::count(former_, connection.address()) > 0;
+}
+
+// A name that leads to another keeper, or to none yet, is no reason to leave one that works.
+void Quorum::drop_servers_that_moved() {
+  for (const Connection& named : connections_) {
+    const std::optional<Welcome>& found = named.welcome();
+    if (!found || is_former(named)) continue;
+    connections_.remove_if([&](const Connection& one) {
+      const std::optional<Welcome>& left = one.welcome();
+      return is_former(one) && left && left->keeper == found->keeper &&
+             left->server == found->server;
+    });
   }
 }
 
@@ -162,6 +184,7 @@ void Quorum::review(bool settles, Alarm& alarm) {
   choose_keeper(settles, alarm);
   view_.servers = count_servers();
   members_.clear();
+  if (!former_.empty()) drop_servers_that_moved();
   view_.other_keeper = false;
   view_.other_version = 0;
   for (Connection& connection : connections_) {

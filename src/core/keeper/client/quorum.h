@@ -47,6 +47,8 @@ class Quorum {
  private:
   void choose_keeper(bool settles, Alarm& alarm);
   void add_unlisted_servers(Alarm& alarm);
+  bool is_former(const Connection& connection) const;
+  void drop_servers_that_moved();
   size_t count_servers() const;
   Standing standing() const;
   bool is_full() const;
@@ -54,6 +56,7 @@ class Quorum {
 
   ClientContext& context_;
   std::list<Connection> connections_;
+  std::vector<Address> former_;  // of those that still answered when they ceased to be named
   Members members_;
   View view_;
   Time first_denial_ = kNever;
