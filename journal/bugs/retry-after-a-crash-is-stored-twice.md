@@ -19,6 +19,17 @@ Many programs count their requests from 1 in each run, and a `mute_all` with id 
 
 A refused request took no effect, so its retry in a later run is judged anew. Nothing can tell a retry of request 1 from a new count.
 
-**Test.** `tests/console/test_retries.py`. Six of its eight cases fail without the fix, and the other two guard against false retries.
+**Holes in that fix,** found by a check from outside and mended:
+
+- A script that sent `leave` and exited passed for a crashed reader, so its ids were swallowed in every later meeting. A leave that was asked for now always frees them.
+- A reader that crashed after an `end` had its ids freed already. That is now decided as the program exits.
+- A count from 1 was noticed only in a run's first number.
+- In an outage, a retried line was shown again as unsaved. It is now answered before anyone sees it.
+- A retry could be refused though it had taken effect. Every refusal now looks first, and a run that never caught up says `unknown`.
+- A retried `set_council` was acknowledged before it held. It now has no token.
+
+`move` and `transfer_host` are in no entry of their author, so a later run carries them out again.
+
+**Test.** `tests/console/test_retries.py`.
 
 **Cost.** 8 bytes for each entry whose request had an id. After a crash, such requests wait until the run has caught up.

@@ -188,9 +188,7 @@ void JsonView::on_line(std::string_view text) {
     return reject(error.what());
   }
   // Many programs count their requests from the start in each run, and those are no retries.
-  if (id && line["request"].is_number() && !std::exchange(has_counted_, true) &&
-      (id == "0" || id == "1"))
-    session_.begin_series();
+  if ((id == "0" || id == "1") && !std::exchange(counts_anew_, true)) session_.begin_series();
   if (!fault.empty()) {
     const std::string why(fault);
     const bool id_is_whole = id && id->find("\ufffd") == std::string::npos;
@@ -237,6 +235,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
                                      : text_field(line, verb->argument, verb->argument_optional);
     Request request = request_for(*verb, number, argument);
     if (has_id) request.token = session_.token_for(line.dump(), line["request"].is_number());
+    request.may_be_retry = has_id && !(counts_anew_ && line["request"].is_number());
     return session_.submit(boot_time(), std::move(request));
   }
   if (name == "network_changed") {

@@ -45,7 +45,7 @@ class JsonView final : public View {
   Output& log_;
   LineSplitter lines_;
   RequestBook book_;
-  bool has_counted_ = false;  // a line has had a number for its id
+  bool counts_anew_ = false;
 };
 
 }  // namespace lanternhall

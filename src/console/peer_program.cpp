@@ -37,7 +37,6 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
  private:
   void on_event(const Event& event) override;
   uint64_t taken_through() const override { return out_.mark_passed(); }
-  bool has_lost_reader() const override { return out_.has_lost_reader(); }
   void on_packet(const rtp::Delivery& delivery) override { ports_.on_packet(delivery); }
   void on_media(std::string_view speaker, const rtp::Delivery& delivery) override {
     ports_.on_media(speaker, delivery);
@@ -108,6 +107,7 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
 
 int PeerProgram::run() {
   loop_.run();
+  if (exit_.code() != kFailed && (leaving_ || !out_.has_lost_reader())) session_.forget_requests();
   if (!native_.close()) log_.write(log_line("ending without waiting any longer for a slow disk"));
   if (!out_.drain(kPatienceWithReader)) {
     log_.write(log_line("ending without waiting any longer for the reader of stdout"));

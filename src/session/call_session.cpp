@@ -140,8 +140,9 @@ void CallSession::submit(Time now, Request request) {
   request.target = std::string(trimmed(request.target));  // as names are
   if (!request.target.empty() && falls_on_everyone(request.kind))
     return notify(Refused{request.id, "this request falls on everyone, and takes no target"});
-  // These last no longer than their run, so a new run means them anew.
-  if (request.kind == RequestKind::kRecording || request.kind == RequestKind::kRaiseHand)
+  // Two of these last no longer than their run, and the third is not done once it is stored.
+  if (request.kind == RequestKind::kRecording || request.kind == RequestKind::kRaiseHand ||
+      request.kind == RequestKind::kSetCouncil)
     request.token = 0;
   peer_.submit(advance(now), request);
 }
@@ -153,6 +154,13 @@ RequestToken CallSession::token_for(std::string_view request, bool is_counted) c
   const Secret hash =
       real_suite().derive(open->key, fmt::format("{} {}", is_counted ? open->series : 0, request));
   return Reader(hash).fixed<RequestToken>();
+}
+
+void CallSession::forget_requests() {
+  if (!entered_ || has_said_unknown_) return;
+  StoredProfile profile = saver_.profile();
+  profile.requests.reset();
+  saver_.set_profile(std::move(profile));
 }
 
 void CallSession::begin_series() {
@@ -353,8 +361,6 @@ void CallSession::end(const Event& last) {
   profile.kicked = change != nullptr && change->state == PeerState::kKicked;
   const auto* refusal = std::get_if<JoinRefused>(&last);
   profile.forked = refusal != nullptr && refusal->why == kCallHasForked;
-  if (entered_ && refusal == nullptr && !listener_.has_lost_reader() && !has_said_unknown_)
-    profile.requests.reset();
   // Members who are away know only their own invites' servers, so one that answers is kept.
   const auto is_former = [this](const HostPort& server) {
     return std::ranges::count(given_rendezvous_, server) == 0 && platform_.is_gone(server);

@@ -26,8 +26,6 @@ class CallSession final : private Driver {
     virtual void on_event(const Event& event) = 0;
     // As Driver::taken_through(), and called from inside the peer.
     virtual uint64_t taken_through() const = 0;
-    // Whoever reads the answers has gone, and may retry its requests with the next run.
-    virtual bool has_lost_reader() const { return false; }
     // Trouble that the user should hear of, though the call goes on.
     virtual void on_warning(const std::string& text) = 0;
     virtual void on_ready_to_sleep() {}
@@ -67,6 +65,8 @@ class CallSession final : private Driver {
   // For a request with this id and content. One whose id is a count matches only in its series.
   RequestToken token_for(std::string_view request, bool is_counted) const;
   void begin_series();
+  // Once it has ended, and its caller has all answers. The next run then knows no retries.
+  void forget_requests();
   // They act at once. The request is acknowledged once they are stored too.
   // What was taken in before `since` stays behind the switch, though it is read later.
   void set_devices(Time now, Devices devices, std::optional<RequestId> request = std::nullopt,

@@ -7,16 +7,16 @@ import pytest
 from harness import Call, Event, Peer, now
 from harness.clock import PATIENCE_S
 
-VOTE = {"do": "post", "request": "vote-17", "body": "aye"}
+VOTE: Event = {"do": "post", "request": "vote-17", "body": "aye"}
 
 
-def send(peer: Peer, line: dict) -> float:
+def send(peer: Peer, line: Event) -> float:
     since = now()
     peer.write(json.dumps(line).encode() + b"\n")
     return since
 
 
-def acked(peer: Peer, line: dict) -> Event:
+def acked(peer: Peer, line: Event) -> Event:
     return peer.wait_for("acked", send(peer, line), request=line["request"])
 
 
@@ -31,7 +31,7 @@ def indexes(reader: Peer, author: Peer, **fields: object) -> list[int]:
 
 
 @pytest.mark.parametrize("line", [VOTE, {"do": "chat", "request": 17, "text": "aye"}])
-def test_a_retry_after_a_crash_gets_the_first_answer(call: Call, line: dict) -> None:
+def test_a_retry_after_a_crash_gets_the_first_answer(call: Call, line: Event) -> None:
     ada, bot = call.gather(2)
     index = acked(bot, line)["index"]
     for _ in range(2):
@@ -101,3 +101,56 @@ def test_ids_are_free_again_after_a_run_that_left_in_good_order(call: Call) -> N
     bot.stop()
     call.restart(bot)
     assert acked(bot, VOTE)["index"] > index
+
+
+def test_ids_are_free_again_though_the_program_exits_as_it_sends_leave(call: Call) -> None:
+    (ada,) = call.gather(1)
+    bot = call.add("bot", read_output=False)
+    send(bot, VOTE)
+    index = ada.wait_for("applied", kind="post")["index"]
+    ada.pause()  # so that the leave takes a while
+    send(bot, {"do": "leave"})
+    send(bot, {"do": "stats"})
+    assert bot.run.process.stdout
+    next(line for line in bot.run.process.stdout if b'"stats"' in line)
+    bot.run.process.stdout.close()
+    ada.resume()
+    bot.run.process.wait(PATIENCE_S)
+    call.restart(bot)
+    assert acked(bot, VOTE)["index"] > index
+
+
+def test_a_program_may_retry_first_and_then_count_from_one(call: Call) -> None:
+    _, bot = call.gather(2)
+    before = [acked(bot, VOTE | {"request": number})["index"] for number in (1, 2)]
+    crash(call, bot)
+    assert acked(bot, VOTE | {"request": 2})["index"] == before[1]
+    assert acked(bot, VOTE | {"request": 1})["index"] > before[1]
+
+
+def test_a_stored_line_that_is_retried_in_an_outage_is_not_shown_again(call: Call) -> None:
+    ada, bot = call.gather(2)
+    line = {"do": "chat", "request": "aye", "text": "aye"}
+    index = acked(bot, line)["index"]
+    bot.chat().acked()
+    call.rendezvous.kill()
+    crash(call, bot)
+    assert acked(bot, line)["index"] == index
+    ada.wait_for("unsaved", text=bot.chat().line["text"])
+    assert not ada.events("unsaved", text="aye")
+
+
+def test_a_retry_that_took_effect_is_not_refused_though_its_run_is(call: Call) -> None:
+    ada, bot = call.gather(2)
+    acked(bot, VOTE)
+    bot.kill()
+    ada.request("kick", target=bot.name).acked()
+    ada.pause()  # so that the retry comes before the refusal
+    call.rendezvous.kill()
+    call.restart(bot)
+    since = send(bot, VOTE)
+    bot.stats()
+    ada.resume()
+    call.rendezvous.launch()
+    bot.wait_for("state", since, state="kicked")
+    assert bot.events("acked", since) or bot.events("unknown", since)

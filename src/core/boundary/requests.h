@@ -54,6 +54,7 @@ struct Request {
   std::string text;
   MemberId meant = kNobody;  // if given, an order is refused unless its name still leads there
   RequestToken token = 0;    // 0 if it is never retried
+  bool may_be_retry = false;
 };
 
 }  // namespace lanternhall

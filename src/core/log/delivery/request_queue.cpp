@@ -110,10 +110,27 @@ Targets subject_of_enquiry(const Entry& order) {
 }  // namespace
 
 void RequestQueue::refuse(RequestId id, std::string_view why, bool may_have_applied) {
+  if (answer_if_retry(id)) return;
+  may_have_applied |= tokens_.erase(id) > 0 && !has_caught_up();
   replica_.context.driver.notify(Refused{id, std::string(why), may_have_applied});
 }
 
+void RequestQueue::acknowledge(RequestId id, uint64_t index) {
+  tokens_.erase(id);
+  replica_.context.driver.notify(Acked{id, index != 0 ? std::optional(index) : std::nullopt});
+}
+
+bool RequestQueue::answer_if_retry(RequestId id) {
+  const auto token = tokens_.find(id);
+  const auto* effect = token == tokens_.end() ? nullptr : applied_.find(token->second);
+  if (effect) acknowledge(id, effect->index);
+  return effect != nullptr;
+}
+
 void RequestQueue::submit(const Request& request) {
+  if (request.may_be_retry && replica_.context.config.may_retry && request.token != 0)
+    tokens_[request.id] = request.token;
+  if (answer_if_retry(request.id)) return;
   const std::optional<EntryKind> kind = entry_kind(request);
   if (!kind) return refuse(request.id, "not a request for the log");
   const Choice choice = choice_in(*kind);
@@ -152,6 +169,7 @@ bool RequestQueue::has_caught_up() const {
 }
 
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
+  if (!tokens_.empty() && !has_caught_up()) return false;
   if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
   if (&queue == &chats_ && (chat_is_held_ || by_name_)) return false;
   const std::list<Unnumbered>& other = &queue == &chats_ ? orders_ : chats_;
@@ -198,9 +216,7 @@ void RequestQueue::number(const Unnumbered& next) {
   const Request& request = next.request;
   Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat), .token = request.token};
   // Others count a run's lines of chat, and may have been shown this one.
-  if (const auto answer = earlier_answer(request.id, request.token);
-      answer && entry.kind != EntryKind::kChat)
-    return replica_.context.driver.notify(*answer);
+  if (entry.kind != EntryKind::kChat && answer_if_retry(request.id)) return;
   const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
   if (has_text(entry.kind)) {
     entry.text = request.text;
@@ -221,17 +237,9 @@ void RequestQueue::number(const Unnumbered& next) {
   void_if_retry(waiting_.back());
 }
 
-std::optional<Acked> RequestQueue::earlier_answer(RequestId id, RequestToken token) const {
-  const AppliedRequests::Effect* effect = applied_.find(token);
-  if (!effect) return std::nullopt;
-  return Acked{id, effect->index != 0 ? std::optional(effect->index) : std::nullopt};
-}
-
 void RequestQueue::void_if_retry(Waiting& request) const {
-  if (!request.id || request.answer) return;
   Entry entry = decode_trusted(request.body);
-  request.answer = earlier_answer(*request.id, entry.token);
-  if (!request.answer) return;
+  if (!applied_.find(entry.token)) return;
   entry.token = Entry::kRetry;
   entry.targets = {};
   entry.consent.reset();
@@ -243,6 +251,11 @@ void RequestQueue::note_effect(const Entry& entry, const Outcome& outcome) {
   applied_.note({entry.token, outcome.event ? outcome.event->index : 0, is_of_this_run});
   if (is_of_this_run) return;
   for (Waiting& request : waiting_) void_if_retry(request);
+  const auto is_answered = [&](const Unnumbered& each) {
+    return each.request.token == entry.token && answer_if_retry(each.request.id);
+  };
+  orders_.remove_if(is_answered);
+  if (!has_caught_up()) chats_.remove_if(is_answered);
 }
 
 // False if the order is refused. An unknown or former name may be a newcomer's. A first entry
@@ -370,7 +383,6 @@ void RequestQueue::give_up_for_next_meeting(Time since, Rejoin& rejoin) {
       rejoin.lines += entry.kind == EntryKind::kChat;
     } else {
       enqueue(request.id, entry, request.made_at);
-      waiting_.back().answer = request.answer;
     }
   }
   for (const Unnumbered& order : std::exchange(orders_, {})) refuse(order.request.id, why);
@@ -409,7 +421,6 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
     return;
   }
   const std::optional<RequestId> id = waiting_.front().id;
-  const std::optional<Acked> answer = waiting_.front().answer;
   const bool again = id && asks_again(*id, outcome.verdict);
   waiting_.pop_front();
   answered_at_ = unanswered_since_ = replica_.now();
@@ -419,14 +430,11 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
       entry.seating.policy == CouncilPolicy::kServers && !replica_.ledger().seating().is_kept();
   if (id && is_under_way) awaiting_keeper_.push_back(*id);
   number_more();
-  if (answer) return replica_.context.driver.notify(*answer);
   if (!id || again || is_under_way) return;
   if (outcome.verdict == Verdict::kNoSuchMember && replica_.ledger().lobby().expected(entry.name))
     return refuse(*id, "that visitor has not joined, and can only be admitted or turned away");
   if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));
-  Acked acked{.request = *id};
-  if (outcome.event) acked.index = outcome.event->index;
-  replica_.context.driver.notify(acked);
+  acknowledge(*id, outcome.event ? outcome.event->index : 0);
 }
 
 void RequestQueue::answer_changes_of_council() {
@@ -435,7 +443,7 @@ void RequestQueue::answer_changes_of_council() {
   if (awaiting_keeper_.empty() || !(is_undone || seating.is_kept())) return;
   for (const RequestId id : std::exchange(awaiting_keeper_, {})) {
     is_undone ? refuse(id, "a later order changed the council before the servers took over")
-              : replica_.context.driver.notify(Acked{.request = id});
+              : acknowledge(id, 0);
   }
   number_more();
 }
@@ -579,10 +587,7 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   // The snapshot that an empty log starts from could cover a request, and hide its answer.
   if (replica_.store.last() == 0 && waiting_.front().id) return {};
   // Up to that join, an earlier run's request may yet turn out to have taken effect.
-  const auto has_token = [](const Waiting& each) { return decode_trusted(each.body).token != 0; };
-  if (replica_.context.config.may_retry && !has_applied_own_join() &&
-      std::ranges::any_of(waiting_, has_token))
-    return {};
+  if (!tokens_.empty() && !has_applied_own_join()) return {};
   if (replica_.leader.id() == kNobody && replica_.tree.parent() == kNobody) return {};
   const Time now = replica_.now();
   Writer out(buffer);

@@ -77,7 +77,6 @@ class RequestQueue {
     bool order = false;
     Time made_at;
     bool leaves = false;
-    std::optional<Acked> answer;  // of a retry
   };
 
   struct Unnumbered {
@@ -106,7 +105,8 @@ class RequestQueue {
   bool asks_again(RequestId id, Verdict verdict);
   void enqueue(std::optional<RequestId> id, Entry entry, Time made_at = {});
   void note_effect(const Entry& entry, const Outcome& outcome);
-  std::optional<Acked> earlier_answer(RequestId id, RequestToken token) const;
+  bool answer_if_retry(RequestId id);
+  void acknowledge(RequestId id, uint64_t index);
   void void_if_retry(Waiting& request) const;
   Secret fresh_secret() const;
   void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
@@ -114,7 +114,8 @@ class RequestQueue {
 
   Replica& replica_;
   AppliedRequests applied_;
-  std::list<Waiting> waiting_;  // numbered
+  std::map<RequestId, RequestToken> tokens_;  // of the open requests that may be retries
+  std::list<Waiting> waiting_;                // numbered
   std::list<Unnumbered> orders_;
   std::list<Unnumbered> chats_;
   std::optional<Request> by_name_;          // a numbered order whose target this peer has not seen
