@@ -27,7 +27,7 @@ def crash(call: Call, peer: Peer) -> None:
 
 def indexes(reader: Peer, author: Peer, **fields: object) -> list[int]:
     reader.wait_for("applied", index=author.chat().acked()["index"])
-    return [event["index"] for event in reader.events("applied", **fields)]
+    return [event["index"] for event in reader.events("applied", 0, **fields)]
 
 
 @pytest.mark.parametrize("line", [VOTE, {"do": "chat", "request": 17, "text": "aye"}])

@@ -172,6 +172,13 @@ class Tab(Peer, Viewer):
         with self._turn:
             self.browser.press_key_in_popup()
 
+    def drop_databases(self) -> None:
+        assert isinstance(self.browser, Browser)
+        origin = self.evaluate("location.origin")
+        with self._turn:
+            self.browser.command("Storage.clearDataForOrigin", origin=origin,
+                                 storageTypes="indexeddb")
+
     def run_in_each_page(self, script: str) -> None:
         assert isinstance(self.browser, Browser)
         self.browser.command("Page.enable")
