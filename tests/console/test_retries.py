@@ -99,6 +99,7 @@ def test_ids_are_free_again_after_a_run_that_left_in_good_order(call: Call) -> N
     _, bot = call.gather(2)
     index = acked(bot, VOTE)["index"]
     bot.stop()
+    bot.run.process.wait(PATIENCE_S)
     call.restart(bot)
     assert acked(bot, VOTE)["index"] > index
 
