@@ -190,11 +190,23 @@ class Peer::Parts final : private LinkListener, private FeedGate {
 
   bool beats_slowly() const override { return tree.upstream().beats_slowly(); }
 
+  // After the end, a wait for sleepers to take over would only hold off the next meeting.
+  bool is_last() const {
+    const auto is_heard = [this](const Member& member) {
+      const Contact* contact = links.find(member.id);
+      return member.id != links.self().id && contact &&
+             context.now - contact->last_heard < control::kPatience;
+    };
+    return !log.view().ledger->in_session() &&
+           std::ranges::none_of(log.roster().members(), is_heard);
+  }
+
   void update_state() {
     if (stopped()) return;
     const OwnDeparture& departure = context.departure;
     if (leaving() && !departure.has_reached(Stage::kSigningOff) &&
-        (tree.may_leave() || context.now >= departure.end_of(leave_budget::kHandOver))) {
+        (is_last() || tree.may_leave() ||
+         context.now >= departure.end_of(leave_budget::kHandOver))) {
       log.leave();
     }
     if (log.standing() == Standing::kKicked) {

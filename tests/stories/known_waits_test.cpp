@@ -30,28 +30,6 @@ TEST(LeavingTogether, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
   EXPECT_EQ(answer, Answer::kAcked);
 }
 
-void close_the_door_out_of_the_servers_reach() {
-  Story call(seated_members({.video_kbps = 0, .first_invite = true}));
-  const Names members{"ada", "bo", "cy", "di", "ed"};
-  call.join_all(members);
-  call.run_for(8s);
-  call.partition(members, 8s);
-  call.await(call.order("ada", RequestKind::kDoor, "lobby"));
-  call.run_for(8s);
-  call.arrive("sam");
-  call.run_for(5s);
-}
-
-TEST(KnownIssue, ADoorClosedOutOfTheServersReachShowsAStrangerNoAddress) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    close_the_door_out_of_the_servers_reach();
-  }
-  ASSERT_GT(failures.size(), 0);
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("outsider"));
-}
-
 void talk_into_a_long_queue() {
   Story call({.audio_kbps = 128, .video_kbps = 900});
   call.join("ada", {.link = kFibre});

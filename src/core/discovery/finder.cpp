@@ -13,6 +13,8 @@ constexpr Duration kFindingHoldsFor = Obstacles::kFindingHoldsFor;
 // One that is listed under another secret writes again within this.
 constexpr Duration kUnlistedHoldsFor = 3s;
 constexpr Duration kSoughtFor = 1s;
+constexpr Duration kDoorKnownFor = 5s;
+constexpr Duration kKeeperAnswersWithin = 1500ms;
 // An introduced member gets this long to open its NAT, counted from when this peer asked.
 constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
@@ -86,7 +88,12 @@ Finder::Finder(Context& context, link::Identity& identity, link::Directory& dire
 void Finder::on_timer() {
   if (std::exchange(held_log_, context_.holds_log) != context_.holds_log)
     client_.on_identity_changed();
+  role_.hides |= doubts_door();
+  client_.set_role(role_);
   while (std::optional<RendezvousClient::Outgoing> outgoing = client_.poll()) {
+    if (const auto server = client_.server_of(outgoing->request.token);
+        server && !client_.answers(*server))
+      send_withdrawals(client_.moves_told(*server));
     std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
     Writer note(storage);
     identity_.write_note(note);
@@ -168,6 +175,17 @@ void Finder::check_on_open_anchors() {
   }
 }
 
+// The door may have closed unknown to this peer, whose room would then be the strangers'. It cannot
+// wait for ever to be told, since a call must be found while no keeper answers too.
+bool Finder::doubts_door() const {
+  const GuestTable& guests = directory_.guests();
+  // Whoever is listed in its room has made sure of the door.
+  if (guests.reception != Reception::kInside && knows_of_member()) return false;
+  const Duration wait = guests.is_behind ? kDoorKnownFor : kKeeperAnswersWithin;
+  return guests.door_known_at < context_.now - kDoorKnownFor &&
+         client_.answered_since() > context_.now - wait;
+}
+
 // A kicked person holds the code that was before.
 void Finder::follow_code() {
   if (code_ == context_.config.invite_code) return;
@@ -190,6 +208,7 @@ void Finder::follow_door() {
 void Finder::review_role(bool alone, bool settled) {
   follow_code();
   follow_door();
+  role_.hides = doubts_door();
   role_.seeking = alone || context_.now - sought_at_ < kSoughtFor;
   if (role_.seeking) knocker_.knock_if_due();
   // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.

@@ -63,6 +63,7 @@ class Finder {
   void send(const RendezvousClient::Outgoing& outgoing);
   void send_withdrawals(std::span<const RendezvousClient::Outgoing> batch);
   void move_room();
+  bool doubts_door() const;
   void follow_code();
   void follow_door();
   bool is_better_anchor(const Contact& contact) const;

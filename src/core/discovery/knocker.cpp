@@ -51,7 +51,11 @@ void Knocker::knock_if_due() {
   const Duration retry = kSoonestKnock * (1 << std::min(vain_knocks_at(*next), kMostDoublings));
   if (context_.now - knocked_at_ < (unanswered_.empty() ? rest_ : std::min(retry, kSlowestKnock)))
     return;
-  letters_.knock(next->envelope);
+  // An offer has led to no link. A hunt for ports needs several cards from one and the same member.
+  const bool hunts = unanswered_.empty() && rest_ == kBetweenOffers;
+  for (const Listed& member : inside_) {
+    if (hunts || &member == next) letters_.knock(member.envelope);
+  }
   knocked_at_ = context_.now;
   if (unanswered_.size() == kKnocksRemembered) unanswered_.erase(unanswered_.begin());
   unanswered_.push_back(next->run);

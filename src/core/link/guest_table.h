@@ -76,6 +76,9 @@ struct GuestTable {
   std::vector<MemberId> shunned;
   // Every kick that was committed by then is in the table.
   Time kicks_known_at = kLongAgo;
+  // The room of this peer's invite was the right one to be listed in, as of then.
+  Time door_known_at = kNever;
+  bool is_behind = false;  // the keeper
 
   bool shuns(MemberId member) const { return std::ranges::count(shunned, member) > 0; }
 

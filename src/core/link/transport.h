@@ -165,6 +165,7 @@ class Transport : public Verifier {
   // Everyone in the call whom this peer can send to, directly or through another member. A limit on
   // direct connections does not shorten it.
   virtual std::span<const Contact> contacts() const = 0;
+  virtual Time anyone_heard_at() const { return kLongAgo; }
   // Those of them to whom it has a direct connection.
   std::vector<const Contact*> neighbours() const {
     std::vector<const Contact*> direct;

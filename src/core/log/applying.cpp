@@ -68,6 +68,11 @@ void ControlLog::apply_committed() {
   }
   follow_snapshot();
   const Ledger& ledger = replica_.ledger();
+  // Only its join shows a newcomer which events are of an earlier meeting.
+  if (!caught_up_ && ledger.applied() < replica_.commit() && !leader() &&
+      replica_.host.age() < kHostIsGoneAfter && !replica_.whole_ledger().account(replica_.id())) {
+    return;
+  }
   // What is committed comes again at its index whatever this disk does, so a bad one holds up
   // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
   const Position through = replica_.store.secure(replica_.applicable(), alarm_);

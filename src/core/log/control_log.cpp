@@ -146,7 +146,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   election_.on_leader_heard();
   follower_.on_append({from.id, from.boot}, append);
   const Duration age = append.majority_age + from.round_trip + from.lateness;
-  if (append.begun) guests_.on_host_word(append.commit, replica_.now() - age);
+  if (append.begun) replica_.currency.on_host_word(append.commit, replica_.now() - age);
   if (follower_.diverged()) {
     stop(Standing::kRefused, explain(Verdict::kForked), false);
   } else if (append.take_over && append.previous == replica_.store.end() &&
@@ -254,7 +254,7 @@ void ControlLog::run_roles() {
   if (role_.is_starting()) start();
   if (alarm_.due() < replica_.now() - kOverslept) {
     joiner_.on_woken();
-    reentry_.on_woken();
+    replica_.currency.on_woken();
     keeper_election_.on_woken();
   }
   alarm_.clear();
@@ -273,6 +273,7 @@ void ControlLog::run_roles() {
   apply_committed();
   if (stopped()) return;
   poll_roles();
+  if (!stopped()) replica_.currency.review(solitude_.is_meeting(), alarm_);
   if (!stopped()) deliver();
   if (stopped()) return;
   if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
@@ -313,8 +314,11 @@ void ControlLog::poll_elections() {
     return lead(*mandate);
   }
   keeper_election_.want_vote_for(election_.wants_keeper_for());
-  if (fetcher_.stuck() && replica_.attendance.has_joined())
+  if (fetcher_.stuck() && replica_.attendance.has_attended())
     keeper_election_.catch_up(fetcher_.has_asked_everyone());
+  if (replica_.currency.is_in_doubt() && replica_.currency.is_behind_keeper() &&
+      !replica_.leader.is_heard())
+    keeper_election_.catch_up();
   const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);
   if (const auto* vote = std::get_if<KeepersVote>(&outcome))
     election_.on_keepers_vote(vote->term, vote->as_of);

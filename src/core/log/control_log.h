@@ -79,12 +79,13 @@ class ControlLog final : public HostRole, public HostTrouble {
   // Nothing while this peer has no log.
   std::optional<CouncilPolicy> council_policy() const;
   // The invite has changed, and this may be whom that was to keep out: no join of it has been
-  // applied.
-  bool shuts_out(MemberId member) const { return caught_up_ && guests_.is_unknown(member); }
+  // applied. Or it could feed someone whose kick waits.
+  bool shuts_out(MemberId member) const {
+    return caught_up_ && (guests_.is_unknown(member) || waiting_orders_.is_uninformed(member));
+  }
   // A member that is shut out has called. It may be one whose join this peer has missed.
   void check_on(MemberId stranger);
   Trust trust_in(MemberId member) const { return guests_.trust_in(member, caught_up_); }
-  Time complete_at() const { return guests_.complete_at(); }
   const GuestTable& guests() const { return guests_.table(); }
 
   void follow_root(MemberId root, Duration silence_limit) override;
@@ -153,6 +154,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void on_told_to_wait();
   void follow_keepers_door();
   void answer_knock(const Contact& from, const control::Knock& knock);
+  bool is_left_over() const;
   void follow_end_of_meeting();
   void on_left_over();
   void on_join_applied(const control::Seat& run);

@@ -176,7 +176,7 @@ void ControlLog::offer_requests() {
   std::array<uint8_t, kEntriesBudget> buffer;
   for (ByteView requests = requests_.poll(buffer, alarm_); !requests.empty();
        requests = requests_.rest_of_offer(buffer)) {
-    offer({replica_.commit(), requests, requests_.order_waits()});
+    offer({replica_.commit(), requests, requests_.order_waits(), requests_.hand_age()});
   }
 }
 

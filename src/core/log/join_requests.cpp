@@ -17,7 +17,9 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
   answer_knock(from, knock);
   if (!leader() && trust_in(from.id) == Trust::kStranger) check_on(from.id);
   // It is let in only once the log has told it so.
-  if (replica_.ledger().is_left_over({from.id, from.boot})) check_on(from.id);
+  if (replica_.ledger().is_left_over({from.id, from.boot}) ||
+      (knock.rejoin && knock.rejoin->ended < replica_.ledger().meeting_ended()))
+    check_on(from.id);
   return true;
 }
 
@@ -110,9 +112,16 @@ void ControlLog::on_newer_run(MemberId teller, const TurnedAway& news) {
   stop(Standing::kRefused, why, false);
 }
 
+// The ledger does not list a run that came back in an outage.
+bool ControlLog::is_left_over() const {
+  const Account* own = replica_.ledger().account(replica_.id());
+  return own && replica_.ledger().is_left_over({replica_.id(), own->boot}) &&
+         (own->boot == replica_.seat().boot || replica_.attendance.has_reentered());
+}
+
 void ControlLog::follow_end_of_meeting() {
   const std::optional<Rejoin>& rejoin = joiner_.rejoin();
-  if (!replica_.ledger().is_left_over(replica_.seat())) {
+  if (!is_left_over()) {
     if (rejoin) joiner_.set_rejoin({});
   } else if (!rejoin || rejoin->ended != replica_.ledger().meeting_ended()) {
     on_left_over();
@@ -122,14 +131,15 @@ void ControlLog::follow_end_of_meeting() {
 // Nothing of this run's goes into another meeting by itself, unless its own has only been split.
 void ControlLog::on_left_over() {
   const Ledger& ledger = replica_.ledger();
-  if (stopped() || replica_.attendance.is_leaving() || !ledger.is_left_over(replica_.seat()))
-    return;
+  if (stopped() || replica_.attendance.is_leaving() || !is_left_over()) return;
   Rejoin rejoin = joiner_.rejoin().value_or(
-      Rejoin{.stayed = true, .lines = ledger.account(replica_.id())->lines});
+      Rejoin{.stayed = true, .lines = caught_up_ ? ledger.account(replica_.id())->lines : 0});
   rejoin.ended = ledger.meeting_ended();
   rejoin.stayed &= solitude_.is_meeting();
-  const bool is_split = rejoin.stayed && ledger.present(replica_.seat());
-  if (!is_split) {
+  const bool is_split = rejoin.stayed && ledger.roster().find(replica_.id());
+  if (is_split) {
+    unsaved_orders_.on_split();
+  } else {
     requests_.give_up_for_next_meeting(rejoin.stayed ? kNever : solitude_.outlasted_at(), rejoin);
     replica_.context.driver.notify(MicrophoneMuted{});
   }
@@ -141,6 +151,8 @@ void ControlLog::on_join_applied(const Seat& run) {
   if (run == replica_.seat()) {
     caught_up_ = true;
     replica_.attendance.on_joined(position);
+    if (replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term())
+      solitude_.on_joined();
   } else if (run.member == replica_.id()) {
     if (caught_up_ && position > joiner_.claim())
       stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);

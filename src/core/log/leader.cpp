@@ -36,7 +36,18 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
                               .signature = transport.sign(
                                   vouched_part(mandate.seating.keeper, replica_.context.config))});
   }
+  log_chat_days();
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
+}
+
+// Most members never talk to the keeper, and none may hand on what that has let expire.
+void Leader::log_chat_days() {
+  const keeper::View& view = replication_.keeper().view();
+  if (view.standing == keeper::Standing::kAdmitted &&
+      view.chat_days != replica_.ledger().chat_days() &&
+      view.chat_days != replica_.whole_ledger().chat_days()) {
+    replication_.append({.kind = EntryKind::kChatDays, .number = view.chat_days});
+  }
 }
 
 void Leader::on_reply(const Contact& from, const AppendReply& reply) {
@@ -68,6 +79,10 @@ void Leader::on_restart(MemberId member) {
 void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
   const Position position = replica_.ledger().applied();
   if (outcome.verdict != Verdict::kAccepted || has_text(entry.kind)) return;
+  // That run may have given way to yet another while its join waited, and was not silent so far.
+  if (Progress* member =
+          entry.kind == EntryKind::kJoin ? replication_.find(outcome.subject) : nullptr)
+    member->admitted_run_missed_since = std::max(member->admitted_run_missed_since, replica_.now());
   if (replica_.store.term_at(position) != term()) return;
   replication_.update_members();
   voter_changes_.review_now();
@@ -186,6 +201,7 @@ bool Leader::poll(Alarm& alarm) {
   if (replica_.host.is_self() && !handing_over()) {
     voter_changes_.poll(alarm);
     admission_.poll(alarm);
+    log_chat_days();
   }
   voter_changes_.detain_leavers();
   replication_.poll(alarm);

@@ -48,6 +48,7 @@ class Leader {
   void enter_minority();
   void review_minority();
   void announce_minority(Time since);
+  void log_chat_days();
   void forgive_own_absence();
   Time last_in_touch();
   MemberId due_successor(Alarm& alarm);

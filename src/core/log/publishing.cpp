@@ -12,6 +12,7 @@ void ControlLog::write_view(CallView& view) const {
   view.may_send =
       caught_up_ || (reentry_.may_speak() &&
                      replica_.ledger().last_mute(replica_.id()) <= held_at_start_.position);
+  view.may_send &= !replica_.currency.is_in_doubt();
   view.waits = guests_.waits() && !caught_up_;
   view.own_intent = replica_.attendance.own_intent();
   view.dismissed_until = replica_.attendance.dismissed_until();
@@ -30,7 +31,7 @@ void ControlLog::write_view(CallView& view) const {
   view.host_root = host.root();
   view.current_at = host.current_at();
   view.minority_since = host.minority_since();
-  view.complete_at = guests_.complete_at();
+  view.complete_at = replica_.currency.complete_at();
 
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();

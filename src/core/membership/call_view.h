@@ -26,7 +26,8 @@ struct CallView {
   // Names this run in its epochs. 0 until it has joined, or other members have vouched for it.
   uint64_t run_number = 0;
   // This run has applied its join, and so every order from before it, and any mute of its name.
-  // Or no host can admit it, and it has applied all that another member has.
+  // Or no host can admit it, and it has applied all that another member has. And it has no
+  // cause to doubt that it still knows them all.
   bool may_send = false;
   Generation generations_after;          // empty until this run may ask for a parent
   bool waits = false;                    // in the lobby

@@ -155,9 +155,14 @@ bool Ledger::may_read(MemberId member) const {
   return found && found->presence != Presence::kKicked && !has_lapsed(member);
 }
 
-Position Ledger::withheld_from(MemberId member) const {
+Position Ledger::left_to_keeper(MemberId member) const {
   const Account* found = account(member);
-  return std::max({found ? found->reads_after : meeting_began_, deleted_through_, last_blank_});
+  return std::max(found ? found->reads_after : meeting_began_,
+                  last_blank_ > deleted_through_ ? last_blank_ : 0);
+}
+
+Position Ledger::withheld_from(MemberId member) const {
+  return std::max(left_to_keeper(member), deleted_through_);
 }
 
 bool Ledger::may_read_to_its_removal(MemberId member) const {
@@ -172,7 +177,8 @@ Verdict Ledger::judge_join(const Entry& join) const {
     if (known->presence == Presence::kPresent) return Verdict::kOutOfTurn;
   }
   const bool knows_of_end = join.rejoin && join.rejoin->ended == meeting_ended_;
-  if (!in_session() || (is_left_over(join.author) && !knows_of_end)) return Verdict::kOutOfTurn;
+  if (!in_session() || ((join.rejoin || is_left_over(join.author)) && !knows_of_end))
+    return Verdict::kOutOfTurn;
   if (known && join.number != known->incarnation) return Verdict::kStaleIncarnation;
   if (join.name.empty()) return Verdict::kBadName;
   if (known && known->presence == Presence::kPresent) {
@@ -243,7 +249,8 @@ Outcome Ledger::apply_undated(const Entry& entry) {
     invite_code_ = entry.secret;
     return {};
   }
-  if (entry.kind == EntryKind::kVouch) return {};
+  if (entry.kind == EntryKind::kChatDays) chat_days_ = static_cast<uint32_t>(entry.number);
+  if (entry.kind == EntryKind::kVouch || entry.kind == EntryKind::kChatDays) return {};
   if (entry.kind == EntryKind::kWaiting || entry.kind == EntryKind::kStoppedWaiting) {
     if (entry.kind == EntryKind::kStoppedWaiting) {
       lobby_.give_up(entry.author);
@@ -299,7 +306,6 @@ Outcome Ledger::apply_join(const Entry& join) {
   if (rules_ > Rules::kFirst && roster_.members().empty())
     proceedings_.first_index = last_index_ + 1;
   Account& joined = accounts_[join.author.member];
-  if (join.rejoin && is_left_over(join.author)) apply_rejoin(joined, *join.rejoin);
   joined.member.id = join.author.member;
   if (joined.member.name != join.name) rename(joined, join.name);
   for (const MemberId id : join.targets) {
@@ -313,7 +319,9 @@ Outcome Ledger::apply_join(const Entry& join) {
     outdated_mutes_.insert(joined.member.id);
   lobby_.on_joined(joined.member.id);
   if (joined.member.appointed()) end_stand_in();
+  const bool recorded = std::ranges::count(proceedings_.recorders, joined.member.id) > 0;
   if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
+  if (join.rejoin && is_left_over(join.author)) apply_rejoin(joined, *join.rejoin);
   if (joined.member.muted) last_mutes_[joined.member.id] = applied_;
   outcome.is_first_join = joined.incarnation == 0;
   if (outcome.is_first_join) joined.reads_after = meeting_began_;
@@ -321,7 +329,12 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.incarnation = applied_;
   joined.presence = Presence::kPresent;
   publish(joined);
-  if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
+  if (!restarted) {
+    outcome.event = next_event(EventKind::kJoin, joined);
+  } else if (recorded && rules_ > Rules::kFirst) {
+    outcome.event = next_event(EventKind::kRecording, joined);
+    outcome.event->text = kSwitchWords[0];
+  }
   if (accounts_.size() > kMostAccounts) outcome.forgotten = forget_longest_gone();
   return outcome;
 }
@@ -633,6 +646,7 @@ void Ledger::write_additions(Writer& out) const {
   Encoder{out}(rules_, sitting_, meeting_ended_, uint64_t{suspended_.size()});
   for (const SuspendedOrders& orders : suspended_) orders.write(out);
   for (const auto& [id, account] : accounts_) Encoder{out}(account.microphone_muted);
+  Encoder{out}(chat_days_);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -687,6 +701,7 @@ void Ledger::read_additions(Reader& in) {
   suspended_.resize(in.varint_up_to(SuspendedOrders::kMostMeetings));
   for (SuspendedOrders& orders : suspended_) orders.read(in);
   for (auto& [id, account] : accounts_) Decoder{in}(account.microphone_muted);
+  Decoder{in}(chat_days_);
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

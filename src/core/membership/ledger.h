@@ -158,7 +158,11 @@ class Ledger {
   Position deleted_through() const { return deleted_through_; }
   // No member sends that one an entry up to here. It may be chat that it must not read, or whose
   // text this peer lacks. The keeper can send those without their text.
+  Position left_to_keeper(MemberId member) const;
+  // The same for entries that go unasked, and so with their text.
   Position withheld_from(MemberId member) const;
+  // After which the keeper erases a line, or 0.
+  uint32_t chat_days() const { return chat_days_; }
   const Roster& roster() const { return roster_; }
   const Seating& seating() const { return summary_.seating; }
   const Council& council() const { return seating().council; }
@@ -306,6 +310,7 @@ class Ledger {
   Position meeting_began_ = 0;
   Position meeting_ended_ = 0;
   Position deleted_through_ = 0;
+  uint32_t chat_days_ = 0;
   Position last_blank_ = 0;  // differs between members, so no verdict rests on it
 };
 

@@ -44,7 +44,7 @@ class Links final : public Transport {
   const Contact& self() const override;
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override;
-  Time anyone_heard_at() const { return last_heard_; }
+  Time anyone_heard_at() const override { return last_heard_; }
   void need_direct(MemberId member) override;
   bool is_large_call() const override { return directory_.is_large(); }
   bool must_link_to_hub(MemberId hub) const override;

@@ -44,7 +44,8 @@ void RendezvousClient::make_tokens() {
 void RendezvousClient::set_role(Role role) {
   if (role == role_) return;
   const bool starts_seeking = role.seeking && !role_.seeking;
-  const bool gains_duty = starts_seeking || (role.anchor && !role_.anchor);
+  const bool gains_duty = starts_seeking || (role.anchor && !role_.anchor) ||
+                          (role_.hides && !role.hides && (role.anchor || role.seeking));
   const bool moves_up = role.anchor && role.rank != role_.rank;
   if (starts_seeking) seeking_since_ = context_->now;
   role_ = role;
@@ -162,7 +163,7 @@ std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
                     {call_, server.token, ++server.asked, server.cookie, role_.anchor, seeking}};
   rendezvous::Warrant warrant{key_.key};
   // A spare address may be the same server's, where a second place would push another seeker out.
-  if (is_spare(next_) || (!role_.anchor && context_->now < server.passing_until)) {
+  if (is_spare(next_) || role_.hides || (!role_.anchor && context_->now < server.passing_until)) {
     warrant.wish = Wish::kIntroductionOnly;
     server.identity_sent_after = server.asked;
   }
@@ -186,6 +187,9 @@ std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
   server.lost_at = role_.seeking && was_heard ? context_->now + kFirstRetry : kNever;
   if (const Duration wait = std::exchange(server.repeat_after, {}); wait > 0s && role_.seeking)
     server.due = std::min(server.due, context_->now + wait);
+  // A place in the last room shows this peer to those who are to be kept out.
+  if (context_->now - moved_at_ >= rendezvous::kAnchorLifetime) server.moves.clear();
+  if (!server.moves.empty()) server.due = std::min(server.due, context_->now + kFirstRetry);
   plan();
   return outgoing;
 }
@@ -219,9 +223,10 @@ std::optional<size_t> RendezvousClient::server_of(uint64_t token) const {
 bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply) {
   Server& server = servers_[position];
   if (reply.serial <= server.answered || reply.serial > server.asked) return false;
+  answered_since_ = std::min(answered_since(), context_->now);
+  heard_at_ = context_->now;
   server.answered = reply.serial;
   server.lost_at = kNever;
-  heard_at_ = context_->now;
   wants_address_ = false;
   if (std::exchange(server.full, reply.full) != reply.full && reply.full) {
     context_->driver.warn("a rendezvous is full, so nobody can join through it until it has room");
@@ -246,6 +251,12 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   }
   plan();
   return true;
+}
+
+Time RendezvousClient::answered_since() const {
+  const bool goes_on = any_server_answers() && heard_at_ >= context_->thawed_at &&
+                       context_->now - heard_at_ < rendezvous::kAnchorLifetime;
+  return goes_on ? answered_since_ : kNever;
 }
 
 bool RendezvousClient::is_spare(size_t server) const {

@@ -14,6 +14,7 @@ class RendezvousClient {
     bool anchor = false;   // keeps the call findable
     size_t rank = 0;       // among the anchors
     bool seeking = false;  // hears no member
+    bool hides = false;    // is introduced to those in its room, but takes no place there
     friend bool operator==(const Role&, const Role&) = default;
   };
 
@@ -51,6 +52,8 @@ class RendezvousClient {
   bool any_server_answers() const;
   bool any_server_is_full() const;
   Time heard_at() const { return heard_at_; }  // from any server
+  // Since when servers have answered without a break, or kNever.
+  Time answered_since() const;
   Time asked_at(size_t server) const { return servers_[server].asked_at; }
 
  private:
@@ -95,6 +98,7 @@ class RendezvousClient {
   Time seeking_since_;
   Time moved_at_ = kLongAgo;
   Time heard_at_ = kLongAgo;
+  Time answered_since_ = kNever;
   size_t next_ = 0;  // the server whose turn comes at the deadline
   Time deadline_ = kNever;
 };

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/log/raft/text_gate.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -43,7 +45,11 @@ Position EventPush::send(MemberId to, Position after, News news, Priority priori
   news.previous = {replica_.store.term_at(after), after};
   news.earlier_tag = replica_.store.tag_at(after);
   after = replica_.store.pack(after, news.commit.position, entries);
-  news.entries = entries.written();
+  // What is withheld counts as sent and lost, so its receiver asks for it.
+  std::array<uint8_t, kEntriesBudget> sifted;
+  Writer out(sifted);
+  TextGate(replica_, to).sift(news.previous.position, entries.written(), out);
+  news.entries = out.written();
   news.sparing = sparing();
   replica_.post.send(to, news, copies, priority);
   return after;

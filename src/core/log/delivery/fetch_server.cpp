@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/log/raft/access_list.h"
+#include "core/log/raft/text_gate.h"
 
 namespace lanternhall::control {
 namespace {
@@ -90,7 +91,10 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
     // One that is left over from a meeting is let in only once the log has told it so.
     const Seat run{from.id, from.boot};
     const bool joined = replica_.ledger().present(run) || replica_.ledger().is_left_over(run);
-    const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
+    const bool manages_without = !replica_.ledger().roster().find(from.id) &&
+                                 store.term_at(replica_.commit()) == store.term();
+    const bool needed =
+        !joined && replica_.leader.is_self() && replica_.has_seat(from.id) && !manages_without;
     if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id, is_fresh);
     if (joined && !job->reading && first.after == 0 && fetch.wanted.size() == 1 &&
         is_too_busy_for(job->snapshot)) {
@@ -190,7 +194,7 @@ bool FetchServer::send_next(Job& job) {
   const bool is_for_keeper =
       job.fetch.purpose == Fetch::Purpose::kBackfill && job.asker == replica_.leader.id();
   const bool is_withheld =
-      !is_for_keeper && wanted.after < replica_.ledger().withheld_from(job.asker);
+      !is_for_keeper && wanted.after < replica_.ledger().left_to_keeper(job.asker);
   Position available = allowed && !is_withheld ? news.commit.position : 0;
   if (salvages(job.fetch))
     available = allowed && wanted.after >= salvage_after(job.asker) ? store.last() : 0;
@@ -207,6 +211,14 @@ bool FetchServer::send_next(Job& job) {
   }
   news.earlier_tag = store.tag_at(news.previous.position);
   news.entries = entries.written();
+  std::array<uint8_t, kEntriesBudget> sifted;
+  if (!salvages(job.fetch)) {
+    Writer out(sifted);
+    const TextGate gate(replica_, job.asker, job.fetch.purpose == Fetch::Purpose::kReentry);
+    const Position passed = gate.sift(wanted.after, news.entries, out);
+    if (passed < reached) available = reached = passed;
+    news.entries = out.written();
+  }
   news.answer = advance(job, reached, available);
   if (salvages(job.fetch)) {
     send_salvage(job, news);

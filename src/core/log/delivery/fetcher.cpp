@@ -195,7 +195,13 @@ std::optional<Fetch> Fetcher::next_question() const {
     const bool restarted = !replica_.ledger().present(replica_.seat());
     const Position after =
         restarted && !doubts_tail_ ? std::min(store.last(), goal_ - 1) : replica_.commit();
-    return Fetch{.purpose = prompted_ ? Fetch::Purpose::kOrder : Fetch::Purpose::kCatchUp,
+    using enum Fetch::Purpose;
+    const bool is_stranded =
+        restarted && (replica_.currency.lacks_keeper() ||
+                      (replica_.attendance.has_attended() && !replica_.attendance.has_joined()));
+    return Fetch{.purpose = is_stranded ? kReentry
+                            : prompted_ ? kOrder
+                                        : kCatchUp,
                  .wanted = early_.holes({after, goal_ + kBackfillStep})};
   }
   if (left_out() && !replica_.leader.is_self()) {

@@ -174,7 +174,9 @@ bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (&queue == &chats_ && (chat_is_held_ || by_name_)) return false;
   const std::list<Unnumbered>& other = &queue == &chats_ ? orders_ : chats_;
   const bool passes = !other.empty() && other.front().serial < queue.front().serial;
-  if (passes && (&queue == &chats_ || queue.front().request.kind == RequestKind::kDeleteChat))
+  const RequestKind kind = queue.front().request.kind;
+  if (passes &&
+      (&queue == &chats_ || kind == RequestKind::kDeleteChat || kind == RequestKind::kEnd))
     return false;
   size_t bytes = 0;
   for (const Waiting& request : waiting_) {
@@ -400,7 +402,7 @@ void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry, Time made_a
   if (is_order(entry.kind)) entry.signature = replica_.transport.sign(signed_part(entry));
   if (waiting_.empty()) unanswered_since_ = replica_.now();
   waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind), made_at,
-                      entry.kind == EntryKind::kLeave});
+                      entry.kind == EntryKind::kLeave, entry.raises_hand()});
 }
 
 Secret RequestQueue::fresh_secret() const {
@@ -550,6 +552,11 @@ void RequestQueue::refuse_for_want_of_room(size_t shown) {
 
 void RequestQueue::hold_chat(bool held) {
   if (std::exchange(chat_is_held_, held) && !held) number_more();
+}
+
+Duration RequestQueue::hand_age() const {
+  const auto hand = std::ranges::find_if(waiting_, &Waiting::raises_hand);
+  return hand == waiting_.end() ? Duration{} : replica_.now() - hand->made_at;
 }
 
 uint64_t RequestQueue::last_order() const {

@@ -47,6 +47,8 @@ class RequestQueue {
   bool order_waits() const {
     return last_order() != 0 || (!waiting_.empty() && waiting_.back().leaves);
   }
+  // For how long the first raised hand that has a number has waited, or 0.
+  Duration hand_age() const;
   uint64_t last_number() const { return last_number_; }
   const AppliedRequests& applied() const { return applied_; }
   // For each target, the last mute or unmute and the last kick or unban.
@@ -57,7 +59,9 @@ class RequestQueue {
   void on_level_with_neighbour();
   // The text of the unanswered line that has so many others ahead of it, if it may be shown.
   std::optional<std::string_view> waiting_line(size_t ahead) const;
-  bool order_would_pass_chat() const { return !chats_.empty() && orders_.empty() && !by_name_; }
+  bool order_would_pass_chat() const {
+    return !chats_.empty() && orders_.empty() && !by_name_ && !chat_is_held_;
+  }
   // While it is held, no further line is offered to a host.
   void hold_chat(bool held);
   // Since when chat has waited without a line being answered, or kNever.
@@ -77,6 +81,7 @@ class RequestQueue {
     bool order = false;
     Time made_at;
     bool leaves = false;
+    bool raises_hand = false;
   };
 
   struct Unnumbered {

@@ -146,7 +146,7 @@ void UnsavedLines::review() {
     author.was_listed |= is_listed;
     while (is_listed && !author.lines.empty() && author.saved < account->lines)
       end_first(author, Fate::kLost, Loss::kForgotten);
-    if (present_run(ledger, run, author.had_applied)) continue;
+    if (is_of_member(run, author)) continue;
     // A run that was dropped, or has yet to join, knocks by itself, and its requests still stand.
     const bool may_come =
         account && account->presence != Presence::kKicked &&

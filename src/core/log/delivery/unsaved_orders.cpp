@@ -1,7 +1,5 @@
 #include "core/log/delivery/unsaved_orders.h"
 
-#include "core/membership/present_run.h"
-
 namespace lanternhall::control {
 namespace {
 
@@ -22,15 +20,28 @@ Bytes signed_part(Unsaved unsaved) {
   return {out.written().begin(), out.written().end()};
 }
 
-std::optional<PresentRun> moderator_of(const Unsaved& list, const Ledger& ledger) {
-  const std::optional<PresentRun> run = present_run(ledger, list.author, list.after);
+}  // namespace
+
+// Those who stayed together through a split are all signed off, and rejoin in any order.
+std::optional<PresentRun> UnsavedOrders::moderator_of(const Unsaved& list) const {
+  const Ledger& ledger = replica_.ledger();
+  std::optional<PresentRun> run = present_run(ledger, list.author, list.after);
+  if (const Account* author = ledger.account(list.author.member);
+      rejoins(list) && author->boot == list.author.boot)
+    run = {author, author->last_request};
   return run && run->account->member.moderator ? run : std::nullopt;
 }
 
-}  // namespace
+// An author who has applied the end still lists orders only if its meeting was split.
+bool UnsavedOrders::rejoins(const Unsaved& list) const {
+  const Ledger& ledger = replica_.ledger();
+  const Account* author = ledger.account(list.author.member);
+  return author && author->may_be_running() && author->incarnation < ledger.meeting_ended() &&
+         std::max(split_at_, list.after) >= ledger.meeting_ended();
+}
 
 bool UnsavedOrders::stands(const Unsaved& list, const Unsaved::Order& order) const {
-  const std::optional<PresentRun> by = moderator_of(list, replica_.ledger());
+  const std::optional<PresentRun> by = moderator_of(list);
   const Account* target = replica_.ledger().account(order.target);
   if (!by || !target || target->presence == Presence::kKicked) return false;
   if (by->account->member.stand_in && target->member.appointed()) return false;
@@ -47,6 +58,13 @@ std::vector<Unsaved::Order> UnsavedOrders::standing_in(const List& list) const {
   return orders;
 }
 
+bool UnsavedOrders::has_news(const List& list) const {
+  const std::optional<PresentRun> by = moderator_of(list.latest);
+  if (!by || list.lapses_at == kLongAgo) return false;
+  const auto waits = [&](const auto& mute) { return mute.number > by->last_request; };
+  return std::ranges::any_of(list.latest.microphones, waits) || !standing_in(list).empty();
+}
+
 std::vector<UnsavedOrders::Signed> UnsavedOrders::standing() const {
   std::vector<Signed> orders;
   for (const auto& [run, list] : lists_) {
@@ -56,8 +74,9 @@ std::vector<UnsavedOrders::Signed> UnsavedOrders::standing() const {
 }
 
 bool UnsavedOrders::on_message(MemberId from, const Unsaved& unsaved) {
-  const std::optional<PresentRun> author = moderator_of(unsaved, replica_.ledger());
-  if (!author || author->account->presence != Presence::kPresent) return true;
+  const std::optional<PresentRun> author = moderator_of(unsaved);
+  if (!author || (author->account->presence != Presence::kPresent && !rejoins(unsaved)))
+    return true;
   if (const auto known = lists_.find(unsaved.author); known != lists_.end()) {
     const List& list = known->second;
     // The sender has missed the last rounds, which nobody repeats.
@@ -110,7 +129,7 @@ void UnsavedOrders::pass_on(MemberId from, const Unsaved& unsaved) {
 
 void UnsavedOrders::tell(MemberId member) {
   for (const auto& [run, list] : lists_) {
-    if (!standing_in(list).empty()) replica_.post.send_urgently(member, list.latest);
+    if (has_news(list)) replica_.post.send_urgently(member, list.latest);
   }
 }
 
@@ -122,7 +141,7 @@ bool UnsavedOrders::has_muted_microphone(const Seat& author, uint64_t number) co
 void UnsavedOrders::obey_microphone_mutes() {
   for (const auto& [run, list] : lists_) {
     if (list.latest.microphones.empty() || list.lapses_at == kLongAgo) continue;
-    const std::optional<PresentRun> by = moderator_of(list.latest, replica_.ledger());
+    const std::optional<PresentRun> by = moderator_of(list.latest);
     const Account* own = replica_.ledger().account(replica_.id());
     if (!by || !own || (by->account->member.stand_in && own->member.appointed())) continue;
     for (const auto& [target, number] : list.latest.microphones) {
@@ -164,7 +183,7 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
   }
   spread_ = weight;
   alarm.no_later_than(next_round_ = now + kRepeatEvery);
-  if (moderator_of(unsaved, replica_.ledger())) unsaved.microphones = microphones;
+  if (moderator_of(unsaved)) unsaved.microphones = microphones;
   const bool is_empty = unsaved.orders.empty() && unsaved.microphones.empty();
   if (is_empty && !is_spreading) return;
   if (!is_empty) spread_at_ = now;
@@ -174,13 +193,18 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
 
 void UnsavedOrders::poll(Alarm& alarm) {
   const Time now = replica_.now();
-  // Until a host works, nobody can tell whether the order is stored, or its author is gone.
-  const bool is_stalled = replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter;
+  // Until a host works, nobody can tell whether the order is stored, or its author is gone. Of one
+  // that this peer shuns, only the keeper can say that it works.
+  const bool has_unheard_host =
+      replica_.host.age() > kHostIsGoneAfter && replica_.currency.keeper_hears_host();
+  const bool is_stalled =
+      replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter && !has_unheard_host;
   for (auto& [run, list] : lists_) {
     if (list.lapses_at == kLongAgo) continue;
     if (is_stalled) list.lapses_at = now + kHoldsFor;
-    if (now >= list.lapses_at) list.lapses_at = kLongAgo;
-    if (standing_in(list).empty()) continue;
+    if (now >= list.lapses_at || (has_unheard_host && replica_.currency.is_in_doubt()))
+      list.lapses_at = kLongAgo;
+    if (!has_news(list)) continue;
     if (now >= list.hand_on_at) {
       list.hand_on_at = now + 2 * kRepeatEvery;
       pass_on(kNobody, list.latest);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/log/raft/replica.h"
+#include "core/membership/present_run.h"
 
 namespace lanternhall::control {
 
@@ -22,6 +23,8 @@ class UnsavedOrders {
   void spread(std::span<const Unsaved::Order> own, const Unsaved::MicrophoneMutes& microphones,
               uint64_t last_number, Time since, Alarm& alarm);
   void poll(Alarm& alarm);
+  // The meeting that has just ended goes on among this peer and others.
+  void on_split() { split_at_ = replica_.ledger().meeting_ended(); }
   // For a peer whose ledger is current.
   void obey_microphone_mutes();
   // Sends it every list that still has an order.
@@ -41,8 +44,11 @@ class UnsavedOrders {
     Time hand_on_at = kLongAgo;
   };
 
+  std::optional<PresentRun> moderator_of(const Unsaved& list) const;
+  bool rejoins(const Unsaved& list) const;
   bool stands(const Unsaved& list, const Unsaved::Order& order) const;
   std::vector<Unsaved::Order> standing_in(const List& list) const;
+  bool has_news(const List& list) const;
   void take(MemberId from, const Unsaved& unsaved);
   void make_room_for(const Seat& run);
   void pass_on(MemberId from, const Unsaved& unsaved);
@@ -54,6 +60,7 @@ class UnsavedOrders {
   Time spread_at_ = kLongAgo;  // of the latest round that had any
   Time next_round_ = kLongAgo;
   uint64_t rounds_ = 0;
+  Position split_at_ = 0;
 };
 
 }  // namespace lanternhall::control

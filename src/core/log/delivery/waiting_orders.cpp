@@ -74,6 +74,10 @@ void WaitingOrders::review() {
   std::erase_if(shunned_, [this](MemberId member) { return !kicks(member); });
   // Where members are the council, a kick may need its target's vote to be settled.
   if (replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter) shunned_ = kicked_;
+  if (shunned_.empty()) informed_.clear();
+  if (!shunned_.empty() && informed_.empty()) {
+    for (const Member& member : ledger.roster().members()) informed_.insert(member.id);
+  }
   note_own_mutes(listed);
 }
 
@@ -101,14 +105,16 @@ bool WaitingOrders::has_told_of(const Entry& mute) const {
 void WaitingOrders::report(std::vector<MemberId> ahead) {
   const Ledger& ledger = replica_.ledger();
   std::erase_if(ahead, [&](MemberId id) {
-    const Member* member = ledger.roster().find(id);
-    return !member || member->muted;
+    if (const Member* member = ledger.roster().find(id)) return member->muted;
+    const Account* gone = ledger.account(id);
+    const bool rejoins = gone && gone->may_be_running() && ledger.is_left_over({id, gone->boot});
+    return !rejoins || std::ranges::count(reported_, id) == 0;
   });
   std::ranges::sort(ahead);
   ahead.erase(std::unique(ahead.begin(), ahead.end()), ahead.end());
   if (ahead == reported_ && !has_new_mute_) return;
   UnsavedMutes event{.mutes_self = std::exchange(has_new_mute_, false)};
-  for (const MemberId id : ahead) event.names.push_back(ledger.roster().find(id)->name);
+  for (const MemberId id : ahead) event.names.push_back(ledger.account(id)->member.name);
   reported_ = std::move(ahead);
   replica_.context.driver.notify(event);
 }

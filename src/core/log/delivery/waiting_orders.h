@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "core/log/delivery/unsaved_orders.h"
@@ -24,6 +25,10 @@ class WaitingOrders {
   bool has_told_of(const Entry& mute) const;
   // `ahead` is CallView::silenced_ahead.
   void report(std::vector<MemberId> ahead);
+  // It has come since someone was shunned, and would pass media on to them.
+  bool is_uninformed(MemberId member) const {
+    return !informed_.empty() && !informed_.contains(member);
+  }
 
  private:
   using Mute = std::pair<Seat, uint64_t>;
@@ -42,6 +47,7 @@ class WaitingOrders {
   std::vector<MemberId> silenced_;
   std::vector<MemberId> kicked_;
   std::vector<MemberId> shunned_;
+  std::set<MemberId> informed_;  // the roster as the shunning began
   std::vector<MemberId> reported_;
   std::vector<Mute> own_logged_mutes_;
   std::vector<Mute> own_mutes_;

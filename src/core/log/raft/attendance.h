@@ -20,6 +20,8 @@ class Attendance {
   uint64_t incarnation() const { return incarnation_; }
   // No host can admit it, and other members have vouched for it instead.
   bool is_vouched_for() const { return is_vouched_for_; }
+  bool has_reentered() const { return reentered_after_ != Generation{}; }  // so, at any time
+  bool has_attended() const { return has_joined() || has_reentered(); }
   // Above all that earlier runs have used. Empty until it has joined or been vouched for.
   Generation generations_after() const {
     return incarnation_ != 0 ? Generation{incarnation_} : reentered_after_;

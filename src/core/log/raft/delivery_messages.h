@@ -174,6 +174,7 @@ struct Fetch {
     kFreshStart,       // the same, for a device that is owed nothing of earlier visits
     kCatchUp,          // entries that the asker waits to apply
     kOrder,            // the same, and an order may be among them
+    kReentry,          // as kCatchUp, for a restarted member who could not join
     kBackfill,         // entries from before its snapshot
     kSalvage,          // to reopen the call with: any entries that Holdings has named
     kSalvageSnapshot,  // the same for the parts of its snapshot

@@ -165,9 +165,13 @@ struct Submit {
   Position commit = 0;
   ByteView requests;         // a blob for each
   bool order_waits = false;  // among them, or just behind
+  Duration hand_age{};       // of the first raised hand that waits, or 0
 
   static void fields(auto& self, auto& codec) {
-    codec(self.commit, self.requests, self.order_waits);
+    codec(self.commit, self.requests);
+    bool hand_waits = self.hand_age > Duration{};
+    codec.flags(self.order_waits, hand_waits);
+    if (hand_waits) codec(self.hand_age);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/log/raft/attendance.h"
+#include "core/log/raft/currency.h"
 #include "core/log/raft/delivery_messages.h"
 #include "core/log/raft/election_messages.h"
 #include "core/log/raft/keeper_link.h"
@@ -115,6 +116,7 @@ class Replica {
   KnownTree tree{context};
   Post post{context, transport, store};
   KeeperLink keeper{context, transport, store, [this] { return whole_ledger().retired_secrets(); }};
+  Currency currency{*this};
 
  private:
   void build_whole_ledger();

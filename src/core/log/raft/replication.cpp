@@ -3,6 +3,8 @@
 #include <functional>
 #include <utility>
 
+#include "core/log/raft/text_gate.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -32,9 +34,11 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       term_(replica.store.term()),
       first_position_(replica.store.last() + 1),
       keeper_(replica, mandate) {
-  // A server has stored no silence of a call that it is only now given.
-  const bool may_go_on = mandate.begins_meeting && replica.store.imported() &&
-                         keeper().view().uptime < keeper::kMeetingEndsAfter;
+  // A server has stored no silence of a call that it is only now given, nor before its upgrade.
+  const bool may_go_on =
+      mandate.begins_meeting &&
+      (replica.store.imported() || replica.whole_ledger().rules() == Rules::kFirst) &&
+      keeper().view().uptime < keeper::kMeetingEndsAfter;
   append(Entry{.kind = EntryKind::kCouncil,
                .seating = mandate.seating,
                .begins_meeting = mandate.begins_meeting,
@@ -351,7 +355,8 @@ Position Replication::sendable_through(const Progress& member) const {
 bool Replication::far_behind(const Progress& member, Position held) const {
   return held < replica_.snapshots.meeting_began() ||
          held < replica_.ledger().withheld_from(member.run.member) ||
-         replica_.store.bytes_between(held, replica_.commit()) > kMostBytesBehind;
+         replica_.store.bytes_between(held, replica_.commit()) > kMostBytesBehind ||
+         (held < replica_.commit() && !TextGate(replica_, member.run.member).passes_all(held));
 }
 
 void Replication::poll(Alarm& alarm) {

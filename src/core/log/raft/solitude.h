@@ -16,6 +16,12 @@ class Solitude {
   bool outlasts_meeting() {
     const Time now = replica_.now();
     if (now - std::exchange(polled_at_, now) >= keeper::kMeetingEndsAfter) woke_at_ = now;
+    if (const keeper::Client* client = replica_.keeper.client();
+        client && !replica_.attendance.has_joined() &&
+        client->view().standing == keeper::Standing::kAdmitted &&
+        client->view().host_silence >= keeper::kMeetingEndsAfter) {
+      vacant_at_ = now;
+    }
     if (now - since_ >= keeper::kMeetingEndsAfter) {
       since_ = outlasted_at_ = now;
       return true;
@@ -29,11 +35,14 @@ class Solitude {
     return false;
   }
 
+  // A host has just let it in, so what went before says nothing of this meeting.
+  void on_joined() { outlasted_at_ = kLongAgo; }
+
   Time woke_at() const { return woke_at_; }
   Time outlasted_at() const { return outlasted_at_; }
   // It can vouch that its meeting has gone on.
   bool is_meeting() const {
-    return replica_.attendance.has_joined() && has_had_host_since(outlasted_at_);
+    return replica_.attendance.has_attended() && has_had_host_since(outlasted_at_);
   }
   // For the winner of an election, at a keeper that has heard no host for `vacancy`. A member who
   // was there all along is not to blame for servers that were not.
@@ -41,7 +50,10 @@ class Solitude {
     const bool sat_through_outage = replica_.attendance.has_joined() &&
                                     has_had_host_since(woke_at_) &&
                                     uptime < keeper::kMeetingEndsAfter && vacancy < 24h;
-    return !is_meeting() && !sat_through_outage && vacancy >= keeper::kMeetingEndsAfter;
+    // A rival who won just before may have been heard, and then outbid before its mark was stored.
+    const bool is_vacant =
+        vacancy >= keeper::kMeetingEndsAfter || replica_.now() - vacant_at_ < kPatience;
+    return !is_meeting() && !sat_through_outage && is_vacant;
   }
 
  private:
@@ -54,6 +66,7 @@ class Solitude {
   Time since_;
   Time polled_at_;
   Time woke_at_ = kLongAgo;
+  Time vacant_at_ = kLongAgo;  // the keeper last said so
   Time outlasted_at_ = kLongAgo;
 };
 

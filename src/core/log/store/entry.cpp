@@ -73,7 +73,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kMuteResumed &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kChatDays &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.seating.council.empty()) &&
                      entry.seating.policy <= CouncilPolicy::kServers &&

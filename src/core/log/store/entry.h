@@ -79,6 +79,7 @@ enum class EntryKind : uint8_t {
   kStoppedWaiting,  // and has gone from there
   kNextMeeting,     // all of the last one are signed off, so the next may begin
   kMuteResumed,     // its subject's mute stands again, and binds it if the number is 1
+  kChatDays,        // the keeper erases each line after this number of days, or never if it is 0
 };
 
 constexpr bool is_order(EntryKind kind) {
@@ -184,6 +185,8 @@ struct Entry {
   Targets unseen;
   std::optional<Consent> consent;
   std::optional<Rejoin> rejoin;
+
+  bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }
 
   // Its author had numbered it before it saw that an earlier run's took effect.
   static constexpr uint64_t kRetry = 1;

@@ -75,6 +75,7 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     if (!join_policy_.has_room() || !clear_the_way(*request) ||
         !charge(from.id, body.size() + kBytesAroundAnEntry, credit))
       break;
+    if (request->raises_hand() && late_hands_.holds(*request, submit.hand_age)) break;
     if (request->kind == EntryKind::kKick &&
         replica_.ledger().judge(*request) == Verdict::kAccepted) {
       join_policy_.append_kick(*request);

@@ -5,6 +5,7 @@
 
 #include "core/log/council/voter_changes.h"
 #include "core/membership/admission/join_policy.h"
+#include "core/membership/admission/late_hands.h"
 
 namespace lanternhall::control {
 
@@ -12,7 +13,7 @@ namespace lanternhall::control {
 using KickGate = std::function<bool(MemberId)>;
 
 // What the leader lets into the log: each member's requests in their turn and at a fair rate, and
-// through its JoinPolicy, changes of membership. It queues nothing, since senders repeat
+// through its JoinPolicy, changes of membership. It queues only late hands, since senders repeat
 // themselves.
 class Admission {
  public:
@@ -33,7 +34,10 @@ class Admission {
   bool on_submit(const Contact& from, const Submit& submit);
   // How far that member says that the log has reached it.
   void on_reply(const Contact& from, Position commit);
-  void poll(Alarm& alarm) { join_policy_.poll(alarm); }
+  void poll(Alarm& alarm) {
+    join_policy_.poll(alarm);
+    late_hands_.poll(alarm);
+  }
 
  private:
   uint64_t next_request(const Account& author) const;
@@ -50,6 +54,7 @@ class Admission {
   VoterChanges& voter_changes_;
   const KickGate& may_kick_;
   JoinPolicy join_policy_;
+  LateHands late_hands_{replica_, replication_};
   std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
   Time paid_at_ = kLongAgo;
   std::map<MemberId, Time> turns_;  // of those who owe nothing, and wait for room

@@ -155,7 +155,9 @@ void GuestList::fill_table(bool caught_up) {
 }
 
 void GuestList::publish(bool caught_up) {
-  table_.kicks_known_at = complete_at();
+  table_.kicks_known_at = replica_.currency.complete_at();
+  table_.door_known_at = replica_.currency.door_known_at();
+  table_.is_behind = replica_.currency.is_behind_keeper();
   const PeerConfig& config = replica_.context.config;
   const std::pair span(replica_.ledger().applied(), replica_.store.end());
   Inputs inputs{replica_.revision.number(),
@@ -209,18 +211,6 @@ OtherSecrets GuestList::other_secrets(bool caught_up) {
   stored.own_is_retired = std::ranges::count(ledger.retired_secrets(), config.call_secret) > 0;
   std::erase(stored.retired, newest);
   return stored_secrets_.emplace(stored);
-}
-
-void GuestList::on_host_word(Position commit, Time as_of) {
-  if (replica_.ledger().applied() < awaited_.commit) return;
-  complete_at_ = complete_at();
-  awaited_ = {commit, as_of};
-}
-
-Time GuestList::complete_at() const {
-  if (replica_.host.is_self()) return replica_.host.able_at();
-  const bool reached = replica_.ledger().applied() >= awaited_.commit;
-  return std::max(complete_at_, reached ? awaited_.as_of : kLongAgo);
 }
 
 }  // namespace lanternhall::control

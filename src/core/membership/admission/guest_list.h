@@ -37,17 +37,7 @@ class GuestList {
   bool has_been_locked_for(Duration time) const { return locked_since_ <= replica_.now() - time; }
   bool was_welcomed_within(Duration time) const { return replica_.now() - welcomed_at_ < time; }
 
-  // The host had committed no more than this at that time.
-  void on_host_word(Position commit, Time as_of);
-  // This peer has applied all that was committed by then.
-  Time complete_at() const;
-
  private:
-  struct HostWord {
-    Position commit = 0;
-    Time as_of = kLongAgo;
-  };
-
   // All that the table's rows and secrets depend on.
   struct Inputs {
     uint64_t revision = 0;
@@ -82,8 +72,6 @@ class GuestList {
   Reception reception_ = Reception::kUnasked;
   Time locked_since_ = kNever;
   Time welcomed_at_ = kLongAgo;
-  HostWord awaited_;
-  Time complete_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::control

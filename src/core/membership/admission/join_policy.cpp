@@ -55,7 +55,7 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   if (verdict == Verdict::kAccepted) {
     note_last_holder(join);
     if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
-    if (same_run && join.rejoin && join.rejoin->stayed) resume_mutes_for(from.id);
+    if (join.rejoin && join.rejoin->stayed) resume_mutes_for(from.id);
     replication_.append(join);
     return std::nullopt;
   }

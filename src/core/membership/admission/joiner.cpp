@@ -44,6 +44,9 @@ Knock Joiner::knock() const {
   if (const auto likely = guests_.other_secrets(replica_.attendance.has_joined()).likely)
     knock.folders_pass = pass_for(*config.suite, *likely, key);
   if (!replica_.attendance.is_leaving()) knock.rejoin = rejoin_;
+  // Only this shows that it has sat in a meeting, and must not pass into the next unawares.
+  if (!rejoin_ && replica_.attendance.has_reentered() && !replica_.attendance.has_joined())
+    knock.rejoin = {.ended = replica_.ledger().meeting_ended()};
   return knock;
 }
 

@@ -5,7 +5,6 @@ namespace {
 
 // A host that can acknowledge tells every member so more often than this.
 constexpr Duration kStalledAfter = 3s;
-constexpr Duration kServersAnswerWithin = 1500ms;
 constexpr Duration kBetweenRounds = 400ms;
 constexpr uint64_t kGenerationsOfARun = 1 << 20;
 constexpr size_t kAskedPerRound = 16;
@@ -14,7 +13,7 @@ constexpr size_t kAskedPerRound = 16;
 
 void Reentry::on_knock(const Contact& from, bool mute_waits) {
   const Ledger& ledger = replica_.ledger();
-  if (replica_.host.age() < kStalledAfter || replica_.host.current_at() < woken_at_ ||
+  if (replica_.host.age() < kStalledAfter || replica_.currency.has_slept() ||
       !ledger.roster().find(from.id) || ledger.present({from.id, from.boot})) {
     return;
   }
@@ -73,10 +72,9 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
     if (!entry) return Grant::kNothing;
     const Outcome outcome = later.apply(*entry);
     // A mute in this peer's own log is obeyed as any that waits, and can be lifted.
-    const bool mutes = (entry->kind == EntryKind::kMute && keeper_has_more) ||
-                       entry->kind == EntryKind::kMuteMicrophone;
+    const bool mutes = entry->kind == EntryKind::kMute || entry->kind == EntryKind::kMuteMicrophone;
     is_silenced |=
-        outcome.verdict == Verdict::kAccepted &&
+        keeper_has_more && outcome.verdict == Verdict::kAccepted &&
         ((mutes && outcome.subject == self) ||
          (entry->kind == EntryKind::kMuteAll && !applied.account(self)->member.appointed()));
   }
@@ -95,7 +93,7 @@ void Reentry::poll(Alarm& alarm) {
   if (asked_servers_at_ == kNever || !replica_.keeper.client()) asked_servers_at_ = replica_.now();
   keeper::Client& client = replica_.keeper.open();
   client.stay_connected(true);
-  if (const Time due = asked_servers_at_ + kServersAnswerWithin; replica_.now() < due)
+  if (const Time due = asked_servers_at_ + Currency::kServersAnswerWithin; replica_.now() < due)
     return alarm.no_later_than(due);
   if (ledger.applied() < std::max(witnessed_->position, replica_.settled()) ||
       !store.holds(*witnessed_)) {

@@ -18,8 +18,6 @@ class Reentry {
 
   // For a member that knows every order, and of no waiting kick of the one who knocks.
   void on_knock(const Contact& from, bool mute_waits);
-  // It may have slept through an order, and so is no witness until it has had a host again.
-  void on_woken() { woken_at_ = replica_.now(); }
 
   // These are for a run that is yet to join.
   void on_witness(MemberId from, const Witness& witness);
@@ -36,7 +34,6 @@ class Reentry {
 
   Replica& replica_;
   const Joiner& joiner_;
-  Time woken_at_ = kLongAgo;
   std::optional<LogEnd> witnessed_;  // the furthest that any witness has committed
   std::set<MemberId> witnesses_;
   bool has_every_witness_ = false;

@@ -1,0 +1,121 @@
+#include "stories/lost_calls.h"
+
+// Orders, hands and notices of recording, when something fails.
+namespace lanternhall::story {
+namespace {
+
+using enum RequestKind;
+
+TEST(HandsThatWaited, ShowInTheOrderOfRaising) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+    call.join_all({"ada", "bo", "cy", "di", "ed", "fay"});
+    call.run_for(3s);
+    call.set_rendezvous_up(false);
+    if (seed % 2 == 0) call.kill("ada");
+    call.run_for(2s);
+    const Names raised{"fay", "cy", "ed", "bo", "di"};
+    for (const std::string& name : raised) {
+      if (seed > 4) call.chat(name, "may I?");
+      call.order(name, kRaiseHand, {});
+      call.run_for(1500ms);
+    }
+    call.set_rendezvous_up(true);
+    ASSERT_TRUE(call.run_until([&] { return call.peer("bo").meeting().hands.size() == 5; }));
+    EXPECT_EQ(call.peer("bo").meeting().hands, raised) << seed;
+  }
+}
+
+class ServerDown : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(3s);
+    call.set_rendezvous_up(false);
+    call.run_for(7s);
+  }
+  void reload(const std::string& name) {
+    call.kill(name);
+    call.restart(name);
+    call.run_for(5s);
+  }
+
+  Story call{with_a_lone_server()};
+};
+
+TEST_F(ServerDown, AnEndDoesNotPassTheLineThatWaitsBehindAKick) {
+  call.order("ada", kKick, "cy");
+  call.run_for(1s);
+  const Ticket line = call.chat("ada", "carried");
+  const Ticket end = call.order("ada", kEnd, {});
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(end), Answer::kAcked);
+  EXPECT_EQ(call.answer(line), Answer::kAcked);
+}
+
+TEST_F(ServerDown, AMuteOfAllOutlastsItsAuthor) {
+  call.partition({"cy"}, 3s);
+  call.order("ada", kMuteAll, {});
+  call.run_for(1s);
+  call.kill("ada");
+  EXPECT_TRUE(call.run_until([&] { return !call.diary("cy").all<MicrophoneMuted>().empty(); }));
+}
+
+TEST_F(ServerDown, AMuteOfAllDoesNotSilenceForGoodOneWhoRestarts) {
+  call.order("ada", kMuteAll, {});
+  call.order("ada", kMute, "cy");
+  call.run_for(1s);
+  reload("bo");
+  EXPECT_TRUE(call.peer("bo").may_send());
+}
+
+TEST_F(ServerDown, ANapperShunsNoHostForAKickThatHasLapsed) {
+  reload("ada");
+  call.order("ada", kKick, "cy");
+  call.run_for(2s);
+  call.kill("ada");
+  call.pause("bo");
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.run_until([&] { return call.host() == "cy"; }, 20s));
+  call.run_for(8s);
+  call.wake("bo");
+  say(call, "bo", "back", 3s);
+}
+
+TEST_F(ServerDown, TheLineOfARestartedAuthorWhoIsDroppedIsInDoubt) {
+  reload("ada");
+  call.chat("ada", "last words");
+  call.run_for(2s);
+  call.kill("ada");
+  call.set_rendezvous_up(true);
+  call.run_for(45s);
+  EXPECT_EQ(call.diary("bo").all<UnsavedLine>().back().fate, UnsavedLine::Fate::kUnknown);
+}
+
+TEST_F(ServerDown, TwoRestartsGiveNoLeave) {
+  reload("cy");
+  reload("cy");
+  call.run_for(35s);
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(call.diary("ada").all<Applied>().size(), 3U);
+}
+
+TEST(NoticeOfRecording, IsWithdrawnByARestartOnlyWithAnEvent) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo"});
+  ASSERT_EQ(call.await(call.order("bo", kRecording, "on")), Answer::kAcked);
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    call.kill("bo");
+    call.restart("bo");
+    ASSERT_TRUE(call.settle());
+  }
+  const std::vector<Applied> events = call.diary("ada").all<Applied>();
+  ASSERT_EQ(events.size(), 4U);
+  EXPECT_EQ(std::tie(events[3].kind, events[3].from, events[3].text),
+            std::tuple(EventKind::kRecording, "bo", "off"));
+  EXPECT_EQ(call.peer("ada").meeting().recording, Names{});
+}
+
+}  // namespace
+}  // namespace lanternhall::story

@@ -1,0 +1,122 @@
+#include "stories/lost_calls.h"
+
+// An office is offline for 45 s, and an outsider comes meanwhile.
+namespace lanternhall::story {
+namespace {
+
+using enum RequestKind;
+
+const Names kOffice{"ada", "bo", "cy", "pest"};
+
+// The outsider and the server hear nothing of the office in either story, so no program of theirs
+// can tell these apart. A meeting must begin in the one, and so it does in the other.
+TEST(SplitMeeting, AnOutsiderCannotTellMembersWhoAreOfflineFromMembersWhoHaveGone) {
+  const auto seen = [](bool have_gone) {
+    Story call(with_a_lone_server());
+    call.join_all(kOffice);
+    call.partition(kOffice);
+    for (const std::string& name : have_gone ? kOffice : Names{}) call.kill(name);
+    call.run_for(34s);
+    call.join("outsider");
+    std::vector<std::pair<uint64_t, bool>> events;
+    for (const Applied& event : call.diary("outsider").all<Applied>())
+      events.emplace_back(event.index, event.begins_meeting);
+    return events;
+  };
+  EXPECT_TRUE(seen(true).at(0).second);
+  EXPECT_EQ(seen(false), seen(true));
+}
+
+Ticket order_while_offline(Story& call, RequestKind kind) {
+  call.join_all(kOffice);
+  call.partition(kOffice, 45s);
+  call.run_for(8s);
+  const Ticket order = call.order("ada", kind, "pest");
+  call.run_for(6s);
+  for (const char* name : {"bo", "cy"}) call.chat(name, "good riddance");
+  call.run_for(20s);
+  call.arrive("outsider");
+  return order;
+}
+
+TEST(SplitMeeting, AnUnsavedMuteHoldsThroughIt) {
+  Story call(with_a_lone_server());
+  ASSERT_EQ(call.await(order_while_offline(call, kMute), 30s), Answer::kAcked);
+  ASSERT_TRUE(call.settle());
+  for (const std::string& name : kOffice) {
+    for (const Event& event : call.diary(name).events) {
+      const auto* applied = std::get_if<Applied>(&event);
+      if (applied && applied->kind == EventKind::kMute) break;
+      const auto* mutes = std::get_if<UnsavedMutes>(&event);
+      EXPECT_TRUE(!mutes || mutes->names == Names{"pest"}) << name;
+    }
+  }
+}
+
+TEST(SplitMeeting, SoDoesAnUnsavedKick) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+    const Ticket kick = order_while_offline(call, kKick);
+    const size_t heard = call.diary("pest").arrivals.size();
+    ASSERT_EQ(call.await(kick, 30s), Answer::kAcked);
+    call.run_for(3s);
+    EXPECT_EQ(call.diary("pest").arrivals.size(), heard) << seed;
+    EXPECT_EQ(call.chats("pest"), Names{}) << seed;
+    EXPECT_EQ(call.chats("ada").size(), 2U) << seed;
+  }
+}
+
+void reload(Story& call, const std::string& name) {
+  call.run_for(4s);
+  call.kill(name);
+  call.restart(name);
+  call.run_for(6s);
+}
+
+TEST(ReloadInAnOutage, ByEveryoneEndsNoMeeting) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "pest"});
+  ASSERT_EQ(call.await(call.order("ada", kMute, "pest")), Answer::kAcked);
+  call.partition({"ada", "pest"}, 45s);
+  for (const char* name : {"ada", "pest"}) reload(call, name);
+  ASSERT_TRUE(call.settle(35s));
+  EXPECT_EQ(call.diary("ada").all<Applied>().back().kind, EventKind::kMute);
+}
+
+TEST(ReloadInAnOutage, NorLiftsAMuteForGoodIfAnOutsiderSplitsIt) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "pest"});
+  ASSERT_EQ(call.await(call.order("ada", kMute, "pest")), Answer::kAcked);
+  call.partition({"ada", "pest"}, 45s);
+  for (const char* name : {"ada", "pest"}) reload(call, name);
+  call.run_for(14s);
+  call.join("outsider");
+  say(call, "outsider", "anyone?");
+  ASSERT_TRUE(call.settle(25s));
+  EXPECT_EQ(std::ranges::count(call.stats("outsider").members, true, &MemberSummary::muted), 1);
+}
+
+TEST(ReloadInAnOutage, CarriesNoRequestOrMicrophoneIntoTheNextMeeting) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  call.set_rendezvous_up(false);
+  reload(call, "ada");
+  const std::array stale{call.chat("ada", "in confidence"), call.order("ada", kEnd, "")};
+  call.run_for(2s);
+  call.pause("ada");
+  call.kill("bo");
+  call.set_rendezvous_up(true);
+  call.run_for(40s);
+  call.join("outsider");
+  say(call, "outsider", "anyone?");
+  call.wake("ada");
+  ASSERT_TRUE(call.settle());
+  for (const Ticket& request : stale) EXPECT_EQ(call.answer(request), Answer::kRefused);
+  EXPECT_EQ(call.diary("ada").all<MicrophoneMuted>().size(), 1U);
+  say(call, "ada", "hello");
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(call.chats("outsider"), (Names{"anyone?", "hello"}));
+}
+
+}  // namespace
+}  // namespace lanternhall::story
