@@ -32,5 +32,4 @@ A wrong guess: signing everyone off cost a member who returns without its folder
 
 ## The search
 
-`lanternhall search` draws no fault of over 9 s, so it never reaches a boundary. `RandomBoundaries` steers for them, under the same checker, and knows from its own script where each must fall. In 3 of its first
-200 calls, someone who woke after `end` was elected, and held off a newcomer for 2 s while leaving. A host with nobody left to see off now gives way.
+[The search of meetings](search-of-meetings.md) steers for boundaries. In 3 of its first 200 calls, someone who woke after `end` was elected, and held off a newcomer for 2 s while leaving. A host with nobody left to see off now gives way.

@@ -10,6 +10,7 @@
 #include "check/rules/hostless_rules.h"
 #include "check/rules/liveness_rules.h"
 #include "check/rules/log_rules.h"
+#include "check/rules/meeting_rules.h"
 #include "check/rules/role_rules.h"
 #include "check/rules/slot_rules.h"
 #include "check/rules/source_rules.h"
@@ -81,6 +82,7 @@ class CallObserver::Parts {
 
   void on_state(Seat seat, PeerState state) {
     Member& member = call.members[seat];
+    if (state == PeerState::kLeft || state == PeerState::kKicked) log.on_exit(seat);
     if (state == PeerState::kConnected) media.on_joined(seat);
     const bool disconnected = state == PeerState::kDisconnected;
     if (disconnected && !member.disconnected && member.local && member.live()) {
@@ -99,7 +101,7 @@ class CallObserver::Parts {
 
   void on_applied(Seat seat, const Applied& applied) {
     call.members[seat].has_log = true;
-    log.on_applied(seat, applied);
+    log.on_applied(seat, applied, meetings.accounts_for(applied));
     hostless.on_applied(seat);
     if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
       media.on_joined(seat);
@@ -127,6 +129,7 @@ class CallObserver::Parts {
   RoleRules roles{call};
   LogRules log{call};
   ChairRules chair{call};
+  MeetingRules meetings{call};
   LivenessRules liveness{call, log};
   HostlessRules hostless{call, log};
   MediaMeter media{call};
@@ -156,6 +159,7 @@ void CallObserver::add_member(Seat seat, const MemberTruth& member) {
     parts.hostless.add_seat();
     parts.log.add_seat();
     parts.chair.add_seat();
+    parts.meetings.add_seat();
     parts.liveness.add_seat();
     parts.media.add_seat();
     parts.strikes.add_seat();
@@ -174,6 +178,7 @@ void CallObserver::started(Time now, Seat seat, Disk disk) {
   parts.call.network.on_started(seat);
   parts.log.on_started(seat, disk);
   parts.chair.on_started(seat);
+  parts.meetings.on_started(seat);
   parts.media.on_started(seat);
   parts.set(seat, &Member::running, true);
 }
@@ -253,6 +258,8 @@ void CallObserver::struck(Time now, uint32_t event, Seat victim, Blow blow, uint
 
 void CallObserver::requested(Time now, Seat seat, const Request& request) {
   parts_->at(now).log.on_request(seat, request);
+  parts_->chair.on_request(request);
+  parts_->meetings.on_request(seat, request);
   if (request.kind == RequestKind::kTransferHost) parts_->hostless.on_transfer_ordered();
 }
 
@@ -292,6 +299,7 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* began = std::get_if<HistoryBegan>(&event))
     parts.call.members[seat].history = began->id;
   if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);
+  parts.meetings.on_event(seat, event);
   if (const auto* gone = std::get_if<Forgotten>(&event)) parts.log.on_forgotten(seat, *gone);
   if (const auto* deleted = std::get_if<ChatDeleted>(&event))
     parts.log.on_deleted(deleted->through);
@@ -324,6 +332,7 @@ void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
                   call.name_of(stamp->speaker));
   }
   if (stamp->speaker == seat) return;
+  parts.meetings.on_deliver(seat, stamp->speaker, stamp->captured);
   parts.sources.on_used(seat,
                         {delivery.packet, stamp->captured, static_cast<uint16_t>(delivery.bytes),
                          stamp->speaker, stamp->floor, stamp->kind},
@@ -383,6 +392,8 @@ void CallObserver::tick(Time now) {
   Parts& parts = parts_->at(now);
   parts.review_unsaved_kicks();
   parts.chair.tick();
+  parts.meetings.tick();
+  parts.log.tick();
   parts.review_door();
   parts.call.network.tick(now);
   parts.roles.tick();

@@ -16,6 +16,7 @@ struct SearchOptions {
   uint32_t calls = 1000;
   std::optional<uint32_t> call;
   bool pages = false;
+  bool meetings = false;
   CouncilOption council;
   FleetOptions fleet;
 };
@@ -23,9 +24,11 @@ struct SearchOptions {
 int search(const SearchOptions& options) {
   sim::Fleet fleet = sim::search_fleet(
       options.seed, options.calls,
-      program_word() + " search" + options.council.words() + (options.pages ? " --pages" : ""),
+      program_word() + " search" + options.council.words() + (options.pages ? " --pages" : "") +
+          (options.meetings ? " --meetings" : ""),
       options.fleet.telling(), options.council.given,
-      options.pages ? sim::Clients::kWithPages : sim::Clients::kPrograms);
+      options.pages ? sim::Clients::kWithPages : sim::Clients::kPrograms,
+      options.meetings ? sim::Family::kMeetings : sim::Family::kFaults);
   if (options.call) fleet.calls = {*options.call};
   return options.fleet.run(std::move(fleet));
 }
@@ -47,6 +50,8 @@ void add_search_command(CLI::App& app, int& exit_code) {
   options->council.declare(
       *command, "Who stores the events, as for `start`. By default each call draws that");
   command->add_flag("--pages", options->pages, "Some or all members are browsers' tabs");
+  command->add_flag("--meetings", options->meetings,
+                    "Draw ends of meetings, long sleeps and long outages instead of short faults");
   options->fleet.declare(*command, call);
   command->callback([options, &exit_code] { exit_code = search(*options); });
 }

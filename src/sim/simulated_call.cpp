@@ -251,6 +251,7 @@ void SimulatedCall::on_trace(Seat seat, const Trace& step) {
 
 void SimulatedCall::on_event(Seat seat, const Event& event) {
   director_.on_event(world_.now, seat, event);
+  if (listener_) listener_(seat, event);
 }
 
 void SimulatedCall::on_spin(Seat seat) {

@@ -19,6 +19,8 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
                 const CipherSuite& suite = cheap_suite());
 
   void set_tap(Tap* tap) { world_.tap = tap; }
+  // For whoever plays the call by hand. It must not call into a peer.
+  void listen(std::function<void(Seat, const Event&)> listener) { listener_ = std::move(listener); }
 
   // Runs the next thing that is due before `limit`, or else moves the time there and returns false.
   bool step(Time limit);
@@ -31,6 +33,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   void finish() { observer_.finish(world_.now); }
 
   Time now() const { return world_.now; }
+  const scenario::CallPlan& plan() const { return plan_; }
   scenario::Director& director() { return director_; }
   const scenario::Cast& cast() const { return director_.cast(); }
   const check::CallObserver& observer() const { return observer_; }
@@ -104,6 +107,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   std::map<std::pair<scenario::Station, Seat>, Time> served_at_;  // by UDP
   std::array<uint64_t, check::kViolationNames.size()> narrated_{};
   std::vector<std::string> faults_;
+  std::function<void(Seat, const Event&)> listener_;
 };
 
 }  // namespace lanternhall::sim

@@ -57,6 +57,18 @@ TEST(Search, ASeededSliceHoldsThemWhereTheServersKeepTheLog) {
   EXPECT_GT(outcome.run.results.paths.at("search.converged"), 115U);
 }
 
+TEST(Search, ASeededSliceOfMeetingsLetsNothingAcrossAndDividesNobody) {
+  const Fleet fleet = search_fleet(1, 200, "lanternhall search --meetings", Telling::kSilent, {},
+                                   Clients::kPrograms, Family::kMeetings);
+  const FleetOutcome outcome = run_fleet(fleet, kThreads, 5);
+
+  EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
+  for (const char* episode : {"end", "leave", "vanish", "oversleep", "shut_lids", "offline",
+                              "power_cut", "outage", "take_back"}) {
+    EXPECT_GT(outcome.run.results.paths.at(fmt::format("meetings.{}", episode)), 30U) << episode;
+  }
+}
+
 // What the search makes of a call after these events, which need not end.
 std::vector<std::string> flaws_after(std::string_view events, int size = 5,
                                      CouncilPolicy council = CouncilPolicy::kMembers) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace lanternhall::check {
 namespace {
@@ -66,7 +67,9 @@ void ChairRules::on_applied(Seat seat, const Applied& event) {
     ++followed_;
     follow(seat, next.mapped());
   }
-  on_received(seat, "an event");
+  // The log that it is applying may open the door, though no member has seen that stored.
+  if (!was_asked_open_) return on_received(seat, "an event");
+  state.has_had_event |= state.is_kept_out;
 }
 
 void ChairRules::follow(Seat witness, const Applied& event) {
@@ -84,6 +87,9 @@ void ChairRules::follow(Seat witness, const Applied& event) {
     for (SeatState& state : seats_) state.is_kept_out &= is_closed_;
   }
   has_had_lobby_ |= is_closed_ || event.kind == kKick;
+  if (const Seat sent_off = event.kind == kTurnAway ? call_.seat_named(name) : kNoSeat;
+      sent_off != kNoSeat)
+    seats_[sent_off].is_admitted = false;
   const Seat seat = event.kind == kAdmit || event.kind == kJoin ? call_.seat_named(name) : kNoSeat;
   if (seat == kNoSeat) return;
   SeatState& state = seats_[seat];
@@ -115,6 +121,7 @@ void ChairRules::on_datagram(Seat seat, Seat from) {
 void ChairRules::tick() {
   for (Seat seat = 0; seat < call_.seats(); ++seat) {
     SeatState& state = seats_[seat];
+    if (std::exchange(state.has_had_event, false)) on_received(seat, "an event");
     const Member& member = call_.members[seat];
     if (!member.local || !member.live() || !state.has_connected || state.last_index == 0 ||
         state.last_index > followed_)

@@ -15,6 +15,9 @@ class ChairRules {
 
   void add_seat() { seats_.emplace_back(); }
   void on_started(Seat seat);
+  void on_request(const Request& request) {
+    was_asked_open_ |= request.kind == RequestKind::kDoor && request.target == "open";
+  }
   void on_event(Seat seat, const Event& event);
   // The peer has been given or sent something of the call.
   void on_received(Seat seat, std::string_view what) {
@@ -33,7 +36,8 @@ class ChairRules {
     bool has_joined = false;
     bool is_admitted = false;
     // The rest are of its present run.
-    bool is_kept_out = false;  // ever since it began
+    bool is_kept_out = false;    // ever since it began
+    bool has_had_event = false;  // while it was, since the last tick
     bool has_waited = false;
     // A member who knew nothing of the closed door may have met it, in this run or before.
     bool may_know_addresses = false;
@@ -51,8 +55,9 @@ class ChairRules {
   std::vector<SeatState> seats_;
   uint64_t followed_ = 0;              // every event up to this index
   std::map<uint64_t, Applied> early_;  // those past a gap
-  bool is_closed_ = false;             // by a moderator
-  bool has_had_lobby_ = false;         // or by a kick
+  bool was_asked_open_ = false;
+  bool is_closed_ = false;                                            // by a moderator
+  bool has_had_lobby_ = false;                                        // or by a kick
   std::map<uint64_t, std::vector<std::string>> hands_from_{{0, {}}};  // by index
 };
 

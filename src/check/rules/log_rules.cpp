@@ -76,7 +76,13 @@ void LogRules::on_stopped(Seat seat) {
   state.stopped_as_voter = call_.is_voter(seat);
   state.last_index.reset();
   state.silenced.clear();
+  state.notices_outlived +=
+      state.records || std::ranges::any_of(state.pending, [](const auto& one) {
+        return one.second.entry.kind == EventKind::kRecording;
+      });
   state.pending.clear();
+  state.has_skipped = state.is_signed_off = false;
+  state.given_up.reset();
 }
 
 bool LogRules::is_behind(Seat seat) const {
@@ -96,7 +102,7 @@ void LogRules::on_request(Seat seat, const Request& request) {
   if (call_.members[seat].local) ++call_.results.events_requested;
 }
 
-void LogRules::on_applied(Seat seat, const Applied& applied) {
+void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_request) {
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
   // A run that begins from a snapshot is bound by the orders that it stands for.
   if (!seats_[seat].last_index) {
@@ -107,7 +113,7 @@ void LogRules::on_applied(Seat seat, const Applied& applied) {
   check_sequence(seat, applied.index);
   const auto [first, is_first] = log_.try_emplace(applied.index, entry);
   if (is_first) {
-    record_first(seat, applied.index, entry, applied.after_meeting);
+    record_first(seat, applied.index, entry, needs_no_request);
   } else if (first->second != entry) {
     call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
                    describe(entry), applied.index, describe(first->second));
@@ -117,10 +123,13 @@ void LogRules::on_applied(Seat seat, const Applied& applied) {
     report_lost(seat, applied.index, describe(entry));
   }
   obey(seat, entry);
+  if (entry.from == call_.members[seat].name)
+    seats_[seat].is_signed_off = entry.kind == EventKind::kLeave && call_.members[seat].joined;
 }
 
 void LogRules::on_forgotten(Seat seat, const Forgotten& forgotten) {
   SeatState& state = seats_[seat];
+  state.has_skipped = true;
   if (forgotten.last > std::max({deleted_through_, lost_through_, state.first_join_index})) {
     call_.violated(Violation::kGap, seat, "was not given index {}, which it is owed",
                    forgotten.last);
@@ -148,9 +157,8 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
   state.highest_index = std::max(index, state.highest_index.value_or(0));
 }
 
-void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool after_meeting) {
+void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool needs_no_request) {
   const Seat author = call_.seat_named(entry.from);
-  was_ended_ = entry.kind == EventKind::kEnd || (was_ended_ && entry.kind != EventKind::kJoin);
   if (entry.kind == EventKind::kJoin && author != kNoSeat) {
     seats_[author].join_index = index;
     seats_[author].first_join_index = std::min(seats_[author].first_join_index, index);
@@ -160,8 +168,7 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool 
     acked_.try_emplace(index, Acknowledged{entry, call_.now});
     return;
   }
-  const Seat target = entry.target.empty() ? kNoSeat : call_.seat_named(entry.target);
-  if (target != kNoSeat && follow_mute(target, index, entry, after_meeting)) return;
+  if (needs_no_request || (author != kNoSeat && is_withdrawn_by_restart(author, entry))) return;
   // A machine that was lost may never have told of its peers' last requests.
   if (author != kNoSeat && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
@@ -172,22 +179,14 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool 
   }
 }
 
-// Nobody asks for a mute to end with its meeting, or to stand again if that had only been split.
-bool LogRules::follow_mute(Seat target, uint64_t index, const Entry& entry, bool after_meeting) {
-  if (entry.kind != EventKind::kMute && entry.kind != EventKind::kUnmute) return false;
-  SeatState& state = seats_[target];
-  const bool was_muted = std::exchange(state.is_muted, entry.kind == EventKind::kMute);
-  const std::optional<Lapse> lapse = std::exchange(state.lapse, std::nullopt);
-  if (entry.from != entry.target) return false;
-  if (!state.is_muted) {
-    if (was_muted && after_meeting && !was_ended_) state.lapse = {index, call_.now};
-    return was_muted && after_meeting;
-  }
-  // Some run of that meeting must have lived on, and be yet to rejoin.
-  return lapse && std::ranges::any_of(seats_, [&](const SeatState& each) {
-           return each.last_index && each.join_index && *each.join_index < lapse->index &&
-                  each.stopped_at < lapse->at;
-         });
+// A notice of recording ends with the run that gave it.
+bool LogRules::is_withdrawn_by_restart(Seat author, const Entry& entry) {
+  if (entry.kind != EventKind::kRecording) return false;
+  SeatState& state = seats_[author];
+  const bool ends = std::exchange(state.records, entry.text == "on") && !state.records;
+  if (!ends || state.notices_outlived == 0) return false;
+  --state.notices_outlived;
+  return true;
 }
 
 void LogRules::obey(Seat seat, const Entry& entry) {
@@ -242,13 +241,36 @@ void LogRules::on_acked(Seat seat, const Acked& acked) {
 }
 
 void LogRules::on_refused(Seat seat, const Refused& refused) {
-  if (refused.may_have_applied) return;
   const auto request = seats_[seat].pending.extract(refused.request);
   if (request.empty()) return;
+  if (refused.may_have_applied) {
+    if (!seats_[seat].has_skipped) seats_[seat].given_up = request.mapped().entry;
+    return;
+  }
   Balance& balance = balances_[request.mapped().entry];
   if (--balance.requested < balance.applied) {
     call_.violated(Violation::kDuplicate, seat, "was refused {}, which took effect",
                    describe(request.mapped().entry));
+  }
+}
+
+void LogRules::on_exit(Seat seat) {
+  SeatState& state = seats_[seat];
+  if (const auto entry = std::exchange(state.given_up, {}); entry && state.is_signed_off) {
+    call_.violated(Violation::kGap, seat, "saw its own leave, yet was not told the fate of {}",
+                   describe(*entry));
+  }
+  for (const auto& [id, request] : std::exchange(state.pending, {}))
+    call_.violated(Violation::kGap, seat, "ended with no answer to {}", describe(request.entry));
+}
+
+// Only a run that skips events, or ends before the log has signed it off, cannot know a fate.
+void LogRules::tick() {
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    if (const auto entry = std::exchange(seats_[seat].given_up, {});
+        entry && call_.members[seat].local)
+      call_.violated(Violation::kGap, seat, "runs on, yet was not told the fate of {}",
+                     describe(*entry));
   }
 }
 

@@ -20,12 +20,15 @@ class LogRules {
   void on_stopped(Seat seat);
   void on_lost(Seat seat) { seats_[seat].highest_index.reset(); }
   void on_request(Seat seat, const Request& request);
-  void on_applied(Seat seat, const Applied& applied);
+  void on_applied(Seat seat, const Applied& applied, bool needs_no_request);
   void on_forgotten(Seat seat, const Forgotten& forgotten);
   void on_acked(Seat seat, const Acked& acked);
   void on_refused(Seat seat, const Refused& refused);
   void on_deleted(uint64_t through) { deleted_through_ = std::max(deleted_through_, through); }
   void on_keeper_forgot() { lost_through_ = log_.empty() ? 0 : log_.rbegin()->first; }
+  // The run has said that it is over.
+  void on_exit(Seat seat);
+  void tick();
   void finish();
 
   // Whether another peer has applied an event that this one has yet to.
@@ -61,18 +64,17 @@ class LogRules {
     uint32_t requested = 0;  // and not refused
     uint32_t applied = 0;
   };
-  // Of a mute, with a meeting that nobody ended.
-  struct Lapse {
-    uint64_t index = 0;
-    Time at;
-  };
   struct SeatState {
     std::optional<uint64_t> last_index;     // in this run
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
     std::optional<uint64_t> join_index;
     uint64_t first_join_index = UINT64_MAX;
-    bool is_muted = false;
-    std::optional<Lapse> lapse;
+    bool records = false;
+    int notices_outlived = 0;  // runs that stopped while one stood, or was on its way
+    // In this run.
+    bool has_skipped = false;
+    bool is_signed_off = false;
+    std::optional<Entry> given_up;   // with the answer `unknown`
     Time first_applied_at = kNever;  // since its disk was last emptied
     Time stopped_at;
     bool stopped_as_voter = false;
@@ -83,9 +85,8 @@ class LogRules {
 
   bool has_lost_two_disks(const Acknowledged& acked) const;
   void check_sequence(Seat seat, uint64_t index);
-  void record_first(Seat seat, uint64_t index, const Entry& entry, bool after_meeting);
-  // True if the event needs no request.
-  bool follow_mute(Seat target, uint64_t index, const Entry& entry, bool after_meeting);
+  void record_first(Seat seat, uint64_t index, const Entry& entry, bool needs_no_request);
+  bool is_withdrawn_by_restart(Seat author, const Entry& entry);
   void obey(Seat seat, const Entry& entry);
   void report_lost(Seat seat, uint64_t index, std::string_view instead);
   static std::string describe(const Entry& entry);
@@ -95,7 +96,6 @@ class LogRules {
   std::map<uint64_t, Entry> log_;  // as first applied anywhere
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
-  bool was_ended_ = false;  // by an order, and no other meeting has begun
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper
 };

@@ -75,6 +75,7 @@ void Cast::start(Seat seat) {
   }
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
   config.wall_clock = agenda_.now().time_since_epoch();
+  config.call_secret = actor.secret.value_or(config.call_secret);
   config.invite_code = config.folders_code = actor.code = code_for(actor);
   config.rendezvous = Network::rendezvous_addresses();
   config.rendezvous.resize(plan_.scenario().servers);

@@ -24,7 +24,8 @@ struct Actor {
   bool unwanted = false;  // it has been told to leave, or someone has asked to kick it
   RequestId last_request = 0;
   check::Access access;
-  std::optional<Secret> code;  // that it was last given
+  std::optional<Secret> code;    // that it was last given
+  std::optional<Secret> secret;  // likewise, if not the first
   // Of its present run.
   bool has_connected = false;
   bool turned_away = false;
@@ -64,6 +65,8 @@ class Cast {
   // Takes a seat for a newcomer, which start() then runs.
   Seat add(const MemberPlan& newcomer);
   void start(Seat seat);
+  // For its next runs.
+  void give_invite(Seat seat, const Secret& secret) { actors_[seat].secret = secret; }
   void kill(Seat seat, DiskFate disk = DiskFate::kIntact,
             std::optional<Duration> restart_after = std::nullopt);
   void pause(Seat seat, Duration length);

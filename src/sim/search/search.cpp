@@ -8,6 +8,7 @@
 #include "scenario/file/parser.h"
 #include "scenario/file/words.h"
 #include "sim/search/convergence.h"
+#include "sim/search/random_meetings.h"
 #include "sim/search/random_scenario.h"
 
 namespace lanternhall::sim {
@@ -38,10 +39,23 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling,
   return outcome;
 }
 
+CallOutcome play_drawn_meetings(uint64_t seed, uint64_t number, Telling telling,
+                                std::optional<CouncilPolicy> council, Clients clients) {
+  const std::string text = meetings_scenario(scenario::derive(seed, {number}), council, clients);
+  if (telling != Telling::kSilent) fmt::print("{}\n", text);
+  const scenario::Scenario drawn = scenario::parse(text, "the drawn scenario");
+  const scenario::CallPlan plan(drawn, {.index = number});
+  check::Results paths;
+  CallOutcome outcome = play_call(
+      plan, telling, [&](SimulatedCall& call) { return play_meetings(call, drawn.seed, paths); });
+  outcome.results.merge(paths);
+  return outcome;
+}
+
 }  // namespace
 
 Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Telling telling,
-                   std::optional<CouncilPolicy> council, Clients clients) {
+                   std::optional<CouncilPolicy> council, Clients clients, Family family) {
   Fleet fleet{{.mode = "sim",
                .scenario = "search",
                .seed = seed,
@@ -54,7 +68,8 @@ Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Tell
     return fmt::format("{} {}", start, number);
   };
   fleet.play = [=](uint64_t number) {
-    return play_drawn_call(seed, number, telling, council, clients);
+    const auto play = family == Family::kMeetings ? play_drawn_meetings : play_drawn_call;
+    return play(seed, number, telling, council, clients);
   };
   return fleet;
 }

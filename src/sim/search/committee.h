@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "sim/simulated_call.h"
+
+namespace lanternhall::sim {
+
+// The people of a call that is played by hand, and what they have been told.
+class Committee {
+ public:
+  static constexpr Seat kChair = 0;
+
+  enum class Answer : uint8_t { kNone, kAcked, kRefused, kUnknown };
+  using Ticket = std::pair<Seat, RequestId>;
+  using Seats = std::vector<Seat>;
+
+  explicit Committee(SimulatedCall& call);
+  ~Committee() { call_.listen({}); }
+
+  scenario::Cast& cast();
+  // All who have a right to be there, whether or not they are.
+  Seats members() const;
+  // With the newest invite, or else with the first.
+  Seat add_stranger(const scenario::MemberPlan& plan, bool is_invited = true);
+  Ticket ask(Seat seat, RequestKind kind, std::string_view target = {});
+  Ticket ask(Seat seat, RequestKind kind, Seat target) {
+    return ask(seat, kind, cast().name(target));
+  }
+  Ticket chat(Seat seat);
+  void cut_off(const Seats& seats, Duration length);
+
+  void run_for(Duration length) { call_.run_until(call_.now() + length); }
+  bool run_until(const std::function<bool()>& done, Duration within);
+  Answer answer(const Ticket& ticket) const;
+  Answer await(const Ticket& ticket);
+  void await_exit(Seat seat);
+  // Brings every member back, and runs until the call is whole.
+  void gather();
+
+  size_t meetings() const { return meetings_; }
+  // The mutes and limits that stand, as the chair sees them.
+  std::vector<std::string> orders() const;
+  Time switched_off_at(Seat seat) const;
+
+  // Only the first flaw is kept.
+  void expect(bool holds, std::string_view flaw, Seat whose = kChair);
+  const std::optional<std::string>& flaw() const { return flaw_; }
+
+ private:
+  void on_event(Seat seat, const Event& event);
+  Seat straggler() const;
+
+  SimulatedCall& call_;
+  std::map<Ticket, Answer> answers_;
+  std::map<Seat, Time> switched_off_at_;
+  Seats uninvited_;
+  std::vector<Secret> secrets_;  // in the order of their making
+  uint64_t last_index_ = 0;
+  size_t meetings_ = 0;
+  uint64_t lines_ = 0;
+  scenario::TroubleId troubles_ = 0;
+  std::optional<std::string> flaw_;
+};
+
+}  // namespace lanternhall::sim

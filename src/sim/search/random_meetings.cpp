@@ -1,0 +1,332 @@
+#include "sim/search/random_meetings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sim/search/committee.h"
+
+namespace lanternhall::sim {
+namespace {
+
+using enum RequestKind;
+
+constexpr int kEpisodesInACall = 3;
+
+class Episodes : private Committee {
+ public:
+  Episodes(SimulatedCall& call, uint64_t seed) : Committee(call), call_(call), random_(seed) {}
+
+  std::optional<std::string> play(check::Results& results) {
+    constexpr std::array kEpisodes{std::pair("end", &Episodes::end_for_all),
+                                   std::pair("leave", &Episodes::leave_together),
+                                   std::pair("vanish", &Episodes::vanish_together),
+                                   std::pair("oversleep", &Episodes::sleep_through_the_end),
+                                   std::pair("shut_lids", &Episodes::shut_all_lids),
+                                   std::pair("offline", &Episodes::meet_offline),
+                                   std::pair("power_cut", &Episodes::cut_the_power),
+                                   std::pair("outage", &Episodes::sit_through_an_outage),
+                                   std::pair("outage", &Episodes::sit_through_an_outage),
+                                   std::pair("take_back", &Episodes::take_something_back)};
+    run_for(6s);
+    for (int round = 0; round < kEpisodesInACall && !flaw(); ++round) {
+      do_business();
+      const auto& [name, episode] = kEpisodes[random_.below(kEpisodes.size())];
+      ++results.paths[fmt::format("meetings.{}", name)];
+      before_ = meetings();
+      (this->*episode)();
+    }
+    return flaw();
+  }
+
+ private:
+  Seat stranger(bool is_invited = true) {
+    return add_stranger(call_.plan().draw_member(cast().size()), is_invited);
+  }
+  Seat one_of(const Seats& seats) { return seats[random_.below(seats.size())]; }
+  Seats guests() const {
+    Seats seats = members();
+    std::erase(seats, kChair);
+    return seats;
+  }
+  void pass(Duration least, Duration most) { run_for(random_.between(least, most)); }
+  void perhaps_restart_servers() {
+    if (!random_.chance(0.4)) return;
+    call_.set_rendezvous_up(false);
+    call_.set_rendezvous_up(true);
+  }
+  void see_off(const Seats& seats) {
+    for (const Seat seat : seats) {
+      cast().leave(seat);
+      await_exit(seat);
+    }
+  }
+  // One after another, as people do when a page says that it is disconnected.
+  void reload(const Seats& seats) {
+    for (const Seat seat : seats) {
+      run_for(4s);
+      cast().kill(seat);
+      cast().start(seat);
+      run_for(6s);
+    }
+  }
+  void must(const Ticket& order) {
+    expect(await(order) == Answer::kAcked, "an order is refused", order.first);
+  }
+
+  void do_business() {
+    run_for(4s);
+    std::vector<Ticket> requests{chat(one_of(members()))};
+    const auto perhaps = [&](double chance, RequestKind kind, auto target) {
+      if (random_.chance(chance)) requests.push_back(ask(kChair, kind, target));
+    };
+    perhaps(0.2, kPromote, one_of(guests()));
+    perhaps(0.6, kMute, one_of(guests()));
+    perhaps(0.3, kWhoMayChat, "moderators");
+    perhaps(0.15, kDeleteChat, "");
+    perhaps(0.1, kReplaceInvite, "");
+    requests.push_back(ask(one_of(members()), kRaiseHand));
+    requests.push_back(ask(one_of(members()), kRecording, "on"));
+    requests.push_back(chat(kChair));
+    for (const Ticket& request : requests) await(request);
+    run_for(3s);
+  }
+
+  void expect_next_meeting() {
+    gather();
+    expect(meetings() > before_, "a meeting outlasts its end");
+    expect(meetings() <= before_ + 1, "a live meeting is split");
+    expect(orders().empty(), "an order outlives its meeting");
+  }
+  void expect_same_meeting(const std::vector<std::string>& standing, bool may_split = false) {
+    gather();
+    expect(may_split || meetings() == before_, "a live meeting is split");
+    expect(orders() == standing, "an order is lost");
+  }
+
+  void end_for_all() {
+    const Seats present = members();
+    const Seat absent = random_.chance(0.7) ? one_of(guests()) : kNoSeat;
+    const bool sleeps = absent != kNoSeat && random_.chance(0.5);
+    if (absent != kNoSeat) sleeps ? cast().pause(absent, 1h) : cast().kill(absent);
+    pass({}, 2s);
+    const Ticket end = ask(kChair, kEnd);
+    chat(one_of(guests()));
+    must(end);
+    pass({}, random_.chance(0.5) ? 3s : 45s);
+    stranger();
+    pass({}, 5s);
+    if (sleeps) cast().resume(absent);
+    for (const Seat seat : present) await_exit(seat);
+    expect_next_meeting();
+  }
+
+  void leave_together() {
+    const Duration apart = random_.chance(0.5) ? 1ms : 200ms;
+    for (const Seat seat : members()) {
+      chat(seat);
+      cast().leave(seat);
+      pass({}, apart);
+    }
+    see_off(members());
+    stranger();
+    expect_next_meeting();
+  }
+
+  void vanish_together() {
+    for (const Seat seat : members()) cast().kill(seat);
+    pass({}, 35s);
+    perhaps_restart_servers();
+    run_for(35s);
+    perhaps_restart_servers();
+    stranger();
+    pass({}, 3s);
+    expect_next_meeting();
+  }
+
+  void sleep_through_the_end() {
+    cut_off({kChair}, 4s);
+    const std::array stale{ask(kChair, kDeleteChat), ask(kChair, kEnd), chat(kChair)};
+    run_for(3s);
+    cast().pause(kChair, 1h);
+    run_for(40s);
+    see_off(guests());
+    if (random_.chance(0.7)) stranger();
+    pass({}, 5s);
+    const Time woke_at = call_.now();
+    cast().resume(kChair);
+    expect_next_meeting();
+    expect(switched_off_at(kChair) >= woke_at, "a device stays on");
+    for (const Ticket& request : stale)
+      expect(answer(request) == Answer::kRefused, "a request outlives its meeting");
+  }
+
+  void shut_all_lids() {
+    const Seats sleepers = members();
+    const Time began = call_.now();
+    if (random_.chance(0.3)) {
+      call_.set_rendezvous_up(false);
+      reload({one_of(sleepers)});
+    }
+    const Duration spread = random_.chance(0.5) ? 100ms : 4s;
+    for (const Seat seat : sleepers) {
+      const Duration length = 40s + random_.between({}, spread);
+      cast().pause(seat, length);
+      cut_off({seat}, length + random_.between({}, spread));
+    }
+    call_.set_rendezvous_up(true);
+    pass(36s, 48s);
+    stranger();
+    expect_next_meeting();
+    for (const Seat seat : sleepers)
+      expect(switched_off_at(seat) > began, "a device stays on", seat);
+  }
+
+  // An outsider who reaches the servers long before the members cannot tell them from the dead.
+  void meet_offline() {
+    const std::vector<std::string> standing = orders();
+    const Duration length = random_.between(32s, 50s);
+    const bool is_servers_outage = random_.chance(0.5);
+    cut_off(members(), length);
+    const Time ends = call_.now() + length;
+    pass(is_servers_outage ? 1s : 31s, is_servers_outage ? 20s : length);
+    const Seat outsider = stranger();
+    if (is_servers_outage) cut_off({outsider}, ends - call_.now() - random_.between({}, 3s));
+    run_for(ends - call_.now());
+    expect_same_meeting(standing, !is_servers_outage);
+  }
+
+  void cut_the_power() {
+    const std::vector<std::string> standing = orders();
+    for (const Seat seat : members()) cast().kill(seat);
+    call_.set_rendezvous_up(false);
+    pass({}, 15s);
+    call_.set_rendezvous_up(true);
+    expect_same_meeting(standing);
+  }
+
+  // The chair and one guest hear each other throughout, while the rest come and go.
+  void sit_through_an_outage() {
+    std::vector<std::string> standing = orders();
+    Seats restless = guests();
+    std::erase(restless, one_of(restless));
+    call_.set_rendezvous_up(false);
+    if (random_.chance(0.3)) reload(members());
+    for (const Time ends = call_.now() + random_.between(10s, 70s); call_.now() < ends;) {
+      pass({}, 9s);
+      if (restless.empty() || random_.chance(0.5)) {
+        give_an_order(restless, standing);
+      } else {
+        disturb(one_of(restless));
+      }
+    }
+    if (random_.chance(0.3) && kicked_.empty()) stranger();
+    call_.set_rendezvous_up(true);
+    for (const Seat seat : restless) cast().resume(seat);
+    std::ranges::sort(standing);
+    expect_same_meeting(standing);
+  }
+
+  void give_an_order(Seats& restless, std::vector<std::string>& standing) {
+    const Seat guest = one_of(guests());
+    if (std::ranges::count(kicked_, guest) > 0) return;
+    const std::string name(cast().name(guest));
+    const std::array kinds{kMute, kMute, kUnmute, kMuteMicrophone, kKick, kChat, kRaiseHand};
+    const RequestKind kind = kinds[random_.below(kinds.size())];
+    if (kind == kKick && std::erase(restless, guest) == 0) return;
+    if (kind == kKick) {
+      kicked_.push_back(guest);
+      cast().resume(guest);
+    }
+    kind == kChat ? chat(guest) : kind == kRaiseHand ? ask(guest, kind) : ask(kChair, kind, guest);
+    if (kind == kMute || kind == kUnmute || kind == kKick) std::erase(standing, name);
+    if (kind == kMute) standing.push_back(name);
+  }
+
+  void disturb(Seat guest) {
+    const uint64_t kind = random_.below(4);
+    if (!cast()[guest].is_up()) return cast().start(guest);
+    if (kind == 0) return cast().leave(guest);
+    if (kind == 1) return cast().pause(guest, random_.between(1s, 40s));
+    cast().kill(guest);
+    pass({}, 3s);
+    cast().start(guest);
+  }
+
+  // A moderator whom the chair has promoted unseen deletes a line or replaces the invite. The first
+  // to come to the empty call then has only the keeper to go by, or a member who has slept.
+  void take_something_back() {
+    cut_off({kChair}, 1500ms);
+    const Seat deputy = stranger();
+    run_until([&] { return cast()[deputy].was_member; }, 10s);
+    must(ask(kChair, kPromote, deputy));
+    Seats others = members();
+    std::erase(others, deputy);
+    const Seat absent = one_of(others);
+    see_off({absent});
+    must(chat(deputy));
+    run_for(2s);
+    const Seat sleeper = random_.chance(0.5) ? one_of(others) : absent;
+    cast().pause(sleeper, 1h);
+    const bool deletes = call_.observer().is_kept_by_servers() && random_.chance(0.6);
+    must(ask(deputy, deletes ? kDeleteChat : kReplaceInvite));
+    run_for(sleeper == absent ? 2s : 40s);
+    others = members();
+    std::erase(others, sleeper);
+    see_off(others);
+    if (!deletes) {
+      const Seat outsider = stranger(false);
+      run_for(4s);
+      cast().kill(outsider);
+    }
+    if (deletes) cast().start(absent);
+    pass({}, 1s);
+    cast().resume(sleeper);
+    run_for(2s);
+    expect_next_meeting();
+  }
+
+  SimulatedCall& call_;
+  Random random_;
+  size_t before_ = 0;  // meetings, as the episode began
+  Seats kicked_;       // or about to be
+};
+
+}  // namespace
+
+std::string meetings_scenario(uint64_t seed, std::optional<CouncilPolicy> council,
+                              Clients clients) {
+  Random random(seed);
+  const CouncilPolicy drawn =
+      random.chance(0.3) ? CouncilPolicy::kMembers : CouncilPolicy::kServers;
+  const int servers = random.chance(0.5) ? 1 : 3;
+  return fmt::format(R"(name = "drawn"
+council = "{}"
+servers = {}
+seed = {}
+warm_up_s = 4
+duration_s = 600
+rtt_cross_region_ms = [20, 120]
+regions = [{{name = "east", weight = 1}}, {{name = "west", weight = 1}}]
+links = [{{name = "cable", weight = 7, up_kbps = 15000, down_kbps = 100000, delay_ms = 5}},
+         {{name = "phone", weight = 3, up_kbps = 3000, down_kbps = 15000, delay_ms = 20}}]
+
+[[calls]]
+name = "drawn"
+count = 1
+size = [2, 5]
+video_kbps = 0
+chat_per_min = 0
+orders_per_min = 0
+pages = {}
+)",
+                     word_for(council.value_or(drawn)), servers, random.next() >> 1,
+                     clients == Clients::kWithPages ? 0.6 : 0);
+}
+
+std::optional<std::string> play_meetings(SimulatedCall& call, uint64_t seed,
+                                         check::Results& paths) {
+  return Episodes(call, seed).play(paths);
+}
+
+}  // namespace lanternhall::sim
