@@ -7,6 +7,8 @@ constexpr Duration kBetweenBallots = 400ms;
 constexpr size_t kMostBids = 256;
 constexpr Duration kShortestProbing = 120ms;
 constexpr Duration kLongestProbing = 1500ms;
+// The losers all turn to a new host at once, and its answer may wait behind that.
+constexpr Duration kSettlingIn = 1s;
 // At 20% loss each way, all of those that have time to be answered fail once in 400 times.
 constexpr int kProbes = 12;
 // A lone server gives live hosts this long to show their receipts.
@@ -124,6 +126,14 @@ Verdict Elections::on_ballot(Visitor& visitor, const Ballot& ballot) {
     return std::ranges::find_if(
         bids, [&](const Bid& other) { return other.holder.member == bid.holder.member; });
   };
+  if (ballot.purpose == Purpose::kElect && record &&
+      record->promises().promised > record->certified())
+    bid.defers_to = record->promises().promised;
+  // Or whoever has had this server's vote would be the first to ask again, and split the next too.
+  std::erase_if(bids, [&](const Bid& other) {
+    return other.holder == bid.holder && other.refusal == Refusal::kTermTaken && !other.waits &&
+           other.ballot.reign < ballot.reign;
+  });
   if (const auto earlier = of_its_key(); earlier == bids.end()) {
     const auto place = std::ranges::find_if(bids, [&](const Bid& other) {
       return ballot.is_meeting && other.waits && !other.ballot.is_meeting && !contests_[id].probing;
@@ -166,6 +176,7 @@ std::optional<Time> Elections::hold(Contest& contest, const Bid& bid, const Reco
   const Purpose purpose = bid.ballot.purpose;
   const bool awaits_receipts =
       purpose == Purpose::kReopen || (is_returning_ && purpose != Purpose::kCreate);
+  if (bid.defers_to && now < contest.next_vote) return contest.next_vote;
   const Time receipts_by = context_.started + kReceiptsWithin;
   // The host is asked meanwhile, since it gives way only to a part that has stood for some time.
   const std::optional<Time> next_probe = probe(contest, bid, record);
@@ -193,7 +204,8 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
   const Duration window = std::clamp(7 * std::min(kLongestProbing, (*found)->round_trip) / 4,
                                      kShortestProbing, kLongestProbing);
   if (!contest.probing || contest.probing->host != host.reign) {
-    contest.probing = Probing{++probes_, host.reign, now + window, now};
+    const Time settled_at = host.reign == record->promises().promised ? contest.settled_at : now;
+    contest.probing = Probing{++probes_, host.reign, std::max(now, settled_at) + window, now};
   }
   Probing& probing = *contest.probing;
   if (probing.until <= now) return std::nullopt;
@@ -222,10 +234,22 @@ void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
   ++context_.counters.votes;
 }
 
+// The order of arrival may have split the last vote. This one is the same at every server.
+void Elections::rank_rivals(Contest& contest) const {
+  const std::optional<Probing>& probing = contest.probing;
+  const bool awaits_host = probing && (probing->until == kLongAgo || probing->until > context_.now);
+  const auto is_rival = [](const Bid& bid) { return !bid.waits || bid.defers_to; };
+  if (awaits_host || !std::ranges::all_of(contest.bids, is_rival)) return;
+  std::ranges::sort(contest.bids, {}, [](const Bid& bid) {
+    return std::pair(!bid.ballot.is_meeting, bid.holder.member);
+  });
+}
+
 void Elections::advance(const RecordId& id, const Visitor* asker) {
   Contest& contest = contests_.at(id);
   Alarm alarm;
   bool has_voted = false;
+  rank_rivals(contest);
   for (Bid& bid : contest.bids) {
     if (!bid.waits) continue;
     // A higher term would undo that vote before its winner could show it.
@@ -235,6 +259,10 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
     }
     if (Visitor* visitor = connections_.find(bid.connection)) {
       const Record* record = context_.records.find(id, context_.now);
+      // It is no word against the new host, whom a crowd may keep from answering in time.
+      if (record && bid.defers_to && record->certified() >= *bid.defers_to &&
+          bid.refusal == Refusal::kNone)
+        bid.refusal = Refusal::kTermTaken;
       const Refusal refusal =
           bid.refusal != Refusal::kNone ? bid.refusal : judge(*visitor, record, bid.ballot);
       const auto later = refusal == Refusal::kNone ? hold(contest, bid, record) : std::nullopt;
@@ -243,7 +271,13 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
         break;
       }
       decide(bid, *visitor, refusal);
-      has_voted |= bid.refusal == Refusal::kNone;
+      if (bid.refusal == Refusal::kNone) {
+        has_voted = true;
+        if (contest.bids.size() > 1) contest.settled_at = context_.now + kSettlingIn;
+        contest.next_vote =
+            context_.now +
+            std::max(kBetweenBallots, 2 * std::min(visitor->round_trip, kLongestProbing / 2));
+      }
       record = context_.records.find(id, context_.now);
       // A call without a host waits for this, and its candidate would ask again only a trip later.
       for (int copies = visitor == asker ? 0 : 2; copies > 0; --copies)
@@ -258,9 +292,10 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
   for (const Bid& bid : contest.bids) {
     if (!bid.waits) alarm.no_later_than(bid.given + kBetweenBallots);
   }
+  if (context_.now < contest.settled_at) alarm.no_later_than(contest.settled_at);
   timers_.erase({contest.due, id});
   contest.due = alarm.due();
-  if (contest.bids.empty()) {
+  if (contest.due == kNever) {
     contests_.erase(id);
   } else {
     timers_.emplace(contest.due, id);

@@ -26,6 +26,7 @@ class Elections {
     Time given;
     bool waits = true;
     Refusal refusal = Refusal::kNone;
+    std::optional<Reign> defers_to;  // a vote that was yet to be used when this bid came
   };
   struct Probing {
     uint64_t number = 0;
@@ -37,6 +38,8 @@ class Elections {
   struct Contest {
     std::vector<Bid> bids;
     std::optional<Probing> probing;
+    Time settled_at = kLongAgo;  // the winner of a vote for which several stood
+    Time next_vote = kLongAgo;   // unless the last is used sooner
     Time due = kNever;
   };
 
@@ -47,6 +50,7 @@ class Elections {
   std::optional<Time> hold(Contest& contest, const Bid& bid, const Record* record);
   // Gives when to come back, or nothing if the host need not be waited for.
   std::optional<Time> probe(Contest& contest, const Bid& bid, const Record* record);
+  void rank_rivals(Contest& contest) const;
   // Decides all that can be. The asker is told by the caller, and others from here.
   void advance(const RecordId& id, const Visitor* asker);
   void decide(Bid& bid, Visitor& visitor, Refusal refusal);

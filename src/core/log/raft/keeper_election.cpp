@@ -197,10 +197,13 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const bool has_log = replica_.store.last() > 0;
+  // Each new host gets the same time to be found as the first.
+  if (view.certified > sought_reign_ && std::exchange(sought_reign_, view.certified).term != 0)
+    sought_since_ = replica_.now();
   // The host may be a guest whom nobody can reach. A former member has little to read, and a
   // newcomer stands only once it has support.
   // In a large call, it is more likely to be waiting its turn among a crowd.
-  const bool has_waited = replica_.now() - replica_.started >= 2 * kLookAfter &&
+  const bool has_waited = replica_.now() - sought_since_ >= 2 * kLookAfter &&
                           (has_log || !replica_.transport.is_large_call());
   const bool is_locked_out = has_waited && (has_log || supporters() > 0);
   if (has_waited && !is_locked_out && view.standing == keeper::Standing::kAdmitted)
@@ -285,6 +288,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                 solitude_.is_meeting()});
   if (purpose != Purpose::kReopen) gathering_.reset();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
+  stood_at_ = replica_.now();
   state_ = Standing{purpose, reign, out_of_turn_until};
 }
 
@@ -332,7 +336,10 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     let_rival_finish();
     return {};
   }
-  if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
+  // It had looked first, so somebody has won since.
+  const bool has_lost = refusal == Refusal::kTermTaken && standing.out_of_turn_until == kLongAgo &&
+                        !replica_.attendance.has_joined() && !seats_members();
+  if (guessed_wrong && ((refusals == 1 && !has_lost) || standing.purpose == Purpose::kReopen)) {
     stand(standing.purpose, standing.out_of_turn_until);
     return {};
   }
@@ -373,10 +380,13 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   return {};
 }
 
-// The rival needs a round trip to show its votes. Chance parts those who keep splitting the vote.
+// The rival needs a round trip to show its votes. If that has not been enough, disks may be slow,
+// and it gets as long as this ballot took. Chance parts those who keep splitting the vote.
 void KeeperElection::let_rival_finish() {
+  const Duration took = refusals_ > 1 ? replica_.now() - stood_at_ : Duration{};
   const Duration trip = replica_.keeper.open().round_trip();
-  wait(Obstacle::kNone, trip + replica_.context.random.between({}, std::min(refusals_, 4) * trip));
+  wait(Obstacle::kNone, std::max(trip, std::min(took, 3 * kTurn)) +
+                            replica_.context.random.between({}, std::min(refusals_, 4) * trip));
 }
 
 void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {

@@ -196,6 +196,9 @@ class KeeperElection {
   std::pair<Term, MemberId> followed_;
   Time following_since_ = kLongAgo;
   Time leader_named_at_ = kLongAgo;
+  keeper::Reign sought_reign_;  // whose host this peer looks for, until it has joined
+  Time sought_since_ = replica_.started;
+  Time stood_at_ = kLongAgo;
   Time next_try_ = kLongAgo;
   Time next_read_ = kLongAgo;
   Time next_unasked_try_ = kLongAgo;
