@@ -43,6 +43,7 @@ std::string ControlLog::why_no_host() const {
 }
 
 void ControlLog::follow_root(MemberId root, Duration silence_limit) {
+  keeper_election_.set_silence_limit(silence_limit);
   if (root == replica_.tree.root()) return;
   if (!leader() && replica_.tree.root() == replica_.leader.id()) {
     replica_.store.is_kept() ? keeper_election_.on_host_lost_root(root, silence_limit)

@@ -98,12 +98,13 @@ bool RootFailure::must_take_over() {
 
 // By the median, since one member's bursts may be those of its own link.
 Time RootFailure::bursts_sat_out_at() const {
-  if (accused_at_ <= upstream_.fed_at()) return kLongAgo;
+  const Duration least = upstream_.forbearance();
+  if (accused_at_ <= upstream_.fed_at()) return upstream_.fed_at() + least;
   std::vector<Duration> lost{upstream_.lost_in_bursts()};
   for (const Accuser& accuser : accusers_) lost.push_back(accuser.lost_in_bursts);
   std::ranges::sort(lost);
   const Duration unusual = lost[(lost.size() - 1) / 2] - kUsuallyLost;
-  return upstream_.fed_at() + std::min(kWaitForTimeLost * unusual, kUnknownBurst);
+  return upstream_.fed_at() + std::max(least, std::min(kWaitForTimeLost * unusual, kUnknownBurst));
 }
 
 Time RootFailure::root_suspected_at() const {

@@ -12,7 +12,6 @@ namespace {
 
 // Loss alone should reach the limit about once in this long.
 constexpr Duration kFalseAlarmEvery = 15min;
-constexpr Duration kLongestLimit = 2s;
 constexpr Duration kLongestJitter = 60ms;
 
 // A link that scans soon shows it, but may then do so only every few minutes.

@@ -8,6 +8,7 @@ namespace lanternhall::tree {
 inline constexpr int kFewestMissed = 3;
 // Wi-Fi leaves its channel for a tenth of a second to scan, and a busy machine pauses as long.
 inline constexpr Duration kScan = 100ms;
+inline constexpr Duration kLongestLimit = 2s;
 
 // The time between two of a parent's datagrams.
 struct Pause {
@@ -34,6 +35,7 @@ class SilenceGauge {
   Duration hiccup(Time now) const;
   // How much of the feed bursts have taken in the last moments. No one burst counts for much.
   Duration lost_in_bursts(Time now) const;
+  Duration limit_for_bursts(Time now) const;
   // What stalls alone call for. Nothing, unless they recur or one has changed the root.
   Duration patience(Time now) const;
 
@@ -41,7 +43,6 @@ class SilenceGauge {
   void note_pause(Duration length, Time now);
   void note_stall(Duration length, bool convincing, Time now);
   void note_burst(const Pause& pause, Time now);
-  Duration limit_for_bursts(Time now) const;
 
   Duration spacing_ = 25ms;  // the mean between datagrams, lost ones included
   Time steady_from_ = kNever;

@@ -172,7 +172,8 @@ bool Transfer::is_better(MemberId member) const {
                      2 * around_.media.uplink_kbps() > uplink_when_chosen_;
   const Contact* contact = around_.transport.find(member);
   if (contact == nullptr || contact->profile.guessed || survey_.capped(member)) return false;
-  if (would_make_audio_late(member) || (is_frailer(*contact) && !falls_short())) return false;
+  if (would_make_audio_late(member)) return false;
+  if ((is_frailer(*contact) || upstream_.is_fickle(member)) && !falls_short()) return false;
   if (falls_short() && !would_do_better(*contact)) return false;
   return !(holds && std::ranges::count(passed_over_, member) > 0) &&
          around_.host_role.outclassed_by(member);
@@ -242,7 +243,8 @@ bool Transfer::host_is_due() {
   watch_.hostless_since = apart ? std::min(watch_.hostless_since, now) : kNever;
   const bool stalled = passed_over_.empty() && around_.call.term == upstream_.epoch().term;
   const uint64_t own_kbps = around_.transport.self().profile.uplink_kbps;
-  const bool returns = apart && stalled && host->profile.uplink_kbps > 2 * own_kbps;
+  const bool returns = apart && stalled && host->profile.uplink_kbps > 2 * own_kbps &&
+                       (!upstream_.is_fickle(host->id) || falls_short());
   // On slow disks the host's role may still be on its way here, and the two would change places.
   if (around_.call.host_is_changing) return false;
   return watch_.hostless_since <= now - (returns ? kReportInterval : kHostFollowsWithin);

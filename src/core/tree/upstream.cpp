@@ -161,6 +161,19 @@ void Upstream::set_parent(MemberId parent) {
   around_.media.on_parent_changed();
 }
 
+void Upstream::set_root(MemberId root) {
+  const MemberId last = std::exchange(root_, root);
+  if (last != root && around_.now() - fed_at_ > std::max(kScan, silence_limit() / 2))
+    lapses_.note(last, around_.now());
+}
+
+// Bursts have no longest length, so each needless takeover doubles the wait for the next.
+Duration Upstream::forbearance() const {
+  const Duration bursts = gauge_.limit_for_bursts(around_.now());
+  const int lapses = bursts < media::kPlayable ? 0 : lapses_.count(around_.now());
+  return lapses == 0 ? Duration{} : std::min(bursts * (1 << lapses), kLongestLimit);
+}
+
 void Upstream::pin() { pinned_until_ = around_.now() + kPinnedFor; }
 
 void Upstream::drop_parent() {
@@ -175,6 +188,7 @@ void Upstream::follow(const FeedHeader& header, bool hold_label) {
   // A hold never keeps an old epoch: the epoch is also the fence.
   const bool new_epoch = parent.label.epoch > position_.label.epoch;
   const bool was_idle = idle();
+  if (new_epoch) set_root(header.root.value_or(kNobody));
   if (parent.leads(position_, 1)) {
     set_idle(header.rhythm.idle);
     // One old beacon, delivered late, must not pass for a root that is alive now.
@@ -185,10 +199,7 @@ void Upstream::follow(const FeedHeader& header, bool hold_label) {
                         : std::clamp(dated, around_.now() - kLongestBacklog, around_.now());
     position_.pulse = parent.pulse;
   }
-  if (new_epoch) {
-    root_ = header.root.value_or(kNobody);
-    around_.run_soon();
-  }
+  if (new_epoch) around_.run_soon();
   Label offered = parent.label;
   ++offered.hops;
   if (new_epoch || (!hold_label && offered.better_than(position_.label))) position_.label = offered;
@@ -215,7 +226,7 @@ FeedHeader Upstream::header_for(MemberId child, Generation generation, const Epo
 
 void Upstream::reign(const Epoch& epoch) {
   LANTERNHALL_REQUIRE(parent() == kNobody && epoch > this->epoch());
-  root_ = around_.self();
+  set_root(around_.self());
   audience_ = Audience::kCall;
   age_ = {};
   beacon_ = std::max<uint64_t>(position_.pulse, 1);

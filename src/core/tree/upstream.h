@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/tree/lapses.h"
 #include "core/tree/silence.h"
 #include "core/tree/surroundings.h"
 
@@ -57,6 +58,10 @@ class Upstream {
   // How long a living parent may pause, going by all that this peer's feeds have done.
   Duration hiccup() const { return hiccup_; }
   Duration lost_in_bursts() const { return gauge_.lost_in_bursts(around_.now()); }
+  // How long a root may be silent in a call whose bursts of loss have unseated living ones.
+  Duration forbearance() const;
+  // It has been replaced as the root more than once, though it was alive.
+  bool is_fickle(MemberId member) const { return lapses_.count(around_.now(), member) > 1; }
   // When it will have missed two datagrams, or one of a steady feed.
   Time missed_at() const;
   // When to call on this member, if the parent stays silent, for it to answer by suspect_at().
@@ -131,6 +136,7 @@ class Upstream {
   void set_idle(bool idle);
   Pause pause_until_now(uint32_t lost) const;
   void set_parent(MemberId parent);
+  void set_root(MemberId root);
 
   Surroundings& around_;
   MemberId root_ = kNobody;
@@ -145,6 +151,7 @@ class Upstream {
   OtherRoot elder_;
   Abandoned abandoned_;
   SilenceGauge gauge_;
+  Lapses lapses_{around_.transport};
   Duration silence_limit_ = 4 * kHeartbeatInterval;
   Duration brisk_limit_ = silence_limit_;
   Duration steady_limit_ = silence_limit_;

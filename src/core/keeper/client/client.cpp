@@ -131,8 +131,9 @@ class Client::Parts {
   bool settles() const { return office == Office::kStanding && opens(candidacy_.purpose); }
 
   void on_probe(Connection& server, const Probe& probe) {
-    const bool objects = appender && appender->is_backed() &&
-                         context.listener.objects_to(probe.candidate, probe.hears);
+    // The other servers may be heard again before the probing ends.
+    if (appender && !appender->is_backed()) return;
+    const bool objects = appender && context.listener.objects_to(probe.candidate, probe.hears);
     server.send(Stance{probe.number, objects});
   }
 
@@ -171,7 +172,7 @@ class Client::Parts {
       // A vote is asked for again in case it names a run that has ended.
       if (server->ballot.due <= context.now) {
         server->send(Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears,
-                            context.config.permit, candidacy_.is_meeting});
+                            context.config.permit, candidacy_.is_meeting, candidacy_.patience});
         server->back_off(server->ballot, true);
       }
       alarm.no_later_than(server->ballot.due);

@@ -118,6 +118,7 @@ class Client {
     Position after = 0;       // entries after this are read. One short of the commit shows a fork
     uint32_t hears = 0;       // members
     bool is_meeting = false;  // see Ballot
+    Duration patience{};      // likewise
   };
 
   Client(ClientConfig config, Listener& listener);

@@ -201,8 +201,9 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
   const auto found = std::ranges::find(present, host.holder, &Visitor::holder);
   if (found == present.end()) return std::nullopt;
 
-  const Duration window = std::clamp(7 * std::min(kLongestProbing, (*found)->round_trip) / 4,
-                                     kShortestProbing, kLongestProbing);
+  const Duration trips = 7 * std::min(kLongestProbing, (*found)->round_trip) / 4;
+  const Duration window =
+      std::clamp(std::max(trips, bid.ballot.patience), kShortestProbing, kLongestProbing);
   if (!contest.probing || contest.probing->host != host.reign) {
     const Time settled_at = host.reign == record->promises().promised ? contest.settled_at : now;
     contest.probing = Probing{++probes_, host.reign, std::max(now, settled_at) + window, now};

@@ -116,9 +116,10 @@ struct Ballot {
   uint32_t hears = 0;
   uint64_t permit = 0;      // see permit_for()
   bool is_meeting = false;  // the candidate has gone on meeting with others, and so goes first
+  Duration patience{};      // for so long, the call's bursts of loss may hide a living host
 
   static void fields(auto& self, auto& codec) {
-    codec(self.purpose, self.reign, self.hears, self.is_meeting);
+    codec(self.purpose, self.reign, self.hears, self.is_meeting, self.patience);
     if (opens(self.purpose)) codec.fixed(self.permit);
     codec.require(self.purpose <= Purpose::kReopen);
   }

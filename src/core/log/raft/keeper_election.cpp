@@ -16,6 +16,8 @@ constexpr Duration kTurn = 500ms;
 constexpr int kTurnsBeforeTheRest = 3;
 // A host hears from the keeper every second. One that has not for this long may be cut off from it.
 constexpr Duration kUnableFor = 2500ms;
+// The tree's silence limit under scattered loss of 20%.
+constexpr Duration kLimitWithoutBursts = 250ms;
 constexpr Duration kSupportHolds = 2s;
 constexpr Duration kBetweenBallots = 400ms;
 constexpr int kQuickBallots = 12;
@@ -71,6 +73,12 @@ void KeeperElection::on_host_lost_root(MemberId new_root, Duration silence_limit
   const Contact* host = replica_.transport.find(replica_.leader.id());
   if (host && (replica_.leader.is_close() || new_root == replica_.id()))
     replica_.leader.suspect_no_later_than(host->last_heard + silence_limit);
+}
+
+// A burst that hides the host from this peer may hide it from the keeper's probe too. Events can
+// wait longer than media, so they sit out much rarer ones.
+void KeeperElection::set_silence_limit(Duration limit) {
+  bursts_last_ = std::max(4 * (limit - kLimitWithoutBursts), Duration{});
 }
 
 void KeeperElection::note_leader() {
@@ -285,7 +293,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                           view.end.position < replica_.settled();
   const Position after = purpose == Purpose::kElect ? resume_after() : read_after();
   client.stand({purpose, reign, is_shorter ? view.end.position - 1 : after, supporters(),
-                solitude_.is_meeting()});
+                solitude_.is_meeting(), bursts_last_});
   if (purpose != Purpose::kReopen) gathering_.reset();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   stood_at_ = replica_.now();
@@ -336,10 +344,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     let_rival_finish();
     return {};
   }
-  // It had looked first, so somebody has won since.
-  const bool has_lost = refusal == Refusal::kTermTaken && standing.out_of_turn_until == kLongAgo &&
-                        !replica_.attendance.has_joined() && !seats_members();
-  if (guessed_wrong && ((refusals == 1 && !has_lost) || standing.purpose == Purpose::kReopen)) {
+  if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
     stand(standing.purpose, standing.out_of_turn_until);
     return {};
   }

@@ -44,6 +44,8 @@ class KeeperElection {
   void on_leader_named() { leader_named_at_ = replica_.now(); }
   // The tree has given up the host as its root, perhaps for a silence of that length.
   void on_host_lost_root(MemberId new_root, Duration silence_limit);
+  // The silence that the tree bears in a parent.
+  void set_silence_limit(Duration limit);
   // Their kicks wait, so a moderator overrules one of them that hosts.
   void shun(const std::vector<MemberId>& members) { shunned_ = members; }
   // Out of turn: as the successor in a transfer.
@@ -194,6 +196,7 @@ class KeeperElection {
   std::map<MemberId, Time> supporters_;
   std::vector<MemberId> shunned_;
   std::pair<Term, MemberId> followed_;
+  Duration bursts_last_{};
   Time following_since_ = kLongAgo;
   Time leader_named_at_ = kLongAgo;
   keeper::Reign sought_reign_;  // whose host this peer looks for, until it has joined
