@@ -23,5 +23,5 @@ One cell of 400 calls was rehearsed twice more on 13 machines.
 | With all eight changes | 3: 17%, 39%, 2% | 263 `orphaned`, 14 `two_hosts`, 5 `silent_failure` | 109 / 2,294 |
 | e170a116, with six | 2: 30%, 6% | none | 97 / 188 |
 
-In the first, eight machines went unheard by another for a second or more, and one had its cores full. That may explain its violations, but both the build and the machines changed, so it is not shown.
+In the first, eight machines went unheard by another for a second or more, and one had its cores full. Starving the same scenario on purpose [gives the same three kinds](bugs/starved-peers-date-a-host-by-arrival.md).
 Five of twenty machines of peers fell behind, so 1,000 of this kind will not all keep up at 248 peers each.

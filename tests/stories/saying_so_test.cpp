@@ -32,6 +32,17 @@ TEST_P(HostsGroup, ThatNobodyElseHearsSaysSoWithinSixSeconds) {
 INSTANTIATE_TEST_SUITE_P(OfEachSize, HostsGroup,
                          testing::Combine(testing::Values(1, 2, 3, 4), testing::Bool()));
 
+TEST(AHostsLastWord, IsDatedByWhenItWasSaidThoughItWaitedOnTheWay) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo"});
+  call.run_for(5s);
+  ASSERT_EQ(call.await(call.chat("ada", "the last line")), Answer::kAcked);
+  call.delay(Channel::kLog, 1500ms).from("ada").to("bo");
+  call.set_rendezvous_up(false);
+  call.run_for(6s);
+  EXPECT_EQ(call.state("bo"), PeerState::kDisconnected);
+}
+
 void wait_in_the_lobby(Story& call, Duration length) {
   call.join("ada");
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kDoor, "lobby")), Answer::kAcked);

@@ -53,8 +53,8 @@ bool ControlLog::handle(const Contact& from, const News& news) {
     // Word that went round in circles would keep a dead host alive.
     if (from.id == news.host || from.id == replica_.tree.parent() ||
         !replica_.attendance.has_joined()) {
-      replica_.host.on_able(replica_.now() - news.host_age - from.round_trip, news.host_root,
-                            news.commit.position);
+      replica_.host.on_able(replica_.now() - news.host_age - from.round_trip - from.lateness,
+                            news.host_root, news.commit.position);
     }
   }
   if (replica_.ledger().applied() >= news.commit.position) requests_.on_level_with_neighbour();

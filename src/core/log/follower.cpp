@@ -45,12 +45,15 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   if (!fits) fetcher_.note_ahead(from, append.commit, on_its_way ? kWayDownTheTree : Duration{});
   const bool advanced =
       replica_.commit() > std::exchange(commit_at_last_append_, replica_.commit());
+  // It may have waited out a stall, or in the socket of a busy machine.
+  const Contact* sender = replica_.transport.find(from);
+  const Time said_at = replica_.now() - (sender ? sender->lateness : Duration{});
   // A newcomer would otherwise wait for the next heartbeat when it has caught up.
   if (advanced || replica_.commit() >= append.commit || replica_.store.last() == 0) {
-    replica_.host.on_able(replica_.now() - append.majority_age, append.host_root, append.commit);
+    replica_.host.on_able(said_at - append.majority_age, append.host_root, append.commit);
   }
-  replica_.host.set_minority_since(
-      append.minority_for > Duration{} ? replica_.now() - append.minority_for : kNever);
+  replica_.host.set_minority_since(append.minority_for > Duration{} ? said_at - append.minority_for
+                                                                    : kNever);
   if (asked_to_vote_) replica_.store.hurry();
 
   AppendReply reply = progress();
