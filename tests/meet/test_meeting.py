@@ -13,6 +13,8 @@ from harness.firefox import Firefox
 from harness.meet import PATIENCE_S, Attendee, host_of, small_camera, wait_until_all_meet
 
 pytestmark = pytest.mark.usefixtures("network")
+SAMPLES_A_SECOND = 48_000
+RECOVERY_S = 6
 
 
 def gather(call: Call, *names: str) -> list[Attendee]:
@@ -29,11 +31,17 @@ def test_the_others_go_on_seeing_and_hearing_when_the_host_goes(
     everyone = gather(call, "ada", "bo", "cy")
     host = host_of(everyone)
     viewer, sender = others = [each for each in everyone if each is not host]
+    before = [viewer.statistics(track, sender.name) for track in ("camera", "audio")]
+    assert "totalFreezesDuration" in before[0] and "concealedSamples" in before[1]
 
     host.signal(fate)
     host_of(others)
     wait_until_all_meet(others)
 
+    frozen = (viewer.statistics("camera", sender.name) - before[0])["totalFreezesDuration"]
+    assert frozen < RECOVERY_S
+    concealed = (viewer.statistics("audio", sender.name) - before[1])["concealedSamples"]
+    assert concealed < RECOVERY_S * SAMPLES_A_SECOND
     viewer.wait_to_see(sender.name)
     viewer.wait_to_hear(sender.name)
     sender.browser.press("#text", "still here")
