@@ -19,7 +19,7 @@ A thread that does not hear its gatherer sends straight to the front.
 
 ## Outages
 The simulator draws for each call which server stops. Shared servers need one draw, so a swarm takes it from the scenario's seed, and the server's own machine kills the process at that time.
-No command has to arrive on time. The checker learns of a server that is struck from outside by its silence, and owes no host while two are silent. That is a new excuse, which overloaded servers
-would earn too. They would show in `ack_ms` and `join_ms`, which `make bench-fleet` prints beside the simulator's.
+No command has to arrive on time. The checker learns of a server that is struck from outside by its silence, and owes no host while two are silent. Overloaded servers earned that excuse too,
+[until their machine answered for them](bugs/slow-servers-excuse-themselves.md).
 
 All calls used to begin in the same instant, which no server would meet. `calls_begin_over_s` spreads them.

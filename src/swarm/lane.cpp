@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "core/gateway/stun.h"
-
 namespace lanternhall::swarm {
 namespace {
 
@@ -113,9 +111,7 @@ void Lane::end_turn() {
 }
 
 void Lane::probe(size_t server) {
-  std::array<uint8_t, 16> transaction{};
-  std::ranges::copy(gateway::kStunCookie, transaction.begin());
-  const Bytes request = gateway::begin_stun(gateway::kBindingRequest, transaction);
+  const std::array<uint8_t, 1> request{};
   facilities_.bundler_toward(server).add(
       {.arrival_us = Envelope::stamp(now_),
        .from_ip = facilities_.machine.index,

@@ -15,7 +15,7 @@ from typing import Any
 
 import pytest
 
-from harness import PROGRAM, Loopback
+from harness import PROGRAM, Loopback, wait_until
 from harness.programs import is_sanitized
 
 WARM_UP_S = 5
@@ -277,6 +277,23 @@ def test_all_calls_share_three_real_servers_and_an_outage_kills_one(fleet: Fleet
     assert not any(Path("/proc", server).exists() for server in servers)
     report = json.loads((fleet.folder / "report.json").read_text())
     assert report["checked"]["events_acked"] > 0 == report["violations"]["acked_lost"]
+
+
+def test_servers_that_hang_on_a_living_machine_excuse_nothing(fleet: Fleet) -> None:
+    fleet.scenario.write_text(SCENARIO.replace("duration_s = 8", "duration_s = 16") + HOST_RESTARTS
+                              .replace("at_s = 1", "at_s = 7"))
+    command = [PROGRAM, "swarm", fleet.scenario, "--threads", 1, "--state-dir", fleet.folder]
+    process = fleet.processes[0] = subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.PIPE, text=True)
+    wait_until(lambda: len(servers_of(process)) == 3, "the servers to start")
+    time.sleep(WARM_UP_S)
+    servers = [int(server) for server in servers_of(process)]
+    for fate, for_s in ((signal.SIGSTOP, 16), (signal.SIGCONT, 0)):
+        for server in servers:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(server, fate)
+        time.sleep(for_s)
+    assert "VIOLATION orphaned" in process.communicate(timeout=90)[0]
 
 
 def test_a_disk_that_fills_is_named_and_gives_no_verdict(fleet: Fleet) -> None:

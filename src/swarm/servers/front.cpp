@@ -57,11 +57,14 @@ void Front::on_trunk(const Address& from, ByteView packet) {
     trunk = trunks_.emplace(from, open_trunk(machine_, outside_, from)).first;
   const Time now = machine_.clock.now();
   unbundle(*bundle, [&](const Envelope& envelope, ByteView datagram) {
+    // A probe asks only whether this machine is there. A server that is slow excuses nothing.
+    if (envelope.sender == scenario::kNoSeat)
+      return trunk->second.add(reply_to(envelope, datagram), datagram);
     const std::optional<Address> alias = aliases_.alias_of(envelope);
     if (!alias) return;
     ways_back_[{envelope.machine, envelope.thread}] = &trunk->second;
     const Time arrival = envelope.arrival(now);
-    if (envelope.sender != scenario::kNoSeat) overdue_us_.add(std::max(now - arrival, 0us).count());
+    overdue_us_.add(std::max(now - arrival, 0us).count());
     waiting_.emplace(arrival, std::pair(*alias, Bytes(datagram.begin(), datagram.end())));
   });
 }
@@ -70,17 +73,19 @@ void Front::on_answer(const Address& from, ByteView datagram) {
   const Envelope* const asker = aliases_.find({inside_.called().ip, inside_.address().port});
   if (from != server_ || asker == nullptr || datagram.size() > kMaxDatagramBytes) return;
   const Bytes answer = aliases_.translate(datagram);
-  ways_back_.at({asker->machine, asker->thread})
-      ->add({.mark = asker->mark,
-             .arrival_us = Envelope::stamp(machine_.clock.now()),
-             .to_ip = asker->from_ip,
-             .to_port = asker->from_port,
-             .sender = station_,
-             .receiver = asker->sender,
-             .machine = asker->machine,
-             .thread = asker->thread,
-             .bytes = static_cast<uint16_t>(answer.size())},
-            answer);
+  ways_back_.at({asker->machine, asker->thread})->add(reply_to(*asker, answer), answer);
+}
+
+Envelope Front::reply_to(const Envelope& asker, ByteView answer) const {
+  return {.mark = asker.mark,
+          .arrival_us = Envelope::stamp(machine_.clock.now()),
+          .to_ip = asker.from_ip,
+          .to_port = asker.from_port,
+          .sender = station_,
+          .receiver = asker.sender,
+          .machine = asker.machine,
+          .thread = asker.thread,
+          .bytes = static_cast<uint16_t>(answer.size())};
 }
 
 }  // namespace lanternhall::swarm

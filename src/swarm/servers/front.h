@@ -24,6 +24,7 @@ class Front {
  private:
   void on_trunk(const Address& from, ByteView packet);
   void on_answer(const Address& from, ByteView datagram);
+  Envelope reply_to(const Envelope& asker, ByteView answer) const;
   void tick();
 
   Machine& machine_;
