@@ -35,7 +35,7 @@ In the three middle runs, the script that watches a server also crashed on a thr
 | as it returns | 58, 224, 436 | 111, 582 | 0 of 200,000 | 91,000 to 105,000 | 2.6 to 3.4 | 2,083 |
 
 The restarted server answered after 4 s, and had 99% of its members after 33. Every live call and a twentieth of the stored ones were then read back from it and one other.
-The slow writes came in the first 12 s after the death. No write was shed and both machines had idle cores, and I did not find the cause.
+The slow writes came in the first 12 s after the death. No write was shed and both machines had idle cores, and [members' repeats](bugs/repeats-crowd-out-writes.md) later gave the same picture on one machine.
 
 ## What it showed
 **Eight cores do not hold 400,000 calls.** A call brings each server about 1.7 datagrams a second, so those would be 680,000. At the 12 to 15 µs that a busy server spends on each, that is 8 to 10 cores before any join

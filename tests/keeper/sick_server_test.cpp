@@ -190,5 +190,62 @@ TEST_F(ThreeServers, ADeathDoesNotMakeHostsCrowdOutTheirOwnWrites) {
   EXPECT_LT(longest, 250ms);
 }
 
+// Sixty calls, each with a host and two deputies.
+class Fleet : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (uint8_t call = 1; call <= 60; ++call) {
+      hosts.push_back(&bed.add(bed.config_of(1, call)));
+      ASSERT_TRUE(hosts.back()->create());
+      for (const uint8_t deputy : {2, 3})
+        bed.add(bed.config_of(deputy, call)).client.stay_connected(true);
+    }
+    bed.tap = [this](const Address& /*from*/, const Address& /*to*/, ByteView datagram) {
+      const Type type = header_of(datagram).value_or(Header{}).type;
+      if (type != Type::kRequest && type != Type::kHello && type != Type::kEnter) return true;
+      ++sent;
+      return gap == Duration{} || link.take(bed.now, gap, 100ms);
+    };
+    sent_in(12s);
+    calm = sent_in(12s);
+  }
+
+  // Datagrams a second, while the calls write.
+  double sent_in(Duration time) {
+    sent = 0;
+    for (const Time end = bed.now + time; bed.now < end; bed.run_for(200ms))
+      hosts[bed.random.below(hosts.size())]->append("more");
+    return sent / to_seconds(time);
+  }
+  void limit_to(double share) { gap = scaled(1s, 1 / (share * calm)); }
+  bool all_is_stored_within(Duration time) {
+    const auto is_stored = [](const Member* host) { return host->client.stored() == host->last(); };
+    return bed.run_until([&] { return std::ranges::all_of(hosts, is_stored); }, time);
+  }
+
+  Bed bed{3};
+  std::vector<Member*> hosts;
+  RateLimit link;
+  Duration gap{};
+  double sent = 0;
+  double calm = 0;
+};
+
+TEST_F(Fleet, SendsLittleMoreWhenAServerDies) {
+  limit_to(1.4);
+  bed.server(0).stop();
+  for (int turn = 0; turn < 8; ++turn) {
+    EXPECT_LT(sent_in(2s), 1.4 * calm);
+    EXPECT_TRUE(all_is_stored_within(250ms));
+  }
+}
+
+TEST_F(Fleet, SendsLittleMoreToServersThatAreBehind) {
+  limit_to(0.9);
+  for (const size_t server : {0, 1, 2}) bed.server(server).set_pace(Pace::kBehind);
+  EXPECT_LT(sent_in(24s), 1.4 * calm);
+  EXPECT_TRUE(all_is_stored_within(500ms));
+}
+
 }  // namespace
 }  // namespace lanternhall::keeper::testing

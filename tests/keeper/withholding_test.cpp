@@ -248,6 +248,32 @@ TEST_P(WithholdingAtThree, AServerWhoseDateStaysAheadNeitherErasesNorHidesChat) 
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
+TEST_P(WithholdingAtThree, AServerThatIsFilledJustAfterALongStopCountsThatStop) {
+  chat(ada, "old");
+  for (const size_t server : {0, 1, 2}) {
+    bed.server(server).config().wall_clock += 60 * 24h;
+    bed.restart(server, server == 0 ? kLongAgo : kNever);
+  }
+  ASSERT_TRUE(bed.run_until([&] { return bed.serves(0); }));
+  bed.run_for(70s);
+  EXPECT_EQ(bed.texts_on_disks(), 3) << "the date may yet be set";
+  bed.run_for(5min);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
+TEST_P(WithholdingAtThree, AServerThatWasAwayLearnsThatTheMeetingWentOn) {
+  bed.server(0).stop();
+  bed.run_for(36s);
+  chat(ada, "decision");
+  ada.is_up = false;
+  bed.restart(0);
+  bed.run_for(6s);
+  bed.server(1).stop();
+  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
+  bed.run_for(25s);
+  EXPECT_THAT(lines_for(3), ElementsAre(">"));
+}
+
 // One server alone has the second snapshot, and the beginning of a third from the next host.
 TEST_P(WithholdingAtThree, ASnapshotThatWasNeverCommittedSpendsNoEarlierOne) {
   ada.client.offer({{ada.reign.term, 1}, Bytes(100, 1)});

@@ -286,8 +286,7 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   const bool is_drained = follows && held < last_index() && following.sent == held;
   const bool is_fresh = (has_news || is_drained) && !server.is_silent();
   if (!is_fresh && due > context_.now) return alarm.no_later_than(due);
-  // When a server dies, every host would otherwise repeat itself at once, and crowd out the writes.
-  const Time at_leisure = server.last_sent() + kHeartbeat / 2;
+  const Time at_leisure = server.at_leisure();
   if (!is_fresh && follows && at_leisure > context_.now && others_suffice_without(server))
     return alarm.no_later_than(at_leisure);
 
@@ -302,7 +301,7 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   following.sent = after;
   following.told_of = last_index();
   if (is_idle || is_fresh) following.retry = {};
-  if (is_idle && !is_ahead) {
+  if (follows && served_from == last_index() && !is_ahead) {
     server.await_answer(following.retry);
   } else {
     server.back_off(following.retry, !following.state);

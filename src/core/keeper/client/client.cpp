@@ -263,16 +263,23 @@ class Client::Parts {
   void keep_alive() {
     const bool is_unknown = quorum.view().standing == Standing::kUnknown;
     const Duration rest = quorum.needed() > 1 ? kKeepAliveOfThree : kKeepAlive;
+    const bool is_wanted = is_unknown || wants_view || reader;
+    const auto answered =
+        static_cast<size_t>(std::ranges::count_if(quorum.members(), [](const Connection* one) {
+          return one->report() && !one->awaits_answer();
+        }));
     size_t fresh = 0;
     for (Connection& server : quorum.all()) {
       if (!server.report()) continue;
       const bool is_asking = server.ping.tries > 0;
       fresh += is_asking ? 0 : 1;
-      const Time due =
+      Time due =
           is_asking ? server.ping.due : server.last_sent() + (is_unknown ? kAskAgainAfter : rest);
+      if (is_asking && !is_wanted && answered >= quorum.needed())
+        due = std::max(due, server.at_leisure());
       if (due <= context.now) {
         server.send(Ping{});
-        if (is_asking || is_unknown) {
+        if (is_unknown || (is_asking && is_wanted)) {
           server.back_off(server.ping, false);
         } else {
           server.await_answer(server.ping);

@@ -12,6 +12,7 @@ constexpr Duration kLeisure = 4s;
 constexpr int kQuickTries = 3;
 constexpr int kTriesBeforeBackingOff = 6;
 constexpr Duration kLossyFor = 10s;
+constexpr Duration kBehindFor = 15s;  // beyond the next keepalive
 constexpr Duration kSilentAfter = 1s;
 constexpr Duration kGiveUpAfter = 5s;  // within a cookie's life
 
@@ -49,21 +50,32 @@ void Connection::close() {
   handshake_ = {};
 }
 
+Duration Connection::wait_after(int tries) {
+  const Duration wait = round_trip_ + std::max(round_trip_ / 4, kLeastWait);
+  if (tries < kTriesBeforeBackingOff) return wait;
+  const int doublings = std::min(tries - kTriesBeforeBackingOff + 1, 6);
+  return context_.random.jittered(std::min(wait * (1 << doublings), std::max(wait, kLongestWait)));
+}
+
 void Connection::back_off(Retry& retry, bool urgent) {
+  const Time now = context_.now;
   const int tries = retry.tries++;
-  Duration wait = round_trip_ + std::max(round_trip_ / 4, kLeastWait);
-  if (tries < kQuickTries && (urgent || context_.now < lossy_until_)) {
-    wait = std::max(round_trip_ / 3, kLeastWait);
-  } else if (tries >= kTriesBeforeBackingOff) {
-    const int doublings = std::min(tries - kTriesBeforeBackingOff + 1, 6);
-    wait =
-        context_.random.jittered(std::min(wait * (1 << doublings), std::max(wait, kLongestWait)));
-  }
+  const bool is_quick =
+      tries < kQuickTries && (urgent || (now < lossy_until_ && now >= behind_until_));
+  retry.due = now + (is_quick ? std::max(round_trip_ / 3, kLeastWait) : wait_after(tries));
+}
+
+void Connection::await_answer(Retry& retry) {
+  const int tries = retry.tries++;
+  Duration wait = tries == 0 ? round_trip_ + kHeartbeatMayLag : wait_after(tries);
+  if (context_.now < behind_until_)
+    wait = std::max(wait, context_.random.jittered(kSilentAfter / 2));
   retry.due = context_.now + wait;
 }
 
-void Connection::await_answer(Retry& retry) const {
-  retry = {context_.now + round_trip_ + kHeartbeatMayLag, 1};
+Time Connection::at_leisure() const {
+  const Duration waited = last_sent_ - std::min(unanswered_since_, last_sent_);
+  return last_sent_ + std::clamp(waited, kSilentAfter / 2, kLeisure / 2);
 }
 
 void Connection::transmit(ByteView datagram) {
@@ -74,7 +86,9 @@ void Connection::transmit(ByteView datagram) {
 
 void Connection::poll(bool can_wait, Alarm& alarm) {
   const Time now = context_.now;
-  if (session_ && silence() > kGiveUpAfter) close();
+  // A server that is behind would put off a new handshake.
+  const Duration patience = unanswered_since_ < behind_until_ ? kBehindFor : kGiveUpAfter;
+  if (session_ && silence() > patience) close();
   if (report_) return;
   if (!secret_) {
     secret_ = context_.fresh_secret();
@@ -149,6 +163,7 @@ void Connection::on_report(const Report& report) {
   const Time sent = sent_at(report.serial);
   reported_at_ = std::max({reported_at_, began_, sent});
   if (sent == kLongAgo) return;
+  if (report.is_behind) behind_until_ = context_.now + kBehindFor;
   if (report.serial > answered_ + 1) lossy_until_ = context_.now + kLossyFor;
   answered_ = std::max(answered_, report.serial);
   const Duration took = context_.now - sent;

@@ -60,9 +60,12 @@ class Connection {
   // Sets when to try again. An urgent request is repeated before its answer is due, and so is any
   // on a path that has lost some lately.
   void back_off(Retry& retry, bool urgent);
-  // The same for a heartbeat's first try. They are most of a server's load, which would multiply
-  // just as it began to lose or delay some.
-  void await_answer(Retry& retry) const;
+  // The same for a heartbeat or a keepalive. They are most of a server's load, which would
+  // multiply just as it began to lose or delay some.
+  void await_answer(Retry& retry);
+  // When a request may be repeated that no quorum waits for. A whole fleet has one for a server
+  // that has died, and would otherwise crowd out its own writes.
+  Time at_leisure() const;
 
   Retry ping;
   Retry ballot;
@@ -82,6 +85,7 @@ class Connection {
   ConnectionId id() const { return id_of(exchange_, shard_of(context_.config.record)); }
   void on_welcome(const Welcome& welcome);
   Credentials credentials(const PublicKey& server_exchange) const;
+  Duration wait_after(int tries);
   void on_report(const Report& report);
   void transmit(ByteView datagram);
 
@@ -100,6 +104,7 @@ class Connection {
   Time last_sent_ = kLongAgo;
   Time unanswered_since_ = kNever;
   Time lossy_until_ = kLongAgo;
+  Time behind_until_ = kLongAgo;  // so it is the server that drops requests, and not the path
   Duration round_trip_ = 100ms;
   bool has_timed_ = false;
   uint64_t serial_ = 0;

@@ -52,6 +52,14 @@ void Calendar::start(Duration date) {
   }
 }
 
+void Calendar::share_doubt(Duration length) {
+  if (length == Duration{} || ends_.size() != 1 || !stops_.empty() ||
+      undisputed_ >= kDateIsSetWithin)
+    return;
+  stops_.push_back({ends_.front(), length});
+  doubted_ = length;
+}
+
 void Calendar::advance(Duration time) {
   now_ += time;
   undisputed_ += time;

@@ -28,6 +28,8 @@ class Calendar {
   Duration doubted() const { return doubted_; }
   // Whatever is doubted stays so for as long again.
   void dispute() { undisputed_ = {}; }
+  // A new disk has had no stop, but what it copies has lain through its partner's.
+  void share_doubt(Duration length);
   Duration date() const { return date_.value_or(Duration{}); }
 
   void start(Duration date);

@@ -49,7 +49,7 @@ Branch Chain::branch_at(const Node& node, const Branch& near) const {
 
 std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after, size_t pages,
                                                Position blank_through,
-                                               std::vector<uint32_t>* ages) const {
+                                               std::vector<uint32_t>* minutes) const {
   std::vector<std::vector<Stamped>> result(1);
   size_t cost = 0;
   for (; after < from.tip.link.index && !journal_.is_damaged(); after += kItemsPerStretch) {
@@ -58,7 +58,7 @@ std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after,
     for (RowId next = last.row; after + stretch.size() < last.tip.link.index;) {
       ItemRow row = row_at(next);
       if (row.node.end.position <= blank_through ||
-          (ages ? journal_.has_expired(row.minute) : journal_.seems_expired(row.minute)))
+          (minutes ? journal_.has_expired(row.minute) : journal_.seems_expired(row.minute)))
         row.text.clear();
       stretch.push_back(
           {{row.node.tip.reign, std::move(row.item), std::move(row.text)}, row.minute});
@@ -72,8 +72,8 @@ std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after,
         cost = 0;
       }
       cost += cost_of(item);
-      if (ages && !item.text.empty()) {
-        ages->push_back(journal_.whole_minutes_since(minute));
+      if (minutes && !item.text.empty()) {
+        minutes->push_back(static_cast<uint32_t>(minute));
         cost += sizeof(uint32_t);
       }
       result.back().push_back(std::move(item));

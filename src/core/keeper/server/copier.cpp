@@ -39,7 +39,7 @@ std::optional<RowId> Copier::first_owed() const {
 
 bool Copier::is_busy() const { return jobs_.size() >= kMostJobs; }
 
-void Copier::on(const Fetch& fetch, bool is_relayed) {
+void Copier::on(const Fetch& fetch, bool is_relayed, bool shares_date) {
   const auto answer = [&](PartnerMessage::Body body) {
     if (is_relayed) return link_.send_through_host(fetch.record, std::move(body));
     link_.send(std::move(body));
@@ -52,16 +52,20 @@ void Copier::on(const Fetch& fetch, bool is_relayed) {
   if (!has_target || !chain.holds(last, fetch.after)) {
     return answer(Unfetched{fetch, has_target, record->tip()});
   }
-  std::vector<uint32_t> ages;
-  auto pages = chain.pages(last, fetch.after.index, kPagesPerFetch, record->head().deleted, &ages);
+  const auto age_of = [&](uint64_t minute) {
+    return context_.journal.whole_minutes_since(minute, shares_date);
+  };
+  std::vector<uint32_t> minutes;
+  auto pages =
+      chain.pages(last, fetch.after.index, kPagesPerFetch, record->head().deleted, &minutes);
   Link previous = fetch.after;
-  auto age = ages.begin();
+  auto minute = minutes.begin();
   for (const std::vector<Stamped>& items : pages) {
     Fetched fetched{fetch.record, previous, &items != &pages.back(), items};
-    fetched.idle = context_.journal.whole_minutes_since(record->head().minute);
+    fetched.idle = age_of(record->head().minute);
     for (const Stamped& item : items) {
       previous = next_link(context_.suite, previous, item);
-      if (!item.text.empty()) fetched.ages.push_back(*age++);
+      if (!item.text.empty()) fetched.ages.push_back(age_of(*minute++));
     }
     answer(std::move(fetched));
   }

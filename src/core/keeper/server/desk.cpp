@@ -92,6 +92,7 @@ Receipt Desk::receipt_for(const Visitor& visitor, const Record& record) const {
 void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Report::Answer answer) {
   Report report{serial, context_.runs, standing_of(visitor, record)};
   report.answer = answer;
+  report.is_behind = context_.is_behind;
   const bool admitted = report.standing >= Standing::kForgotten;
   const bool hosts = record && record->promises().host.holder == visitor.holder &&
                      record->promises().host.reign == record->certified();

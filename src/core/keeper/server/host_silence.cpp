@@ -18,6 +18,12 @@ void Record::hear_host() {
   if (!std::exchange(host_heard_, now) || !head_.hosting.goes_on) set_hosting({now, true});
 }
 
+void Record::hear_of_host(Duration silence) {
+  if (silence >= kMeetingEndsAfter || silence + kSilentAfter >= host_silence()) return;
+  host_heard_.reset();
+  set_hosting({journal_.meta().calendar.ago(silence), false});
+}
+
 Duration Record::host_silence() const {
   const Calendar& calendar = journal_.meta().calendar;
   if (host_heard_) return std::min(calendar.since(*host_heard_), kLongSilence);

@@ -137,9 +137,10 @@ class Journal {
   Duration age_of(uint64_t minute) const {
     return meta_.calendar.since(static_cast<int64_t>(minute) * 1min);
   }
-  // At the least, which is what may be told to a partner or erased by.
-  uint32_t whole_minutes_since(uint64_t minute) const {
-    const Duration age = age_of(minute + 1) - meta_.calendar.doubted();
+  // At the least, which is what may be erased by.
+  uint32_t whole_minutes_since(uint64_t minute, bool with_doubted = false) const {
+    const Duration age =
+        age_of(minute + 1) - (with_doubted ? Duration{} : meta_.calendar.doubted());
     return static_cast<uint32_t>(std::max(age, {}) / 1min);
   }
   // Of the text that was stored in that minute.

@@ -70,6 +70,7 @@ void Partner::on_datagram(const Header& header, ByteView datagram) {
     taken_ = stored().copied;
     catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
     unanswered_.reset();
+    uptime_ = {};
     vouches_ = false;
     era_ = 0;
     hurry();
@@ -105,6 +106,9 @@ void Partner::on(const Follow& follow) {
   known_custody_ = follow.your_custody;
   if (!follow.is_resuming) note_custody(follow.custody);
   hour_ = follow.hour;
+  uptime_ = follow.uptime;
+  Calendar& calendar = journal.edit_meta().calendar;
+  if (calendar.date() / 1h + kHoursApart >= hour_) calendar.share_doubt(follow.doubted);
   if (follow.third != 0) third().end_runs_other_than(follow.third);
   unanswered_ = journal.meta_is_durable() ? std::nullopt : std::optional(follow);
   if (!unanswered_) tell(follow.after, follow.third);
@@ -118,7 +122,7 @@ void Partner::tell(const Cursor& asked, Run third) {
   // If each holds the other's pledge, then one of the two disks is right.
   const bool is_sound = context_.is_trusted || pledge().is_held();
   const bool vouches = vouches_ || (holds_pledge() && is_sound);
-  Notices notices{asked, after, after, synced, journal.meta().last, true, vouches, third};
+  Notices notices{asked, after, after, synced, journal.meta().last, true, vouches, third, uptime_};
   std::set<RecordId> named;
   for (size_t sent = 1; notices.through < through;) {
     const std::optional<RecordId> known = journal.record_of(notices.through + 1);
@@ -133,8 +137,8 @@ void Partner::tell(const Cursor& asked, Run third) {
     }
     if (record) {
       const Promises& promises = record->promises();
-      notices.records.push_back(
-          {id, std::max(promises.promised, promises.heard), record->own_copy()});
+      notices.records.push_back({id, std::max(promises.promised, promises.heard),
+                                 record->own_copy(), record->host_silence()});
     }
     named.insert(id);
     ++notices.through;
@@ -158,16 +162,18 @@ void Partner::on(const Notices& notices) {
   }
   if (notices.asked == taken_ && !copier_.is_busy()) {
     taken_ = {run, notices.after};
-    for (const Notices::Notice& notice : notices.records) take(notice);
+    for (const Notices::Notice& notice : notices.records)
+      take(notice, context_.now - context_.started - notices.your_uptime);
     taken_.row = notices.through;
   }
   if (notices.more_follow || taken_.row >= notices.synced) return;
   follow_at_ = std::min(follow_at_, taken_ != asked_ ? kLongAgo : context_.now + kFollowAgainAfter);
 }
 
-void Partner::take(const Notices::Notice& notice) {
+void Partner::take(const Notices::Notice& notice, Duration age) {
   Record& record = context_.records.find_or_make(notice.record, context_.now);
   record.hear(link_.partner(), notice.copy);
+  record.hear_of_host(notice.host_silence + age);
   Promises promises = record.promises();
   // A server that took up every term at once would pass one server's vote on to the others, and so
   // past the host's objection.
@@ -197,7 +203,8 @@ void Partner::follow(Alarm& alarm) {
     const Meta& meta = context_.journal.meta();
     link_.send(Follow{taken_, stored().seen, third_, context_.config.custody,
                       meta.custodies.of[index()], context_.is_resuming,
-                      static_cast<uint32_t>(meta.calendar.date() / 1h)});
+                      static_cast<uint32_t>(meta.calendar.date() / 1h), meta.calendar.doubted(),
+                      context_.now - context_.started});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
     const bool is_pledging = is_heard() && pledge().binds() &&
                              !(pledge().is_given() && pledge().is_held() && third().is_silent());

@@ -21,9 +21,12 @@ struct Follow {
   uint64_t your_custody = 0;
   bool is_resuming = false;  // so it may be on a machine that the server had left
   uint32_t hour = 0;         // of its date
+  Duration doubted{};        // see Calendar
+  Duration uptime{};
 
   static void fields(auto& self, auto& codec) {
-    codec(self.after, self.seen, self.third, self.is_resuming, self.hour);
+    codec(self.after, self.seen, self.third, self.is_resuming, self.hour, self.doubted,
+          self.uptime);
     codec.fixed(self.custody, self.your_custody);
   }
 };
@@ -34,8 +37,11 @@ struct Notices {
     RecordId record{};
     Reign promised;
     Copy copy;
+    Duration host_silence{};
 
-    static void fields(auto& self, auto& codec) { codec(self.record, self.promised, self.copy); }
+    static void fields(auto& self, auto& codec) {
+      codec(self.record, self.promised, self.copy, self.host_silence);
+    }
   };
   static constexpr size_t kMost = 12;
 
@@ -45,12 +51,14 @@ struct Notices {
   RowId synced = 0;  // the journal's end on disk
   RowId last = 0;    // and in memory
   bool more_follow = false;
-  bool vouches = false;  // the rows up to `last` have all that the asker confirmed with the third
-  Run third = 0;         // see Follow
+  bool vouches = false;    // the rows up to `last` have all that the asker confirmed with the third
+  Run third = 0;           // see Follow
+  Duration your_uptime{};  // from the last Follow, so they are no older than that
   std::vector<Notice> records;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.asked, self.after, self.through, self.synced, self.last, self.third);
+    codec(self.asked, self.after, self.through, self.synced, self.last, self.third,
+          self.your_uptime);
     codec.flags(self.more_follow, self.vouches);
     list(codec, self.records, kMost);
   }
@@ -69,7 +77,7 @@ struct Fetched {
   Link previous;
   bool more_follow = false;
   std::vector<Stamped> items;
-  std::vector<uint32_t> ages;  // see Chain::pages()
+  std::vector<uint32_t> ages;  // of the texts, in minutes
   uint32_t idle = 0;           // the minutes since its log last grew
 
   static void fields(auto& self, auto& codec) {

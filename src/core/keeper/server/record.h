@@ -93,6 +93,8 @@ class Record {
   std::optional<Link> reached() const;
 
   void hear_host();
+  // A partner has heard the host so long ago, at the most.
+  void hear_of_host(Duration silence);
   // A day, if it is unknown or the meeting was over before the server last stopped.
   Duration host_silence() const;
   // Notes a silence. True while the host is heard.
@@ -128,7 +130,7 @@ class Record {
   // For copying a log of that reign. Both partners may send it, and it must be stored only once.
   std::shared_ptr<Draft> draft_of(const Reign& reign);
   // Takes items on the way to `target`. Gives how far it has come, or nothing if it lacks
-  // `previous`. For `ages`, see Chain::pages().
+  // `previous`. For `ages`, see Fetched.
   std::optional<Link> copy(Draft& draft, const Link& previous, std::span<const Stamped> items,
                            std::span<const uint32_t> ages, const Tip& target);
 

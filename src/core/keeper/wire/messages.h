@@ -225,6 +225,7 @@ struct Report {
   Tip tip;
   LogEnd end;
   bool full = false;
+  bool is_behind = false;  // see Pace
   std::optional<WrappedKey> key;
   std::optional<Receipt> receipt;
   Answer answer;
@@ -234,8 +235,8 @@ struct Report {
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
-          self.host_silence, self.tip, self.end, self.full, self.key, self.receipt, self.answer,
-          self.uptime, self.chat_days, self.may_take_back);
+          self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
+          self.answer, self.uptime, self.chat_days, self.may_take_back);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
   }
 };
