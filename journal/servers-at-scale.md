@@ -66,6 +66,8 @@ that fault gave false counts in three runs of five, each from a refused reader, 
 Three small runs of release 0.5.0 later looked for that fault directly, with a load that counted what the unmended one would have, and then read again. Each had 1,500 calls on three cores, 1% loss, and a server that
 died and returned. In two, the servers also stalled in turn during the reading. None of 123,193 entries was lost. Two ballots were refused late, but both readers already had their whole log, so the false count itself did not recur.
 
+It did once hosts died more often. Twelve runs of 0.5.0 had 400 calls and 60 deaths of hosts a second. One server was killed as the reading began, and the other two stalled for 0.1 to 0.5 s at a time. Four ballots were refused late, and the unmended load would have counted 34 of 118,588 entries as lost: the whole logs of three calls, with 4, 10 and 20. The same readers then stood again, and got every one of them from the same servers. So the load's fault gives counts of just this kind. The first run's disks are gone, and its 29 cannot be read again. Two runs of the whole bench with 16,000 calls lost none of 134,176, and had no late refusal.
+
 ## What failed
 
 The first load collapsed before the servers did, three times. On bare loopback a client repeats a request after 15 ms, so a process that fell behind repeated requests whose answers it had yet to read, until its one

@@ -11,3 +11,5 @@
 **Test.** `test_a_call_goes_on_with_all_its_events_and_verdicts`, of which all 29 cases failed.
 
 **Cost.** None.
+
+At first no import ended a meeting, since a server told its uptime only of a call that it already held. A test from outside found that, and `AServerWithoutTheRecord.TellsItsUptime` covers it.

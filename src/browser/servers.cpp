@@ -47,7 +47,7 @@ std::optional<gateway::Message> Servers::on_message(Time now, size_t server, Byt
   const std::optional<gateway::Message> message = clients_.at(server).on_message(bytes);
   const auto* welcome = message ? std::get_if<gateway::Welcome>(&*message) : nullptr;
   if (welcome != nullptr && welcome->version == gateway::kVersion) {
-    if (listed_.empty()) meet_others(now, *welcome);
+    if (listed_.empty() || has_grown_within_reach(*welcome)) meet_others(now, *welcome);
     take_ice_servers(server, *welcome);
   }
   return message;
@@ -61,7 +61,17 @@ Time Servers::deadline() const {
   return std::ranges::min_element(clients_, {}, &GatewayClient::deadline)->deadline();
 }
 
+// The policy of a lone server's page lets it reach only names under its own.
+bool Servers::has_grown_within_reach(const gateway::Welcome& welcome) const {
+  return welcome.servers.size() > size() &&
+         std::ranges::all_of(welcome.servers, [this](const gateway::Server& one) {
+           return gateway::may_serve_page_of(host_name_, gateway::host_in(one.url).value_or(""));
+         });
+}
+
 void Servers::meet_others(Time now, const gateway::Welcome& welcome) {
+  has_grown_ = !listed_.empty();
+  listed_.clear();
   wants_token_ = welcome.wants_token;
   if (welcome.servers.empty())
     listed_.push_back({host_name_ + ':' + std::to_string(welcome.udp_port)});
@@ -84,13 +94,19 @@ void Servers::take_ice_servers(size_t server, const gateway::Welcome& welcome) {
   for (const Listed& one : listed_) stun["urls"].push_back("stun:" + one.name);
   ice_servers_.stun = text_of(json::array({stun}));
   if (!welcome.turn) return;
-  const auto& [urls, user, password] = *welcome.turn;
-  const Turn offered{{urls.begin(), urls.end()}, std::string(user), std::string(password)};
+  const auto& [urls, user, password, inner, outer] = *welcome.turn;
+  const Turn offered{{urls.begin(), urls.end()},
+                     std::string(user),
+                     std::string(password),
+                     {std::string(inner), std::string(outer)}};
   std::erase_if(turns_, [&](const auto& known) { return known.second.urls == offered.urls; });
   turns_[server] = offered;
   json all = json::array({stun});
-  for (const auto& [from, turn] : turns_)
+  ice_servers_.relays.clear();
+  for (const auto& [from, turn] : turns_) {
     all.push_back({{"urls", turn.urls}, {"username", turn.user}, {"credential", turn.password}});
+    ice_servers_.relays.push_back(turn.mapping);
+  }
   ice_servers_.with_turn = text_of(all);
   // TURN over UDP answers STUN too, and it takes two witnesses to show a symmetric NAT.
   constexpr std::string_view kScheme = "turn:";

@@ -25,6 +25,7 @@ class Servers {
   bool wants_token() const { return wants_token_; }
   const IceServers& ice_servers() const { return ice_servers_; }
   size_t size() const { return listed_.size(); }
+  bool has_grown() const { return has_grown_; }
   // As `start --rendezvous` takes them.
   std::string names() const;
   // In the invite's order, since that decides which of them hold the call.
@@ -49,12 +50,14 @@ class Servers {
     std::vector<std::string> urls;
     std::string user;
     std::string password;
+    RelayMapping mapping;
   };
   struct Listed {
     std::string name;  // HOST:PORT
     size_t server = 0;
   };
 
+  bool has_grown_within_reach(const gateway::Welcome& welcome) const;
   void meet_others(Time now, const gateway::Welcome& welcome);
   void take_ice_servers(size_t server, const gateway::Welcome& welcome);
 
@@ -65,6 +68,7 @@ class Servers {
   std::vector<GatewayClient> clients_;
   std::vector<Listed> listed_;  // in the operator's order
   bool wants_token_ = false;
+  bool has_grown_ = false;
   std::map<size_t, Turn> turns_;  // by the server that offers it, and may die with it
   IceServers ice_servers_;
 };

@@ -100,7 +100,9 @@ void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
   if (stage_ == Stage::kRunning) {
     session().peer(now).look_for_paths(now);
     warn_of_upgrade(welcome.version);
-    // The policy that the page came with lets it reach no other server.
+    const std::vector<Address> addresses = servers_.addresses_for(invite_);
+    for (size_t place = 0; place < addresses.size() && servers_.has_grown(); ++place)
+      session().peer(now).move_rendezvous(now, place, addresses[place]);
     if (welcome.servers.size() > servers_.size())
       session().warn("the meeting has more servers now, so reload this page to reach them");
   }
@@ -203,6 +205,8 @@ void Tab::start(Time now, KeptMember kept) {
                                                  .profile = std::move(kept.profile)});
   if (!membership) return fail(membership.why());
   membership->config.rendezvous = servers_.addresses_for(invite_);
+  membership->config.spare_rendezvous = gateway::kMostServers - servers_.size();
+  membership->config.rendezvous.resize(gateway::kMostServers);
   membership->config.token = token_;
   membership->config.is_tab = true;
   // Tabs vanish, and so does their storage, so they hold no seats.

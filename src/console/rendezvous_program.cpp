@@ -79,6 +79,7 @@ web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound
     std::getline(std::ifstream(options.turn_secret_file), secret);
   secret.resize(secret.find_last_not_of(" \t\r") + 1);
   greeting.check();
+  greeting.locate_turn();
   return greeting;
 }
 

@@ -6,6 +6,9 @@
 
 #include <regex>
 
+#include "core/link/address_scope.h"
+#include "runtime/net/addresses.h"
+
 namespace lanternhall::web {
 namespace {
 
@@ -72,6 +75,23 @@ void Greeting::check() const {
   }
 }
 
+void Greeting::locate_turn() {
+  std::smatch host;
+  if (turn_urls.empty() ||
+      !std::regex_search(turn_urls[0], host, std::regex(R"(^turns?:([\w.-]+))")))
+    return;
+  try {
+    for (const Address& outer : resolve({host.str(1), udp_port})) {
+      const Address inner = source_toward(outer);
+      if (!link::is_public(outer) || !link::is_private_v4(inner)) continue;
+      turn_inner = ip_to_string(inner);
+      turn_outer = ip_to_string(outer);
+    }
+  } catch (const std::runtime_error&) {
+    return;  // TURN's own word stands
+  }
+}
+
 Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
   gateway::Welcome welcome{
       .udp_port = udp_port, .wants_token = wants_token, .place = static_cast<uint8_t>(place)};
@@ -83,7 +103,8 @@ Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
   const std::string user = fmt::format("{}:{:02x}", (unix_time + kTurnPasswordLasts) / 1s,
                                        fmt::join(ByteView(page.ip).last(8), ""));
   const std::string password = turn_password(turn_secret, user);
-  gateway::Turn& turn = welcome.turn.emplace(gateway::Turn{.user = user, .password = password});
+  gateway::Turn& turn = welcome.turn.emplace(
+      gateway::Turn{.user = user, .password = password, .inner = turn_inner, .outer = turn_outer});
   for (const std::string& url : turn_urls) turn.urls.push_back(url);
   return gateway::encode(welcome);
 }

@@ -20,9 +20,13 @@ struct Greeting {
   std::string page_url;              // the one origin of the page, which any of them may serve
   std::vector<std::string> turn_urls;
   std::string turn_secret;
+  std::string turn_inner;  // see gateway::Turn
+  std::string turn_outer;
 
   // Throws std::runtime_error, naming the option that is wrong.
   void check() const;
+  // Sets those two. May wait for the name service.
+  void locate_turn();
   // What `start` is told. Where it would not trust the page's address, this server's leads there.
   std::string url_for_links() const;
   // An encoded gateway::Welcome.

@@ -3,6 +3,8 @@
 #include <boost/asio/ip/address.hpp>
 #include <boost/beast/http/rfc7230.hpp>
 
+#include "core/gateway/protocol.h"
+
 namespace lanternhall::web {
 namespace {
 
@@ -98,7 +100,13 @@ Response plain_response(status code, std::string_view text) {
   return response_of(code, "text/plain; charset=utf-8", text);
 }
 
-std::string security_policy(const std::vector<std::string>& urls) {
+std::string security_policy(std::vector<std::string> urls, const std::string& page_url) {
+  // A lone server may grow to three while the page is open.
+  if (const auto host = gateway::host_in(page_url);
+      host && urls.size() <= 1 && page_url.find('[') == std::string::npos) {
+    const std::string scheme = page_url.substr(0, page_url.find("//") + 2);
+    for (const char* under : {"", "*."}) urls.push_back(scheme + under + std::string(*host) + ":*");
+  }
   std::string policy(kPolicy);
   for (const std::string& url : urls) {
     policy.insert(policy.find("; style-src"),

@@ -18,7 +18,7 @@ using Request = http::request<http::empty_body>;
 using Response = http::response<http::span_body<const char>>;
 
 // Of a page that may connect to the servers at those addresses.
-std::string security_policy(const std::vector<std::string>& urls);
+std::string security_policy(std::vector<std::string> urls, const std::string& page_url);
 // For anything but a WebSocket.
 Response respond(const Request& request, const Site& site, std::string_view policy,
                  const std::function<std::string_view()>& trouble);

@@ -61,7 +61,7 @@ struct Shared {
   std::vector<std::string> urls;
   std::string page_url;
   std::function<std::string_view()> trouble;
-  std::string policy = security_policy(urls);
+  std::string policy = security_policy(urls, page_url);
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused_full = 0;
   std::atomic<uint64_t> refused_origin = 0;

@@ -100,6 +100,15 @@ TEST(AReturningServer, IsCalledSeldomByAHostWithAQuorumAndAtOnceByOneWithout) {
   EXPECT_LT(bed.now - began, 2s);
 }
 
+// A call of an earlier release that is brought there judges by it whether its meeting is over.
+TEST(AServerWithoutTheRecord, TellsItsUptime) {
+  Bed bed(1);
+  bed.run_for(45s);
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.look());
+  EXPECT_GE(ada.client.view().uptime, 45s);
+}
+
 TEST(AnIdleHost, RepeatsOnlyTheHeartbeatsThatWereLost) {
   Bed bed(1);
   ASSERT_TRUE(bed.add(1).create());

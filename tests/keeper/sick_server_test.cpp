@@ -140,6 +140,19 @@ TEST_F(ThreeServers, OneThatHasForgottenDoesNotUnseatTheHostByItself) {
   EXPECT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
 }
 
+TEST_F(ThreeServers, AReadDoesNotEndAtANearOneThatLags) {
+  cut_off(0);
+  cut(ada, 0);
+  ASSERT_TRUE(ada.say("one"));
+  Member& bo = bed.add(2);
+  const Time others_answer = bed.now + 300ms;
+  bed.tap = [&](const Address& from, const Address& to, Bytes& /*datagram*/) {
+    return from != bo.address || to == Bed::address_of(0) || bed.now >= others_answer;
+  };
+  ASSERT_TRUE(bo.read());
+  EXPECT_EQ(bo.texts(), ada.texts());
+}
+
 class TwoServersApart : public ThreeServers {
  protected:
   void SetUp() override {

@@ -158,22 +158,52 @@ void FakeSite::Server::send(const Address& to, ByteView datagram) {
   if (gateway::is_page(to)) return site.pass(place, to, gateway::Datagram{datagram});
   site.internet.time.after(1ms, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
     Server& partner = site.servers_.at(to.ip.back());
-    if (partner.rendezvous)
+    if (partner.rendezvous && site.carries(place, partner.place))
       partner.keeper.handle_datagram(site.internet.time.now(), udp_address(place), bytes);
   });
 }
 
-FakeSite::FakeSite(size_t servers) {
+void FakeSite::add_servers(size_t count) {
   keeper::ServerConfig config{.suite = &real_suite(), .secret = {2}, .entropy = {3}};
-  for (size_t place = 0; servers > 1 && place < servers; ++place)
+  for (size_t place = 0; count > 1 && place < count; ++place)
     config.servers.push_back(udp_address(place));
-  for (size_t place = 0; place < servers; ++place) {
+  for (Server& server : servers_) server.keeper.config().servers = config.servers;
+  for (size_t place = servers_.size(); place < count; ++place) {
     config.server = config.entropy[1] = place;
     servers_.emplace_back(*this, config);
   }
+}
+
+FakeSite::FakeSite(size_t servers) {
+  add_servers(servers);
   tick();
   for (size_t place = 0; place < servers; ++place) set_up(true, place);
   internet.time.run_for(10s);
+}
+
+void FakeSite::grow() {
+  add_servers(gateway::kMostServers);
+  for (const Server& server : servers_) set_up(true, server.place);
+}
+
+void FakeSite::afflict(size_t place, Ailment ailment) {
+  sick_ = place;
+  ailment_ = ailment;
+  keeper::ModelServer& keeper = servers_.at(place).keeper;
+  keeper.set_disk_failing(ailment == Ailment::kFailingDisk);
+  keeper.set_disk_hung(ailment == Ailment::kHungDisk);
+  keeper.server()->set_short_of_room(ailment == Ailment::kShortOfRoom);
+  if (ailment == Ailment::kDead) set_up(false, place);
+}
+
+bool FakeSite::carries(size_t from, size_t to) const {
+  using enum Ailment;
+  if (from != sick_ && to != sick_) return true;
+  if (ailment_ == (to == sick_ ? kDeaf : kDumb)) return false;
+  const size_t other = to == sick_ ? from : to;
+  if (other >= servers_.size()) return ailment_ != kCutFromMembers;
+  const bool is_next = other == (sick_ + 1) % servers_.size();
+  return ailment_ != kCutFromPartners && ailment_ != (is_next ? kCutFromNext : kCutFromPrevious);
 }
 
 void FakeSite::tick() {
@@ -201,7 +231,7 @@ void FakeSite::set_up(bool up, size_t place) {
 void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
   Server& server = servers_[from.place];
   const std::optional<gateway::Message> message = gateway::decode(bytes);
-  if (!server.rendezvous || !message) return;
+  if (!server.rendezvous || !message || !carries(servers_.size(), from.place)) return;
   if (const auto* hello = std::get_if<gateway::Hello>(&*message)) {
     from.greeted_as = gateway::address_of_page(real_suite(), hello->token);
     gateway::Welcome welcome{
@@ -227,6 +257,7 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
 }
 
 void FakeSite::pass(size_t place, const Address& to, const gateway::Message& message) {
+  if (!carries(place, servers_.size())) return;
   for (FakeTab& tab : tabs_) {
     for (size_t server = 0; server < tab.sockets_.size(); ++server) {
       const FakeTab::Socket& socket = tab.sockets_[server];

@@ -92,6 +92,20 @@ class FakeTab final : private WebSocket, private Database, private Page {
 // Real rendezvous servers behind stand-ins for their WebSocket gateways, and the tabs that visit.
 class FakeSite {
  public:
+  enum class Ailment : uint8_t {
+    kDead,
+    kFailingDisk,
+    kHungDisk,
+    kShortOfRoom,
+    kCutFromPartners,
+    kCutFromNext,
+    kCutFromPrevious,
+    kCutFromMembers,
+    kDeaf,
+    kDumb,
+    kNone
+  };
+
   explicit FakeSite(size_t servers = 1);
 
   FakeTab& open(FakeProfile& profile, const std::string& name, const std::string& link) {
@@ -99,6 +113,9 @@ class FakeSite {
   }
   // A server that is down answers nothing, and keeps only its keeper's disk.
   void set_up(bool up, size_t place = 0);
+  void afflict(size_t place, Ailment ailment);
+  // From one server to three.
+  void grow();
   void empty_disk() { servers_[0].keeper.roll_back_to(kLongAgo); }
 
   size_t serves_page = 0;  // where the page's name leads first
@@ -126,9 +143,14 @@ class FakeSite {
   void on_message(FakeTab::Socket& from, ByteView bytes);
   void pass(size_t place, const Address& to, const gateway::Message& message);
   void tick();
+  void add_servers(size_t count);
+  // A place beyond the last is a tab.
+  bool carries(size_t from, size_t to) const;
 
   std::deque<Server> servers_;
   std::list<FakeTab> tabs_;
+  size_t sick_ = 0;
+  Ailment ailment_ = Ailment::kNone;
 };
 
 }  // namespace lanternhall::browser

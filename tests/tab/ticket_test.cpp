@@ -58,6 +58,19 @@ TEST(AnOffer, ThatLacksAnythingIsRefused) {
   }
 }
 
+TEST(AnOffer, NamesARelayBehindANatByItsPublicAddress) {
+  std::string sdp(kChromiumOffer);
+  sdp.insert(
+      sdp.find("a=ice-ufrag"),
+      "a=candidate:1 1 udp 9 10.0.0.2 500 typ host\na=candidate:2 1 udp 8 10.0.0.2 600 typ relay\n"
+      "a=candidate:3 1 udp 7 44.0.0.2 700 typ relay\n");
+  const std::array relays{RelayMapping{"10.0.0.2", "44.0.0.1"}, RelayMapping{}};
+  std::vector<std::string> hosts;
+  const Offer offer = read_offer(sdp, relays).value_or(Offer{});
+  std::ranges::transform(offer.ticket.candidates, std::back_inserter(hosts), &Candidate::host);
+  EXPECT_THAT(hosts, ElementsAre("192.0.2.1", "10.0.0.2", "44.0.0.1", "44.0.0.2"));
+}
+
 TEST(AnOffer, ShowsASymmetricNatOnlyByTwoPortsOfOneSocket) {
   const auto with_second = [](std::string_view rest) {
     std::string sdp(kChromiumOffer);

@@ -15,8 +15,8 @@ void Connection::assign(bool leads, bool starts_jointly) {
   start_ = JointStart(leads, starts_jointly);
 }
 
-bool Connection::on_offer(Time now, std::string_view sdp) {
-  std::optional<Offer> offer = read_offer(sdp);
+bool Connection::on_offer(Time now, std::string_view sdp, std::span<const RelayMapping> relays) {
+  std::optional<Offer> offer = read_offer(sdp, relays);
   if (!offer) return false;
   ours_ = std::move(offer);
   tell_browser(now);

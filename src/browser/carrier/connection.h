@@ -18,7 +18,7 @@ class Connection final : public gateway::End {
   // Before it is paired. Of two pages exactly one `leads`, and starts DTLS.
   void assign(bool leads, bool starts_jointly);
   // The browser's local description, again with each candidate. False if it is of no use.
-  bool on_offer(Time now, std::string_view sdp);
+  bool on_offer(Time now, std::string_view sdp, std::span<const RelayMapping> relays);
   const std::optional<Offer>& offer() const { return ours_; }
 
   uint32_t paired_with() const override { return theirs_ ? theirs_->number : 0; }

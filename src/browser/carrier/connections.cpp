@@ -84,7 +84,7 @@ void Connections::judge_network(Time now, const Offer& offer) {
 
 void Connections::on_offer(Time now, ConnectionId id, std::string_view sdp) {
   Connection* offering = connection(id);
-  if (offering == nullptr || !offering->on_offer(now, sdp)) return;
+  if (offering == nullptr || !offering->on_offer(now, sdp, servers_.relays)) return;
   if (const std::optional<Offer>& offer = offering->offer()) judge_network(now, *offer);
   announce(now, id);
 }

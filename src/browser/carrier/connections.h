@@ -4,10 +4,11 @@
 
 namespace lanternhall::browser {
 
-// Each is RTCConfiguration.iceServers as JSON.
+// Each text is RTCConfiguration.iceServers as JSON.
 struct IceServers {
   std::string stun;
   std::string with_turn;  // empty if the operator has none
+  std::vector<RelayMapping> relays;
 };
 
 // A page's connections. TURN is their last resort. It is offered to the browser if this network

@@ -54,6 +54,24 @@ void read_candidate(std::string_view rest, Offer& offer, Mappings& mappings) {
   }
 }
 
+// Several machines may have the same private address.
+void map_relays(std::vector<Candidate>& candidates, std::span<const RelayMapping> relays) {
+  std::vector<Candidate> mapped;
+  for (const Candidate& candidate : candidates) {
+    std::vector<std::string> hosts;
+    for (const RelayMapping& relay : relays) {
+      if (candidate.kind == Candidate::Kind::kRelay && candidate.host == relay.inner)
+        hosts.push_back(relay.outer);
+    }
+    if (hosts.empty()) hosts.push_back(candidate.host);
+    for (const std::string& host : hosts) {
+      const size_t alike = std::ranges::count(mapped, candidate.kind, &Candidate::kind);
+      if (alike < Ticket::kMaxCandidatesOfAKind) mapped.emplace_back(candidate).host = host;
+    }
+  }
+  candidates = std::move(mapped);
+}
+
 bool read_fingerprint(std::string_view rest, Ticket& ticket) {
   if (take(rest, ' ') != "sha-256" || rest.size() != 3 * ticket.fingerprint.size() - 1)
     return false;
@@ -63,7 +81,7 @@ bool read_fingerprint(std::string_view rest, Ticket& ticket) {
 
 }  // namespace
 
-std::optional<Offer> read_offer(std::string_view sdp) {
+std::optional<Offer> read_offer(std::string_view sdp, std::span<const RelayMapping> relays) {
   Offer offer;
   Ticket& ticket = offer.ticket;
   Mappings mappings;
@@ -85,6 +103,7 @@ std::optional<Offer> read_offer(std::string_view sdp) {
     if (name == "a=fingerprint") has_fingerprint |= read_fingerprint(line, ticket);
     if (name == "a=candidate") read_candidate(line, offer, mappings);
   }
+  map_relays(ticket.candidates, relays);
   const bool whole = has_fingerprint && offer.mids.size() == sections &&
                      ticket.ssrcs.size() == sections && is_well_formed(ticket);
   return whole ? std::optional(std::move(offer)) : std::nullopt;

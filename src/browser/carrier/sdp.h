@@ -14,8 +14,14 @@ struct Offer {
   bool is_behind_symmetric_nat = false;  // two STUN servers see one socket at two ports
 };
 
+// A TURN server behind a NAT names its private address, unless it was told the public one.
+struct RelayMapping {
+  std::string inner;
+  std::string outer;
+};
+
 // Reads the page's own local description. Nothing if it lacks what a ticket needs.
-std::optional<Offer> read_offer(std::string_view sdp);
+std::optional<Offer> read_offer(std::string_view sdp, std::span<const RelayMapping> relays = {});
 
 // Exactly one of the two ends `starts_dtls`. Candidates are added later, one by one.
 std::string answer_to(const Offer& ours, const Ticket& theirs, bool starts_dtls);

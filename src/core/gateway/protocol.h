@@ -53,8 +53,13 @@ struct Turn {
   ShortList<std::string_view, kMostTurnUrls> urls;
   std::string_view user;
   std::string_view password;
+  // If the machine is behind a NAT: its own IP address, and the one that TURN's name has.
+  std::string_view inner;
+  std::string_view outer;
 
-  static void fields(auto& self, auto& codec) { codec(self.urls, self.user, self.password); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.urls, self.user, self.password, self.inner, self.outer);
+  }
 };
 
 // The server's first message. If the versions differ, it then closes the connection. It comes again

@@ -226,8 +226,14 @@ void LogReader::on_end(const Report& report, const ReadEnd& end) {
     const std::optional<Report>& said = other->report();
     return said && said->tip > report.tip;
   };
+  note_reports();
+  const auto may_yet_answer = [](const Connection& other) {
+    return other.awaits_answer() && !other.is_silent();
+  };
+  const bool awaits_second =
+      !is_current(report).has_value() && std::ranges::any_of(quorum_.all(), may_yet_answer);
   // The reader's owner takes what it is given to be the log that View describes.
-  if (is_at_its_end && std::ranges::any_of(quorum_.members(), is_ahead)) {
+  if (is_at_its_end && (awaits_second || std::ranges::any_of(quorum_.members(), is_ahead))) {
     failures_ = 0;
     return;
   }

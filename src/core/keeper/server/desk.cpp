@@ -93,6 +93,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   Report report{serial, context_.runs, standing_of(visitor, record)};
   report.answer = answer;
   report.is_behind = context_.is_behind;
+  report.uptime = std::min<Duration>(context_.now - context_.started, 24h);
   const bool admitted = report.standing >= Standing::kForgotten;
   const bool hosts = record && record->promises().host.holder == visitor.holder &&
                      record->promises().host.reign == record->certified();
@@ -107,7 +108,6 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     report.tip = record->tip();
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);
-    report.uptime = std::min<Duration>(context_.now - context_.started, 24h);
     report.chat_days = context_.config.limits.chat_days;
     report.may_take_back = record->has_log() && may_take_back(visitor, *record);
   } else if (record) {
