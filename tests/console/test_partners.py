@@ -108,8 +108,7 @@ def test_a_crashed_server_goes_on_beside_a_dead_one_unless_its_disk_is_old(
             file.write_bytes(content)
     three.start("a.test")
     three.start("b.test")
-    three.await_words("has caught up", "a.test")
-    three.await_words("waiting to catch up" if is_old else "has caught up", "b.test")
+    three.await_words("waiting to catch up" if is_old else "has caught up", "a.test", "b.test")
     assert ("has caught up" in three.words("b.test")) != is_old
 
 
