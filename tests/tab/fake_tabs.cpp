@@ -240,7 +240,7 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
       if (servers_.size() > 1) welcome.servers.push_back({one.name, one.url});
     }
     while (has_grown && welcome.servers.size() < 3)
-      welcome.servers.push_back({server.name, server.url});
+      welcome.servers.push_back({server.name, "https://elsewhere.example"});
     if (has_turn) welcome.turn.emplace().urls.push_back("turn:example.org");
     pass(from.place, from.greeted_as, welcome);
   }
