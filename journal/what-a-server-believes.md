@@ -22,3 +22,4 @@ a member took them for forgotten, and the step that ended a leap later cancelled
 A member who reads between the 12 s and NTP's step still gets `forgotten`.
 
 Two stories stay alike: a server that was off for 60 days, and one whose clock gained 60 days while it was off and is not set. The first must erase, so the second does.
+One of three [asks its partners](bugs/one-of-three-believes-a-wrong-date.md). A lone one could hold reads for all 100 s, but every meeting with expired chat would then wait that long after a real stop, and a later step would still come too late.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -99,6 +100,28 @@ TEST_F(WrongDate, NorDoesItHideChatFromAMemberWhoComesAtOnce) {
   set_clock(-60 * kDay);
   bed.run_for(10s);
   EXPECT_THAT(reader.texts(), ElementsAre("first", ">before"));
+}
+
+// journal/what-a-server-believes.md shows why a lone server cannot know better in these two.
+TEST_F(WrongDate, KnownIssueAFutureOneThatIsSetLateErasesNothing) {
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  stop_for(60 * kDay);
+  bed.run_for(10min);
+  set_clock(-60 * kDay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines(), ElementsAre(">before")), "before");
+}
+
+TEST_F(WrongDate, KnownIssueAFutureOneHidesNoChatFromAMemberWhoComesLater) {
+  ASSERT_TRUE(ada.create());
+  chat("before");
+  stop_for(60 * kDay);
+  Member& reader = bed.add(1);
+  reader.client.read(0);
+  bed.run_for(50s);
+  set_clock(-60 * kDay);
+  bed.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reader.texts(), ElementsAre("first", ">before")), "before");
 }
 
 TEST_F(WrongDate, NorDoesItCancelALaterStop) {

@@ -267,6 +267,22 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   EXPECT_TRUE(comes_to_serve(1) && comes_to_serve(2));
 }
 
+// Neither side can tell the other from dead servers.
+TEST_F(Vouching, KnownIssueARestoreBeyondASplitLeavesOneHistory) {
+  Member& bo = bed.add(1);
+  ASSERT_TRUE(bo.read());
+  cut_off(0);
+  cut(ada, 0);
+  cut(bo, 1);
+  cut(bo, 2);
+  bed.server(0).config().servers.clear();
+  bed.server(0).config().restore = true;
+  bed.restart(0);
+  bed.run_for(10s);
+  const bool both_go_on = bo.reopen({Change::promote(bo.id())}) && ada.say("elsewhere");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both_go_on), "both_go_on");
+}
+
 void crash_two_and_restart_one(size_t returns, Duration between, bool loses_power = false) {
   Bed bed(3);
   Member& ada = bed.add(1);

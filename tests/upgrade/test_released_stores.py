@@ -68,3 +68,11 @@ def test_a_kick_holds(call: Call, network: ImpairedNetwork, story: str) -> None:
 
     wait_until(lambda: not kicked.alive, "the kicked member to stop")
     assert not kicked.events("state", state="connected")
+
+
+@pytest.mark.parametrize("story", ["orders", "orders_on_three"])
+def test_the_upgrade_lifts_no_mute(call: Call, network: ImpairedNetwork, story: str) -> None:
+    peer = resume(call, upgrade(story, call))[0]
+    peer.wait_for("applied", index=peer.chat().acked()["index"])
+
+    assert peer.events("applied", kind="mute") and not peer.events("applied", kind="unmute")
