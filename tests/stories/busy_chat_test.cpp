@@ -87,9 +87,13 @@ bool an_early_flood_costs_media(uint64_t seed) {
   return std::ranges::any_of(everyone, [&](const auto& name) { return call.missed(name) > 0; });
 }
 
-TEST(BusyChatAtOnce, AFloodSoonAfterSixtyHaveJoinedCostsNoMedia) {
-  for_each_seed(16, [](uint64_t seed) { EXPECT_FALSE(an_early_flood_costs_media(seed)); });
+class BusyChatAtOnce : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(BusyChatAtOnce, AFloodSoonAfterSixtyHaveJoinedCostsNoMedia) {
+  EXPECT_FALSE(an_early_flood_costs_media(GetParam()));
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BusyChatAtOnce, testing::Range<uint64_t>(1, 17));
 
 TEST_F(BusyChat, LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent) {
   gather(30);
