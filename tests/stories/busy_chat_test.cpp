@@ -1,4 +1,3 @@
-#include "support/seeds.h"
 #include "support/story.h"
 
 // Much chat and long logs, on uplinks that the media needs too.

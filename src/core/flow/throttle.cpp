@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kMostKbps = 10'000'000;
 constexpr double kCut = 0.92;
+constexpr double kDrainingCut = 0.5;
 constexpr double kFullUse = 0.8;
 constexpr double kSaturatedUse = 0.93;
 
@@ -16,6 +17,7 @@ constexpr double kThinKbps = 2 * Throttle::kLeastPaceKbps;
 constexpr double kThinUse = 0.7;  // so few datagrams tell a rate only roughly
 constexpr double kLeastDrainingShare = 1. / 3;
 constexpr Duration kQueueThatSpoilsAudio = 150ms;
+constexpr Duration kQueueThatLosesAudio = 400ms;
 constexpr double kBeyondCarried = 1.15;
 constexpr double kShareThatDrains = 0.4;
 constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
@@ -59,6 +61,13 @@ Time Throttle::Trial::drained() const {
 }
 
 Time Throttle::Trial::shows() const { return drained() + round_trip + kReceiptLag; }
+
+// A thin link's receipts can overstate its rate by a third. Where audio is lost for as long as the
+// queue stands, the pace must drain it all the same.
+double Throttle::Trial::pace_kbps() const {
+  const bool loses_audio = symptom == Symptom::kQueue && queue >= kQueueThatLosesAudio;
+  return carried_kbps() * (loses_audio ? kDrainingCut : kCut);
+}
 
 bool Throttle::Trial::gross() const { return sent_kbps > kGrossOverload * carried_kbps(); }
 
@@ -333,7 +342,7 @@ void Throttle::set_rate(Time now, Rate rate) {
 void Throttle::apply_pace(Time now) {
   uint32_t kbps = std::min(rate_.pace_kbps, crowd_.pace_kbps());
   if (sharing()) kbps = std::min(kbps, bounded(share_kbps_ * kPaceBeyondShare));
-  if (trial_) kbps = std::min(kbps, bounded(trial_->carried_kbps() * kCut));
+  if (trial_) kbps = std::min(kbps, bounded(trial_->pace_kbps()));
   const bool drains = trial_ && trial_->needs_audio_held();
   pacer_.set_rate(now, drains ? bounded(trial_->carried_kbps() * kShareThatDrains)
                               : std::max(kbps, kLeastPaceKbps));

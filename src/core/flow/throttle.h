@@ -100,6 +100,7 @@ class Throttle {
 
     Time drained() const;
     Time shows() const;  // in receipts
+    double pace_kbps() const;
     bool gross() const;  // far more was sent than got through
     bool drowned_audio() const;
     bool needs_audio_held() const;
