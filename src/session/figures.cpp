@@ -23,7 +23,7 @@ std::vector<Figure> figures_of(const PeerStats& stats, const DriverCounters& dri
   const auto stopped = [&](auto by) { return std::ranges::count_if(stats.stopped_video, by); };
   return {
       figure("term", "term", "Rises with each change of host", stats.term),
-      figure("depth", "depth", "Hops from the host", stats.depth),
+      figure("depth", "depth", "Hops from the root", stats.depth),
       figure("capacity", "slots", "Children that this peer has room for", stats.capacity),
       figure("reserved", "slots_reserved", "Slots held for moves in progress", stats.reserved),
       figure("currentRoundTripTime", "parent_round_trip_seconds", "Round trip to the parent",

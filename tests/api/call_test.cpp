@@ -53,6 +53,15 @@ class Library : public testing::Test {
     await(*call, [](const CallEvent& event) { return event.state == CallState::kConnected; });
     return call;
   }
+  // An application is waited for only 3 s. A story that a stalled machine has made later than that
+  // gives false before it judges anything, and is told again in a new call.
+  void once_in_time(const std::function<bool()>& story) {
+    for (int tries = 1; !story(); ++tries) {
+      ASSERT_LT(tries, 5) << "the story never ran in time";
+      invite.clear();
+      for (const char* name : {"ada", "bo"}) std::filesystem::remove_all(scratch / name);
+    }
+  }
 
   ScratchFolder scratch;
   LocalRendezvous rendezvous;
@@ -157,54 +166,60 @@ TEST_F(Library, TheMemberListShowsModeratorsMutesAndDevices) {
 }
 
 TEST_F(Library, NothingIsSentUntilTheApplicationHasReadOfItsMute) {
-  const auto ada = enter("ada");
-  const auto bo = enter("bo");
-  const Time began = boot_time();
-  for (const Action order : {Action::kMute, Action::kUnmute}) {
-    ada->request(order, "bo");
-    const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
-    while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
-      std::this_thread::sleep_for(1ms);
-  }
-  const auto say = [&](uint16_t number) {
-    Bytes packet = rtp::serialise({false, 0, number, number * 160U, 7, {}, Bytes(160, 0x80)});
-    bo->send_rtp(Track::kAudio, packet);
-    return packet;
-  };
-  say(1);
-  if (boot_time() > began + 3s) GTEST_SKIP() << "too late for the application to be waited for";
-  await(*bo, Type::kUnmute);
-  const Bytes knowing = say(2);
-  EXPECT_EQ(await(*ada, Type::kAudio).packet, knowing);
+  once_in_time([&] {
+    const auto ada = enter("ada");
+    const auto bo = enter("bo");
+    const Time began = boot_time();
+    for (const Action order : {Action::kMute, Action::kUnmute}) {
+      ada->request(order, "bo");
+      const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
+      while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
+        std::this_thread::sleep_for(1ms);
+    }
+    const auto say = [&](uint16_t number) {
+      Bytes packet = rtp::serialise({false, 0, number, number * 160U, 7, {}, Bytes(160, 0x80)});
+      bo->send_rtp(Track::kAudio, packet);
+      return packet;
+    };
+    say(1);
+    if (boot_time() > began + 3s) return false;
+    await(*bo, Type::kUnmute);
+    const Bytes knowing = say(2);
+    EXPECT_EQ(await(*ada, Type::kAudio).packet, knowing);
+    return true;
+  });
 }
 
 TEST_F(Library, NorIsASlideRepeatedUntilThen) {
-  const auto ada = enter("ada");
-  const auto bo = enter("bo");
-  const auto show = [&](uint16_t number) {
-    const Bytes keyframe{0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0xe0, 0x01};
-    Bytes packet = rtp::serialise({true, 96, number, number * 9000U, 7, {}, keyframe});
-    bo->send_rtp(Track::kScreen, packet);
-    return packet;
-  };
-  show(1);
-  await(*ada, Type::kScreen);
-  const Time began = boot_time();
-  for (const Action order : {Action::kMute, Action::kUnmute}) {
-    ada->request(order, "bo");
-    const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
-    while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
-      std::this_thread::sleep_for(1ms);
-  }
-  show(2);
-  std::this_thread::sleep_for(2s);
-  await(*bo, Type::kMute);
-  bo->set_screen(false);
-  if (boot_time() > began + 3s) GTEST_SKIP() << "too late for the application to be waited for";
-  await(*bo, Type::kUnmute);
-  bo->set_screen(true);
-  const Bytes knowing = show(3);
-  EXPECT_EQ(await(*ada, Type::kScreen).packet, knowing);
+  once_in_time([&] {
+    const auto ada = enter("ada");
+    const auto bo = enter("bo");
+    const auto show = [&](uint16_t number) {
+      const Bytes keyframe{0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0xe0, 0x01};
+      Bytes packet = rtp::serialise({true, 96, number, number * 9000U, 7, {}, keyframe});
+      bo->send_rtp(Track::kScreen, packet);
+      return packet;
+    };
+    show(1);
+    await(*ada, Type::kScreen);
+    const Time began = boot_time();
+    for (const Action order : {Action::kMute, Action::kUnmute}) {
+      ada->request(order, "bo");
+      const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
+      while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
+        std::this_thread::sleep_for(1ms);
+    }
+    show(2);
+    std::this_thread::sleep_for(2s);
+    await(*bo, Type::kMute);
+    bo->set_screen(false);
+    if (boot_time() > began + 3s) return false;
+    await(*bo, Type::kUnmute);
+    bo->set_screen(true);
+    const Bytes knowing = show(3);
+    EXPECT_EQ(await(*ada, Type::kScreen).packet, knowing);
+    return true;
+  });
 }
 
 TEST_F(Library, AMemberThatIsAwaySendsNothingAndKeepsItsSwitches) {
