@@ -8,6 +8,8 @@
 
 **Fix.** A database whose owner can fill it is made again when the browser closes it, and `PageStore` writes everything at once. A member that has left stores nothing again. Nor does a recording, whose earlier parts are gone.
 
+**Holes in that fix,** found by a check from outside. A change that was under way made the rewrite look needless, which left a damaged store. Firefox never ends a transaction of a dropped database. And the switches' notes brought back the names that a user had just cleared.
+
 **Test.** `test_what_the_browser_drops_during_a_meeting_is_stored_again`.
 
 **Cost.** Clearing the site's data during a meeting no longer clears that meeting.

@@ -4,8 +4,8 @@
 
 **Cause.** He may learn of the kick from a refusal, and never get its event.
 
-**Fix.** The state `kicked` ends his stay, at an unknown time, and adds a line.
+**Fix.** The state `kicked` ends his stay, at an unknown time, and adds a line, which the page stores. A first fix took it from the profile, and so put a removal in his absence into the last meeting that he attended.
 
-**Test.** `MinutesOfTabs.OfSomeoneWhoWasRemovedSaySoThoughTheEventNeverCame`.
+**Tests.** `MinutesTest.TellOfARemovalWhoseEventNeverCame` and `MinutesOfTabs.TellOfNoRemovalThatCameAfterTheirMemberHadGone`.
 
 **Cost.** None.

@@ -8,6 +8,8 @@ export class Database {
   #name;
   #store;
   #durability;
+  /** @type {Set<(error: Error) => void>} Firefox ends no transaction of a database that it drops. */
+  #underWay = new Set();
   /** @type {(() => void) | undefined} If the browser drops the database, a new one is made for this to fill. */
   refill;
 
@@ -43,12 +45,18 @@ export class Database {
     return this.#opened ??= new Promise((resolve, reject) => {
       const opening = indexedDB.open(this.#name, 1);
       opening.onupgradeneeded = () => opening.result.createObjectStore(this.#store);
-      opening.onsuccess = () => resolve(Object.assign(opening.result, { onclose: () => this.#replace() }));
+      opening.onsuccess = () => resolve(Object.assign(opening.result, { onclose: () => this.#onDropped() }));
       opening.onerror = () => {
         this.#opened = undefined;
         reject(opening.error);
       };
     });
+  }
+
+  #onDropped() {
+    for (const reject of this.#underWay) reject(new DOMException("", "AbortError"));
+    this.#underWay.clear();
+    this.#replace();
   }
 
   // Chromium aborts every opening for as long as it is dropping the site's data.
@@ -69,8 +77,12 @@ export class Database {
     const asked = use(transaction.objectStore(this.#store));
     transaction.commit(); // or a page that closes just now would abort it
     return new Promise((resolve, reject) => {
-      transaction.oncomplete = () => resolve(asked.result);
-      transaction.onabort = () => reject(transaction.error);
+      this.#underWay.add(reject);
+      transaction.oncomplete = transaction.onabort = ({ type }) => {
+        this.#underWay.delete(reject);
+        if (type === "abort") reject(transaction.error);
+        else resolve(asked.result);
+      };
     });
   }
 }

@@ -18,7 +18,7 @@ const write = (key, note) => {
   return database.write((all) => all.put([key, note], key)).catch(() => notes.delete(key));
 };
 
-database.refill = () => notes.forEach((note, key) => write(key, note));
+database.refill = () => {}; // Whoever clears the site's data must be rid of its names.
 
 export async function loadSwitchNotes() {
   for (const [key, note] of await database.read((all) => all.getAll()).catch(() => [])) notes.set(key, note);

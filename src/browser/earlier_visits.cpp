@@ -65,8 +65,7 @@ std::string EarlierVisits::moderator() const {
 json EarlierVisits::summary() {
   json members = json::array();
   for (const auto& [name, kept] : members_) {
-    Recollection past(kept, name, SIZE_MAX);
-    if (kept.profile.kicked) past.minutes.note_removal();
+    const Recollection past(kept, name, SIZE_MAX);
     json meetings = json::array();
     const auto offer = [&](const Recollection& log, bool set_aside) {
       for (const room::Minutes* minutes : log.minutes.attended()) {

@@ -40,7 +40,9 @@ class Entry {
   void add(const room::UnloggedLines& lines) {
     for (const room::UnloggedLine& line : lines) {
       tag(Tag::kUnsaved);
-      number(line.after_index);
+      number(line.after.index);
+      number(line.after.deletions);
+      number(static_cast<uint8_t>(line.kind));
       text(line.name);
       text(line.text);
     }
@@ -121,7 +123,10 @@ bool read_part(Reader& in, KeptMember& member) {
       member.forks.push_back(read_blob(in));
       return in.ok();
     case Tag::kUnsaved:
-      member.unsaved.push_back({in.varint(), std::string(in.text()), std::string(in.text())});
+      member.unsaved.push_back({{in.varint(), in.varint()},
+                                in.fixed<room::UnloggedLine::Kind>(),
+                                std::string(in.text()),
+                                std::string(in.text())});
       return in.ok();
     case Tag::kStart:
       member.starts.push_back({.covers = in.varint(), .bytes = read_blob(in)});
@@ -189,7 +194,8 @@ void PageStore::run() {
       finish("an earlier write has failed");
       continue;
     }
-    const bool whole = !has_whole_ || change_bytes_ > std::max(kLeastBytesToRewrite, whole_bytes_);
+    const bool whole = !has_whole_ || std::holds_alternative<Rewrite>(job) ||
+                       change_bytes_ > std::max(kLeastBytesToRewrite, whole_bytes_);
     Entry entry;
     if (whole) entry.add(member_);
     if (write != nullptr) entry.add(*write);

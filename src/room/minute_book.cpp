@@ -2,6 +2,9 @@
 
 namespace lanternhall::room {
 
+using Type = CallEvent::Type;
+using enum UnloggedLine::Kind;
+
 void MinuteBook::on_event(const CallEvent& event) {
   if (event.begins_meeting) {
     if (is_worth_keeping()) earlier_.push_front(std::move(current_));
@@ -9,15 +12,23 @@ void MinuteBook::on_event(const CallEvent& event) {
     current_ = {};
   }
   if (deletes_chat(event)) delete_chat();
-  const bool is_unsaved = event.type == CallEvent::Type::kUnsaved;
-  const bool was_recalled =
-      (is_unsaved || event.type == CallEvent::Type::kChat) && drop_recalled(event);
-  if (is_unsaved && !was_recalled) unlogged_.push_back({last_index_, event.name, event.text});
+  const bool is_unsaved = event.type == Type::kUnsaved;
+  const bool was_recalled = (is_unsaved || event.type == Type::kChat) && drop_recalled(event);
+  if (is_unsaved && !was_recalled) unlogged_.push_back({place_, kWaits, event.name, event.text});
+  if (is_lost_line(event)) unlogged_.push_back({place_, kLost, event.name, event.text});
   current_.on_event(event);
-  if (event.is_logged()) last_index_ = event.index;
-  for (; !to_recall_.empty() && to_recall_.front().after_index <= last_index_;
-       to_recall_.pop_front())
-    current_.recall(to_recall_.front().name, to_recall_.front().text);
+  if (event.is_logged()) place_ = {event.index};
+  if (deletes_chat(event)) ++place_.deletions;
+  for (; !to_recall_.empty() && to_recall_.front().after <= place_; to_recall_.pop_front()) {
+    const UnloggedLine& line = to_recall_.front();
+    line.kind == kRemoval ? current_.note_removal(line.name)
+                          : current_.recall(line.name, line.text, line.kind == kLost);
+  }
+}
+
+void MinuteBook::note_removal() {
+  unlogged_.push_back({place_, kRemoval, own_name_});
+  current_.note_removal(own_name_);
 }
 
 bool MinuteBook::drop_recalled(const CallEvent& line) {
@@ -25,7 +36,7 @@ bool MinuteBook::drop_recalled(const CallEvent& line) {
   if (line.is_logged()) return false;
   // In an outage, a new run may not have come as far in the log as the last.
   const auto found = std::ranges::find_if(to_recall_, [&](const UnloggedLine& earlier) {
-    return earlier.name == line.name && earlier.text == line.text;
+    return earlier.kind == kWaits && earlier.name == line.name && earlier.text == line.text;
   });
   if (found == to_recall_.end()) return false;
   to_recall_.erase(found);

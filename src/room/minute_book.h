@@ -7,9 +7,17 @@
 
 namespace lanternhall::room {
 
-// Chat that was shown while the servers were down. No log may ever have it.
+// What belongs in the minutes, though this member's log may never have it.
 struct UnloggedLine {
-  uint64_t after_index = 0;
+  struct Place {
+    uint64_t index = 0;
+    uint64_t deletions = 0;  // of chat since, which have no index
+    friend auto operator<=>(const Place&, const Place&) = default;
+  };
+  enum class Kind : uint8_t { kWaits, kLost, kRemoval };
+
+  Place after;
+  Kind kind{};
   std::string name;
   std::string text;
 };
@@ -25,7 +33,7 @@ class MinuteBook {
   void on_event(const CallEvent& event);
   void delete_chat();
   // Of its member, who need not get that event.
-  void note_removal() { current_.note_removal(own_name_); }
+  void note_removal();
   // Those that have come since the last call, for a later run.
   UnloggedLines take_unlogged() { return std::exchange(unlogged_, {}); }
   // Of the meeting that the log has come to, whether or not the member is in it.
@@ -46,7 +54,7 @@ class MinuteBook {
   size_t most_;
   UnloggedLines to_recall_;
   UnloggedLines unlogged_;
-  uint64_t last_index_ = 0;
+  UnloggedLine::Place place_;
   std::deque<Minutes> earlier_;  // the latest first
   Minutes current_;
 };

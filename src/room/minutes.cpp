@@ -19,6 +19,7 @@ constexpr std::string_view kLacksStart = "Anything before the first line is not 
 constexpr std::string_view kGap = "Some lines here are no longer kept.";
 constexpr std::string_view kDoubt = "This device left before it knew that the rest was saved.";
 constexpr std::string_view kUnsaved = "wrote, but it may not be saved:";
+constexpr std::string_view kLost = "wrote, but it was never saved:";
 
 // An apostrophe keeps a spreadsheet from taking text for a formula, a number or a date. Where the
 // decimal mark is a comma, spreadsheets split at each semicolon, even within these quotes.
@@ -41,6 +42,10 @@ std::string time_or(const WallClock& clock, uint64_t unix_ms, std::string_view u
 }
 
 }  // namespace
+
+bool is_lost_line(const CallEvent& event) {
+  return event.type == Type::kNeverSaved && event.target != "forgotten";
+}
 
 Minutes::Stay* Minutes::open_stay(const std::string& name) {
   const auto open = std::find_if(stays_.rbegin(), stays_.rend(), [&](const Stay& stay) {
@@ -81,6 +86,9 @@ void Minutes::follow_attendance(const CallEvent& event) {
   if (event.type == Type::kJoin) {
     (stay != nullptr ? *stay : stays_.emplace_back(Stay{event.name})).from_ms = event.time_ms;
   } else if (stay != nullptr && (event.type == Type::kLeave || event.type == Type::kKick)) {
+    for (auto line = lines_.begin(); recalled_ > 0 && line != lines_.end(); ++line) {
+      if (line->name == stay->name && std::exchange(line->may_come_again, false)) --recalled_;
+    }
     // Whoever never said goodbye is signed off when the next meeting begins.
     stay->until_ms = event.after_meeting ? 0 : event.time_ms;
   } else if (event.type == Type::kEnd) {
@@ -97,19 +105,21 @@ void Minutes::follow_unsaved(const CallEvent& event) {
   };
   if (event.type == Type::kUnsaved) unsaved_[event.index] = line(kUnsaved);
   if (event.type != Type::kSaved && event.type != Type::kNeverSaved) return;
-  const bool is_lost = event.type == Type::kNeverSaved && event.target != "forgotten";
-  if (unsaved_.erase(event.index) > 0 && is_lost) add(line("wrote, but it was never saved:"));
+  if (unsaved_.erase(event.index) > 0 && is_lost_line(event)) add(line(kLost));
 }
 
-void Minutes::recall(const std::string& name, const std::string& text) {
-  ++recalled_;
-  add({.name = name, .what = {"chat", kUnsaved, text}});
+void Minutes::recall(const std::string& name, const std::string& text, bool is_lost) {
+  if (is_lost) drop_recalled(name, text);
+  recalled_ += is_lost ? 0 : 1;
+  add({.name = name,
+       .what = {"chat", is_lost ? kLost : kUnsaved, text},
+       .may_come_again = !is_lost});
 }
 
 bool Minutes::drop_recalled(const std::string& name, const std::string& text) {
   if (recalled_ == 0) return false;
   const auto found = std::ranges::find_if(lines_, [&](const Line& line) {
-    return line.what.words == kUnsaved && line.name == name && line.what.object == text;
+    return line.may_come_again && line.name == name && line.what.object == text;
   });
   if (found == lines_.end()) return false;
   --recalled_;

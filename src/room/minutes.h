@@ -8,6 +8,8 @@
 
 namespace lanternhall::room {
 
+bool is_lost_line(const CallEvent& event);
+
 // Who came to one meeting, and what was written and ordered, as far as this member has been told.
 class Minutes {
  public:
@@ -21,7 +23,7 @@ class Minutes {
   // The call may not have stored the events from here on.
   void note_doubt() { doubts_next_ = true; }
   // An unsaved line that an earlier run was shown. It gives way if it comes again, saved or not.
-  void recall(const std::string& name, const std::string& text);
+  void recall(const std::string& name, const std::string& text, bool is_lost);
   bool drop_recalled(const std::string& name, const std::string& text);
   void note_removal(const std::string& name);
   void delete_chat();
@@ -51,6 +53,7 @@ class Minutes {
     uint64_t time_ms = 0;
     std::string name;
     Narration what;
+    bool may_come_again = false;
 
     size_t bytes() const { return sizeof(Line) + name.size() + what.object.size(); }
   };

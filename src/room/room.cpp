@@ -182,7 +182,8 @@ void Room::take_minutes(const CallEvent& event) {
   if ((event.type == Type::kKick || event.type == Type::kEnd) &&
       minutes_.current().lists(own_.name))
     note_who_is_present();
-  if (event.type == Type::kState && event.state == CallState::kKicked) minutes_.note_removal();
+  if (event.type == Type::kState && event.state == CallState::kKicked && !own_.name.empty())
+    minutes_.note_removal();
   minutes_.on_event(event);
   if (event.is_logged()) {
     const uint64_t needed = event.index - minutes_.first_index() + 1;

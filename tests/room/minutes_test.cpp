@@ -20,15 +20,50 @@ class MinutesTest : public testing::Test {
     CallEvent event{type, name, object, object, ++index};
     event.time_ms = kNewYear2027Ms + 60'000 * index;
     event.begins_meeting = std::exchange(new_meeting, false);
-    book.on_event(event);
+    book.on_event(log.emplace_back(event));
+  }
+  void show_unsaved(const std::string& name, const std::string& text) {
+    book.on_event({.type = Type::kUnsaved, .name = name, .text = text, .index = 1});
+  }
+  std::string after_a_reload() {
+    MinuteBook again("ada", 1, book.take_unlogged());
+    for (const CallEvent& event : log) again.on_event(event);
+    return again.current().text(clock);
   }
 
+  std::vector<CallEvent> log;
   MinuteBook book{"ada", 1};
   Minutes& minutes = book.current();
   WallClock clock{Time{}, 0, -210};
   uint64_t index = 0;
   bool new_meeting = false;
 };
+
+TEST_F(MinutesTest, TellOfARemovalWhoseEventNeverCame) {
+  happen(Type::kJoin, "ada");
+  book.note_removal();
+  for (const std::string& text : {minutes.text(clock), after_a_reload()})
+    EXPECT_THAT(text, testing::AllOf(HasSubstr("ada was removed"), Not(HasSubstr("still there"))));
+}
+
+TEST_F(MinutesTest, KeepALostLineThoughItsAuthorSaysTheSameLater) {
+  happen(Type::kJoin, "bo");
+  show_unsaved("bo", "Aye");
+  book.on_event({Type::kNeverSaved, "bo", "gone", "Aye", 1});
+  show_unsaved("bo", "Nay");
+  happen(Type::kChat, "bo", "Aye");
+  happen(Type::kLeave, "bo");
+  happen(Type::kJoin, "bo");
+  happen(Type::kChat, "bo", "Nay");
+  EXPECT_THAT(after_a_reload(), testing::ContainsRegex("never saved: Aye.*not be saved: Nay"));
+}
+
+TEST_F(MinutesTest, KeepAnUnsavedLineThatFollowsADeletion) {
+  happen(Type::kJoin, "bo");
+  book.on_event(log.emplace_back(CallEvent{.type = Type::kOrder, .text = "delete_chat"}));
+  show_unsaved("bo", "Aye");
+  EXPECT_THAT(after_a_reload(), HasSubstr("Aye"));
+}
 
 TEST_F(MinutesTest, DateEachStayAndLineInThePagesTimeZone) {
   happen(Type::kJoin, "ada");

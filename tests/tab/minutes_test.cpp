@@ -208,7 +208,7 @@ TEST_F(MinutesOfTabs, ListNobodyAtAMeetingThatTheyMissed) {
   EXPECT_THAT(join("clerk").save("earlier_minutes"), HasSubstr("Present"));
 }
 
-TEST_F(MinutesOfTabs, OfSomeoneWhoWasRemovedSaySoThoughTheEventNeverCame) {
+TEST_F(MinutesOfTabs, TellOfNoRemovalThatCameAfterTheirMemberHadGone) {
   FakeTab& ada = join("ada");
   FakeTab& bo = join("bo");
   say(bo, "Objection");
@@ -218,8 +218,7 @@ TEST_F(MinutesOfTabs, OfSomeoneWhoWasRemovedSaySoThoughTheEventNeverCame) {
   FakeTab& again = open("bo");
   time.run_for(10s);
   ASSERT_EQ(again.view["state"], "kicked");
-  EXPECT_THAT(offered_in_preview("bo").at(0),
-              AllOf(HasSubstr("bo was removed"), Not(ContainsRegex("bo: from [-0-9: ]*, still"))));
+  EXPECT_THAT(offered_in_preview("bo").at(0), Not(HasSubstr("removed")));
 }
 
 TEST_F(MinutesOfTabs, AndEveryPageTellOfTheEndThoughSomeoneWasMuted) {
