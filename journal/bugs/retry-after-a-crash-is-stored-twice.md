@@ -17,16 +17,17 @@ Many programs count their requests from 1 in each run, and a `mute_all` with id 
 | Holding the stored snapshot back | An archiver that asked once would replay a month after a crash. |
 | Forgetting orders when their meeting ends | A retried `delete_chat` would wipe the next meeting. |
 
-A refused request took no effect, so its retry in a later run is judged anew. Nothing can tell a retry of request 1 from a new count.
+A refused request took no effect, so its retry in a later run is judged anew. Nothing can tell a retry of request 1 from a new count, so a late 0 or 1 also ends the retries of earlier numbers.
 
 **Holes in that fix,** found by a check from outside and mended:
 
-- A script that sent `leave` and exited passed for a crashed reader, so its ids were swallowed in every later meeting. A leave that was asked for now always frees them.
+- A script that sent `leave` and exited passed for a crashed reader, so its ids were swallowed in every later meeting. A leave that was asked for now frees them, unless a signal asked for it after the reader had gone.
 - A reader that crashed after an `end` had its ids freed already. That is now decided as the program exits.
 - A count from 1 was noticed only in a run's first number.
 - In an outage, a retried line was shown again as unsaved. It is now answered before anyone sees it.
 - A retry could be refused though it had taken effect. Every refusal now looks first, and a run that never caught up says `unknown`.
-- A retried `set_council` was acknowledged before it held. It now has no token.
+- A retried `set_council` was acknowledged before it held. Without a token it undid a later one, so it now waits as the first did.
+- After those, a line that was too long got `unknown`, which kept the ids for ever. It is refused first.
 
 `move` and `transfer_host` are in no entry of their author, so a later run carries them out again.
 

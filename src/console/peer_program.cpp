@@ -57,13 +57,17 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   std::unique_ptr<MetricsServer> serve_metrics(const std::string& address);
   std::string metrics() const;
   View::Addresses addresses() const;
+  void on_signal() {
+    reader_went_first_ |= !leaving_ && out_.has_lost_reader();
+    session_.leave(boot_time());
+  }
   void leave_if_unread();
   void on_output_failed(int cause, bool for_good);
   void fail(std::string_view why);
 
   EventLoop loop_;
   Signals continued_{loop_, {SIGCONT}, [this] { view_->on_continued(); }};
-  TimelyExit exit_{loop_, [this] { session_.leave(boot_time()); }};
+  TimelyExit exit_{loop_, [this] { on_signal(); }};
   Output log_{STDERR_FILENO, kMaxStderrBacklogBytes};
   LoopHandle from_output_{loop_};
   Output out_{STDOUT_FILENO, kMaxStdoutBacklogBytes,
@@ -79,6 +83,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   std::optional<Input> input_;
   Timer reader_{loop_, [this] { on_ended(); }};
   bool leaving_ = false;
+  bool reader_went_first_ = false;
   bool output_failed_ = false;
 };
 
@@ -107,7 +112,8 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
 
 int PeerProgram::run() {
   loop_.run();
-  if (exit_.code() != kFailed && (leaving_ || !out_.has_lost_reader())) session_.forget_requests();
+  const bool reader_crashed = leaving_ ? reader_went_first_ : out_.has_lost_reader();
+  if (exit_.code() != kFailed && !reader_crashed) session_.forget_requests();
   if (!native_.close()) log_.write(log_line("ending without waiting any longer for a slow disk"));
   if (!out_.drain(kPatienceWithReader)) {
     log_.write(log_line("ending without waiting any longer for the reader of stdout"));

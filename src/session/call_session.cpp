@@ -140,9 +140,8 @@ void CallSession::submit(Time now, Request request) {
   request.target = std::string(trimmed(request.target));  // as names are
   if (!request.target.empty() && falls_on_everyone(request.kind))
     return notify(Refused{request.id, "this request falls on everyone, and takes no target"});
-  // Two of these last no longer than their run, and the third is not done once it is stored.
-  if (request.kind == RequestKind::kRecording || request.kind == RequestKind::kRaiseHand ||
-      request.kind == RequestKind::kSetCouncil)
+  // These last no longer than their run, so a new run means them anew.
+  if (request.kind == RequestKind::kRecording || request.kind == RequestKind::kRaiseHand)
     request.token = 0;
   peer_.submit(advance(now), request);
 }

@@ -155,3 +155,34 @@ def test_a_retry_that_took_effect_is_not_refused_though_its_run_is(call: Call) -
     call.rendezvous.launch()
     bot.wait_for("state", since, state="kicked")
     assert bot.events("acked", since) or bot.events("unknown", since)
+
+
+def test_a_wrong_request_is_refused_though_the_run_has_not_caught_up(call: Call) -> None:
+    (bot,) = call.gather(1)
+    call.rendezvous.kill()
+    crash(call, bot)
+    assert bot.request("chat", text="x" * 901).answer()["event"] == "refused"
+
+
+def test_a_retry_is_known_though_the_crashed_readers_peer_was_then_stopped(call: Call) -> None:
+    (ada,) = call.gather(1)
+    bot = call.add("bot", read_output=False)
+    send(bot, VOTE)
+    index = ada.wait_for("applied", kind="post")["index"]
+    assert bot.run.process.stdout
+    next(line for line in bot.run.process.stdout if b'"acked"' in line)
+    bot.run.process.stdout.close()
+    bot.stop()
+    bot.run.process.wait(PATIENCE_S)
+    call.restart(bot)
+    assert acked(bot, VOTE)["index"] == index
+
+
+def test_a_retried_change_of_council_does_not_undo_a_later_one(call: Call) -> None:
+    (chair,) = call.gather(1)
+    change = {"do": "set_council", "request": "c", "council": "members"}
+    acked(chair, change)
+    chair.request("set_council", council="servers").acked()
+    crash(call, chair)
+    acked(chair, change)
+    assert chair.stats()["council"] == "servers"

@@ -67,6 +67,17 @@ TEST_F(APageStore, KeepsTheIdentityBeforeAnythingIsWritten) {
   EXPECT_EQ(read->profile, newcomer().profile);
 }
 
+TEST_F(APageStore, RefillsADatabaseThatWasDroppedDuringAWrite) {
+  kept.write({.id = 1, .append = {{1}, {2}}});
+  kept.run();
+  entries.clear();
+  kept.on_lost();
+  finish();
+  const Result<KeptMember> read = read_entries(entries);
+  ASSERT_TRUE(read) << read.why();
+  EXPECT_EQ(read->state.records.size(), 2U);
+}
+
 TEST_F(APageStore, AnswersInOrderAndOnlyOnceTheBrowserHasStored) {
   kept.write({.id = 1, .append = {{1}, {2}}});
   kept.read({.bytes = 100});

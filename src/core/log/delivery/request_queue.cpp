@@ -128,9 +128,6 @@ bool RequestQueue::answer_if_retry(RequestId id) {
 }
 
 void RequestQueue::submit(const Request& request) {
-  if (request.may_be_retry && replica_.context.config.may_retry && request.token != 0)
-    tokens_[request.id] = request.token;
-  if (answer_if_retry(request.id)) return;
   const std::optional<EntryKind> kind = entry_kind(request);
   if (!kind) return refuse(request.id, "not a request for the log");
   const Choice choice = choice_in(*kind);
@@ -138,12 +135,15 @@ void RequestQueue::submit(const Request& request) {
     return refuse(request.id, choice.refusal);
   const bool chat = !is_order(*kind);
   std::list<Unnumbered>& queue = chat ? chats_ : orders_;
-  if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
-    return refuse(request.id, "too many requests are waiting for an answer");
-  }
   if (chat && request.text.size() > kMaxChatBytes) {
     const std::string what = kind == EntryKind::kPost ? "the post" : "the chat message";
     return refuse(request.id, what + " is longer than " + std::to_string(kMaxChatBytes) + " bytes");
+  }
+  if (request.may_be_retry && replica_.context.config.may_retry && request.token != 0)
+    tokens_[request.id] = request.token;
+  if (kind != EntryKind::kSetCouncil && answer_if_retry(request.id)) return;
+  if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
+    return refuse(request.id, "too many requests are waiting for an answer");
   }
   if (chat && !chat_waits()) chat_moved_at_ = replica_.now();
   Targets targets;
@@ -217,6 +217,10 @@ void RequestQueue::number_more() {
 void RequestQueue::number(const Unnumbered& next) {
   const Request& request = next.request;
   Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat), .token = request.token};
+  const Seating& seating = replica_.ledger().seating();
+  if (entry.kind == EntryKind::kSetCouncil && applied_.find(request.token) &&
+      seating.policy == CouncilPolicy::kServers && !seating.is_kept())
+    return awaiting_keeper_.push_back(request.id);
   // Others count a run's lines of chat, and may have been shown this one.
   if (entry.kind != EntryKind::kChat && answer_if_retry(request.id)) return;
   const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
@@ -254,7 +258,8 @@ void RequestQueue::note_effect(const Entry& entry, const Outcome& outcome) {
   if (is_of_this_run) return;
   for (Waiting& request : waiting_) void_if_retry(request);
   const auto is_answered = [&](const Unnumbered& each) {
-    return each.request.token == entry.token && answer_if_retry(each.request.id);
+    return each.request.token == entry.token && entry.kind != EntryKind::kSetCouncil &&
+           answer_if_retry(each.request.id);
   };
   orders_.remove_if(is_answered);
   if (!has_caught_up()) chats_.remove_if(is_answered);
