@@ -6,6 +6,7 @@
 #include <array>
 #include <cctype>
 #include <cmath>
+#include <utility>
 
 #include "core/media/noise_floor.h"
 #include "rtp/extensions.h"
@@ -45,6 +46,10 @@ void LevelMeter::Destroy::operator()(OpusDecoder* decoder) const { opus_decoder_
 
 // Undeclared, only the usual id counts, and not while it stays one digit or letter, as a MID does.
 bool LevelMeter::has_sure_label(const Packet& packet) {
+  if (std::exchange(ssrc_, packet.ssrc) != packet.ssrc) {
+    first_usual_.reset();
+    usual_is_level_ = false;
+  }
   bool has_usual = false;
   for_each_extension(packet, [&](uint8_t id, ByteView value) {
     if (id != kUsualAudioLevelId || !has_size_of_level(packet, value)) return;

@@ -33,6 +33,7 @@ class LevelMeter {
 
   std::unique_ptr<OpusDecoder, Destroy> opus_;
   std::bitset<256> not_a_mid_;  // by extension id
+  uint32_t ssrc_ = 0;           // of which the next two tell
   std::optional<uint8_t> first_usual_;
   bool usual_is_level_ = false;
 };

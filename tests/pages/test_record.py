@@ -1,5 +1,7 @@
 """Minutes and recordings cannot be made again, so nothing loses them unsaid."""
 
+import pytest
+
 from harness.tabs import Tab, TabCall
 from tests.pages.chaired_meeting import PARTS_STORED, all_see, saved, until
 from tests.pages.hand import press
@@ -42,13 +44,17 @@ def test_minutes_outlast_a_reload_the_last_screen_and_joining_again(call: TabCal
     assert minutes(ada, "#open-menu", "#menu [data-saves=earlier_minutes]") == whole
 
 
-def test_what_the_browser_drops_during_a_meeting_is_stored_again(call: TabCall) -> None:
+@pytest.mark.parametrize("lines", [0, 300])
+def test_what_the_browser_drops_during_a_meeting_is_stored_again(call: TabCall, lines: int) -> None:
     chair = call.add_native("bo")
     ada = call.enter(call.open_browser("chromium"))
     chair.request("chat", text="Carried")
     all_see([ada], "#log .chat", "Carried")
+    for _ in range(lines):  # which are being stored as it happens
+        chair.chat()
     ada.drop_databases()
     until(lambda: "lanternhall" in str(ada.evaluate("indexedDB.databases()")), "a new database")
+    ada.chat().acked()
     chair.request("end")
     all_see([ada], "#ending", "The meeting has ended")
     call.enter(ada)

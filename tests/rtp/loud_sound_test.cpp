@@ -22,9 +22,7 @@ struct Tone {
   uint8_t id = kUsualAudioLevelId;
 };
 
-size_t packets_sent_of(const Tone& tone) {
-  size_t sent = 0;
-  Publisher publisher{{}, [&](const MediaPacket&) { ++sent; }};
+void play(const Tone& tone, uint32_t ssrc, Publisher& publisher) {
   const std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder(
       opus_encoder_create(kSampleHz, 2, OPUS_APPLICATION_AUDIO, nullptr), opus_encoder_destroy);
   uint32_t ticks = 0;
@@ -37,10 +35,16 @@ size_t packets_sent_of(const Tone& tone) {
     }
     Bytes opus(1000);
     opus.resize(opus_encode_float(encoder.get(), samples.data(), kFrame, opus.data(), 1000));
-    Bytes datagram = serialise({false, 111, sequence, ticks, 1, tone.extension, opus});
+    Bytes datagram = serialise({false, 111, sequence, ticks, ssrc, tone.extension, opus});
     if (tone.extension) datagram[kFirstElement] = tone.id << 4;
-    publisher.on_rtp(Time{1h} + sequence * 20ms, {MediaKind::kAudio}, datagram);
+    publisher.on_rtp(Time{ssrc * 1h} + sequence * 20ms, {MediaKind::kAudio}, datagram);
   }
+}
+
+size_t packets_sent_of(const Tone& tone) {
+  size_t sent = 0;
+  Publisher publisher{{}, [&](const MediaPacket&) { ++sent; }};
+  play(tone, 1, publisher);
   return sent;
 }
 
@@ -55,6 +59,14 @@ TEST(LoudSound, IsSentWhateverAnUndeclaredExtensionSays) {
     EXPECT_EQ(packets_sent_of({.extension = value, .id = 4}), kPackets) << value;
   for (const uint8_t mid : std::array<uint8_t, 3>{'a', 'A', '9'})
     EXPECT_EQ(packets_sent_of({.extension = mid}), kPackets) << mid;
+}
+
+TEST(LoudSound, IsSentThoughItsEncoderRestartsWithAnotherMid) {
+  size_t sent = 0;
+  Publisher publisher{{}, [&](const MediaPacket&) { ++sent; }};
+  play({.extension = 'a'}, 1, publisher);
+  play({.extension = 'b'}, 2, publisher);
+  EXPECT_EQ(sent, 2U * kPackets);
 }
 
 TEST(LoudSound, SilenceStillRests) {
