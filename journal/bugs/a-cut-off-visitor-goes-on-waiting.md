@@ -6,8 +6,9 @@
 
 **Cause.** The 5 s began when the rendezvous was given up, which takes three requests, and a visitor who has waited 30 s sends one only every 3 s.
 
-**Fix.** They begin at the last answer of any server. So that one lost request does not use them up, a seeker repeats an unanswered one after 250 ms, five times, before it slows down again.
+**Fix.** They begin at the last answer of any server. A visitor asks every 2 s, and repeats an unanswered request every 250 ms for 3 s.
+The first fix asked every 3 s and repeated five times, and a check from outside showed that a blip of 2 s then passed for 5.
 
-**Tests.** `AVisitor.SaysWithinSixSecondsThatItIsCutOff`, which failed before, and `AVisitor.IsNotCutOffByALossyLine`.
+**Tests.** `AVisitor.SaysWithinSixSecondsThatItIsCutOff`, which failed before, `IsNotCutOffByABlipOfTwoSeconds`, which failed with the first fix, and `IsNotCutOffByALossyLine`.
 
-**Cost.** A server that stops gets five more requests from each seeker that it had answered.
+**Cost.** A visitor who has waited 30 s asks half again as often, and sends a server that stops eleven more requests.

@@ -29,6 +29,7 @@ void Status::review() {
   }
   if (state_ == PeerState::kWaiting)
     announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);
+  late_speech_.review(context_.now, upstream_.age());
   note_arrivals();
   note_host();
   announce(derive());
@@ -66,6 +67,9 @@ void Status::note_host() {
   // Word of a host may come only every 2 s. While it is the root, its packets show that it lasts.
   const bool feeds = call_.host == context_.place.source && !upstream_.is_root();
   host_seen_at_ = std::max({host_seen_at_, call_.hosted_at, feeds ? fresh_at_ : kLongAgo});
+  // A host hears from its council only about once in that time.
+  if (call_.hosting)
+    host_seen_at_ = std::max(host_seen_at_, std::min(now, call_.hosted_at + kTimeToServe));
   const control::Position answer = call_.last_answer();
   const bool has_answered = std::exchange(last_answer_, answer) < answer;
   if (has_answered || host_seen_at_ >= term_since_ + kTimeToServe) hosts_since_served_ = 0;
@@ -122,7 +126,7 @@ std::string Status::why_disconnected() const {
   }
   if (upstream_.age() > kFreshWithin) return "media arrives over a second late";
   if (is_overdue(late_speech_.since(now)))
-    return "speech arrives over a second late: the speaker's uplink is overloaded";
+    return "speech arrives over a second late: the speaker's uplink is slow or overloaded";
   if (is_overdue(upstream_.heard_above_at())) {
     return "this peer hears the call, but is not heard";
   }

@@ -17,7 +17,7 @@ namespace lanternhall {
 class Status {
  public:
   Status(Context& context, const Links& links, const CallView& call, const HostTrouble& trouble,
-         const tree::Upstream& upstream, const media::LateSpeech& late_speech)
+         const tree::Upstream& upstream, media::LateSpeech& late_speech)
       : context_(context),
         links_(links),
         call_(call),
@@ -49,7 +49,7 @@ class Status {
   const CallView& call_;
   const HostTrouble& trouble_;
   const tree::Upstream& upstream_;
-  const media::LateSpeech& late_speech_;
+  media::LateSpeech& late_speech_;
 
   Time started_ = context_.now;  // or it last waited in the lobby
   Time fresh_at_ = kLongAgo;     // the last fresh packet came

@@ -26,7 +26,8 @@ void Freshness::on_delivered(Seat seat, const Stamp& stamp) {
   if (sent == kNever && call_.members[stamp.speaker].reign) sent = stamp.captured;
   const bool is_stale =
       sent != kNever && std::max(sent - stamp.captured, call_.now - sent) > kStale;
-  seats_[seat].stale_at = is_stale ? call_.now : kLongAgo;
+  const bool is_stale_in_all = call_.now - stamp.captured > kStale + kOnTime;
+  seats_[seat].stale_at = is_stale || is_stale_in_all ? call_.now : kLongAgo;
 }
 
 bool Freshness::has_stale_feed(Seat seat) const {

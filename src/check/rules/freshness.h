@@ -19,8 +19,8 @@ class Freshness {
   bool is_timely(const Stamp& stamp) const;
   // Timely audio, or else anything from a time when the network itself was too slow for that.
   bool is_media(Seat seat, const Stamp& stamp) const;
-  // Its audio takes over a second to reach the root, or to come from there. Heartbeats carry no
-  // time, so they are taken to be as old as the audio that comes with them.
+  // Its audio takes over a second to reach the root, or to come from there, or 1.4 s for both.
+  // Heartbeats carry no time, so they are taken to be as old as the audio that comes with them.
   bool has_stale_feed(Seat seat) const;
 
  private:

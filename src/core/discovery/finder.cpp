@@ -200,6 +200,7 @@ void Finder::follow_door() {
     if (code_) client_.hurry();
   }
   if (std::exchange(only_looks_, knocker_.is_outside()) == knocker_.is_outside()) return;
+  client_.set_visiting(only_looks_);
   if (only_looks_) send_withdrawals(client_.withdrawals());
   follow_code();  // or it would take a place in the bare link's room
   client_.hurry();

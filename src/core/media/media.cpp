@@ -34,11 +34,15 @@ uint32_t with_repair(uint32_t kbps, double loss, bool layered) {
   return static_cast<uint32_t>(kbps * (1 + kRepairPerLoss * excess) + copies * kAudioCopiesKbps);
 }
 
-// The stated age counts half a round trip, which is only half of a queue on the sender's uplink.
-// Such a queue swings, so audio stays stale until it is in time again.
-bool is_stale(const media::Stream* stream, const Contact& sender, Duration stated_age) {
-  const Duration age = std::max(stated_age - sender.round_trip / 2, {}) + trip_from(sender);
-  return age > (stream && stream->is_stale ? media::kPlayable : media::kFreshWithin);
+// The stated age counts half a round trip, whichever way a queue stands. So that half is replaced
+// by what was measured on the way here alone.
+Duration time_to_root(const Contact& sender, Duration stated_age) {
+  const Duration held = std::clamp(stated_age - sender.round_trip / 2, {}, media::kPlayable);
+  // The round trip follows a queue slowly, but one far beyond it is two clocks drifting apart.
+  const Duration queue =
+      std::min(sender.rise + sender.queue, sender.round_trip + 4 * sender.round_trip_spread);
+  return held + std::min(sender.least_round_trip / 2, media::kLongestTrip) +
+         std::max(sender.lateness, queue);
 }
 
 }  // namespace
@@ -92,9 +96,7 @@ void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
   const Time arrival = context_.now - sender.lateness;
   while (body.remaining() > 0) {
     media::Entry entry = media::read_entry(body, arrival);
-    entry.is_stale =
-        context_.place.is_root && entry.stream.kind == MediaKind::kAudio &&
-        is_stale(streams_.find_live(entry.stream), sender, arrival - entry.packet.born);
+    entry.time_to_root = time_to_root(sender, arrival - entry.packet.born);
     if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
     const bool video = entry.stream.kind == MediaKind::kVideo;
     const bool passes_on = onward == Onward::kAll || (video && onward == Onward::kVideo);
@@ -135,7 +137,7 @@ void Media::note_audio_age(const media::Entry& entry, Time arrived) {
     if (slot == nullptr) return;
     born = slot->born;
   } else if (media::is_talk(entry.packet.audio_level)) {
-    late_speech_.note(context_.now, arrived - born, entry.is_stale);
+    late_speech_.on_heard(entry.time_to_root);
   }
   audio_age_.note(context_.now, entry.stream.speaker, arrived - born);
 }

@@ -65,7 +65,7 @@ class Media {
   // The reach of children that are about to move in, which counts as if they had.
   void expect_reach(Duration reach);
   const media::AudioAge& audio_age() const { return audio_age_; }
-  const media::LateSpeech& late_speech() const { return late_speech_; }
+  media::LateSpeech& late_speech() { return late_speech_; }
   // How much later the feed could come, and still be in time for everyone below this peer.
   Duration slack() const;
 

@@ -10,7 +10,8 @@ void Media::write_newest_audio(Writer& out, Time since, Duration trip) const {
     const std::optional<media::Packet> packet = stream->packet(stream->released_end() - 1);
     if (!packet || !media::audible(packet->audio_level)) continue;
     Message entry(Channel::kTree);
-    media::write_packet(entry, stream->name(), *packet, {}, context_.now + trip, stream->is_stale);
+    media::write_packet(entry, stream->name(), *packet, {}, context_.now + trip,
+                        stream->time_to_root);
     if (entry.size() + sizeof(uint16_t) <= out.room()) out.blob(entry.written());
   }
 }

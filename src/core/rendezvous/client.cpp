@@ -16,9 +16,11 @@ constexpr size_t kMostMovesTold = 8;
 constexpr Duration kFirstRetry = 250ms;
 constexpr Duration kSoonestRetry = 30ms;
 constexpr uint32_t kQuickRetries = 3;
-constexpr uint32_t kTriesAfterLoss = 6;
+constexpr uint32_t kTriesAfterLoss = 12;
 constexpr Duration kEagerSeekerRetry = 800ms;
 constexpr Duration kSlowestRetry = 3s;
+// A visitor is `disconnected` after 5 s without an answer, which a blip of 2 s must not make.
+constexpr Duration kVisitorsRetry = 2s;
 // A seeker asks every server after the first of these, and slows down after the second.
 constexpr Duration kSeekWidelyAfter = 2s;
 constexpr Duration kSeekEagerlyFor = 30s;
@@ -150,7 +152,9 @@ void RendezvousClient::await_refresh(Server& server) {
 Duration RendezvousClient::retry_wait(const Server& server) {
   const uint32_t doublings = std::min(std::max(server.retries, kQuickRetries) - kQuickRetries, 8U);
   const bool eager = role_.seeking && context_->now - seeking_since_ < kSeekEagerlyFor;
-  const Duration slowest = eager ? kEagerSeekerRetry : kSlowestRetry;
+  const Duration slowest = eager          ? kEagerSeekerRetry
+                           : is_visiting_ ? kVisitorsRetry
+                                          : kSlowestRetry;
   return context_->random.jittered(std::min(kFirstRetry * (1 << doublings), slowest));
 }
 
@@ -182,8 +186,9 @@ std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
   await_refresh(server);
   // Anchors are a whole fleet, and must not fall on a server as it comes back.
   if (role_.seeking || !server.failing()) server.due = context_->now + retry_wait(server);
-  // However seldom a seeker asks, a lost request must not pass for seconds without a server.
-  const bool was_heard = server.answered > 0 && server.asked - server.answered < kTriesAfterLoss;
+  // However seldom a visitor asks, a lost request must not pass for seconds without a server.
+  const bool was_heard =
+      is_visiting_ && server.answered > 0 && server.asked - server.answered < kTriesAfterLoss;
   server.lost_at = role_.seeking && was_heard ? context_->now + kFirstRetry : kNever;
   if (const Duration wait = std::exchange(server.repeat_after, {}); wait > 0s && role_.seeking)
     server.due = std::min(server.due, context_->now + wait);

@@ -27,6 +27,8 @@ class RendezvousClient {
   RendezvousClient(Context& context, const CallId& call, const SigningKey& key);
 
   void set_role(Role role);
+  // It is outside a closed door, and the servers are all that it hears.
+  void set_visiting(bool is_visiting) { is_visiting_ = is_visiting; }
   // The peer's address has changed, so what the servers hold is wrong.
   void hurry();
   // Moves to another room. Gives the withdrawals from this one, which are to be sent at once.
@@ -94,6 +96,7 @@ class RendezvousClient {
   SigningKey key_;
   std::vector<Server> servers_;
   Role role_;
+  bool is_visiting_ = false;
   bool wants_address_ = true;  // only a server can show that a peer has no NAT
   Time seeking_since_;
   Time moved_at_ = kLongAgo;

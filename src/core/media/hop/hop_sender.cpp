@@ -466,7 +466,7 @@ void HopSender::write_job(const Job& job, Writer& out) {
   // Ages travel whole, so that everyone below knows how late its media really is.
   const Time arrival = context_.now + path_.one_way() + stream.forgiven(block.base);
   if (block.echo) {
-    write_echo(out, stream.name(), block.base, stream.is_stale);
+    write_echo(out, stream.name(), block.base, stream.time_to_root);
   } else if (job.part == kParityPart) {
     const Parity parity{block.base, block.born, block.size,
                         static_cast<uint8_t>(block.rows_sent++ % kParityRows)};
@@ -477,7 +477,7 @@ void HopSender::write_job(const Job& job, Writer& out) {
     const size_t room = path_.message_bytes() - std::min(path_.message_bytes(), used);
     write_packet(out, stream.name(), *packet,
                  stream.is_video() ? EarlierPackets{} : pick_earlier_audio(job.block, room),
-                 arrival, stream.is_stale);
+                 arrival, stream.time_to_root);
   }
 }
 

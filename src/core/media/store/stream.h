@@ -95,7 +95,7 @@ class Stream {
   Pledge pledge;             // the latest
   Number withdrawn_end = 0;  // no newcomer is started on anything before it
   bool passed_up = false;    // this peer takes it to the root: its own, or a child's
-  bool is_stale = false;     // as it reaches the root
+  Duration time_to_root{};   // of its newest audio
   Time last_audible = kLongAgo;
   Time last_talked = kLongAgo;
   Number played_end = 0;  // of a layered base lane: nothing before it is delivered again

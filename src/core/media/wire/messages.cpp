@@ -7,8 +7,10 @@ namespace {
 
 constexpr Duration kShortUnit = 4ms;
 constexpr Number kMaxNumber = Number{1} << 56;
-constexpr uint8_t kPledgeTag = 0x80;   // no name begins with it
-constexpr uint8_t kStaleAudioTag = 2;  // in place of a track, which audio lacks
+constexpr uint8_t kPledgeTag = 0x80;  // no name begins with it
+// Audio has no track or lane, so those bits of its tag hold its time to the root.
+constexpr Duration kTimeToRootUnit = 100ms;
+constexpr uint8_t kTimeToRootBits = 0b11110;
 
 // Up to a second, in one byte.
 void write_short(Writer& out, Duration duration) {
@@ -20,9 +22,11 @@ Duration read_short(Reader& in) { return in.fixed<uint8_t>() * kShortUnit; }
 
 // The kind, track and lane share a byte with what the name introduces.
 void write_tagged_name(Writer& out, EntryType type, const StreamName& stream,
-                       bool is_stale = false) {
-  const uint8_t tag =
-      is_stale && stream.kind == MediaKind::kAudio ? kStaleAudioTag : stream_tag(stream);
+                       Duration time_to_root = {}) {
+  const int64_t units = (time_to_root + kTimeToRootUnit / 2) / kTimeToRootUnit;
+  const int64_t tag = stream.kind == MediaKind::kAudio
+                          ? std::clamp<int64_t>(2 * units, 0, kTimeToRootBits)
+                          : stream_tag(stream);
   out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | tag));
   out.fixed(stream.speaker);
   out.fixed(stream.run);
@@ -93,9 +97,9 @@ StreamName read_stream_name(Reader& in) {
 Number read_number(Reader& in) { return in.varint_up_to(kMaxNumber); }
 
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const EarlierPackets& earlier, Time arrival, bool is_stale) {
+                  const EarlierPackets& earlier, Time arrival, Duration time_to_root) {
   write_tagged_name(out, earlier.empty() ? EntryType::kPacket : EntryType::kPacketWithEarlier,
-                    stream, is_stale);
+                    stream, time_to_root);
   out.varint(packet.number);
   if (!earlier.empty()) out.varint(earlier.size());
   for (const Packet& repeated : earlier) {
@@ -122,8 +126,8 @@ void write_parity_header(Writer& out, const StreamName& stream, const Parity& pa
   out.fixed(parity.row);
 }
 
-void write_echo(Writer& out, const StreamName& stream, Number number, bool is_stale) {
-  write_tagged_name(out, EntryType::kEcho, stream, is_stale);
+void write_echo(Writer& out, const StreamName& stream, Number number, Duration time_to_root) {
+  write_tagged_name(out, EntryType::kEcho, stream, time_to_root);
   out.varint(number);
 }
 
@@ -134,8 +138,10 @@ Entry read_entry(Reader& in, Time arrival) {
     entry.pledge = {in.varint(), read_number(in)};
   }
   const auto tag = in.fixed<uint8_t>();
-  entry.is_stale = tag % (1 << kStreamTagBits) == kStaleAudioTag;
-  entry.type = read_tagged_name(entry.is_stale ? tag - kStaleAudioTag : tag, in, entry.stream);
+  const bool is_audio = static_cast<MediaKind>(tag & 1) == MediaKind::kAudio;
+  const uint8_t time_bits = is_audio ? tag & kTimeToRootBits : 0;
+  entry.time_to_root = time_bits / 2 * kTimeToRootUnit;
+  entry.type = read_tagged_name(tag - time_bits, in, entry.stream);
   const Number number = read_number(in);
   switch (entry.type) {
     case EntryType::kPacketWithEarlier:

@@ -67,17 +67,17 @@ struct Entry {
   EarlierPackets earlier;
   Parity parity;
   Pledge pledge;
-  bool is_stale = false;  // audio that took over a second to reach the root
+  Duration time_to_root{};  // of audio
 };
 
 // Ages travel in place of times: writers give the expected arrival, and readers the actual one.
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const EarlierPackets& earlier, Time arrival, bool is_stale = false);
+                  const EarlierPackets& earlier, Time arrival, Duration time_to_root = {});
 // It belongs to the packet that the caller writes next.
 void write_pledge(Writer& out, const Pledge& pledge);
 // The caller appends the symbol.
 void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time arrival);
-void write_echo(Writer& out, const StreamName& stream, Number number, bool is_stale = false);
+void write_echo(Writer& out, const StreamName& stream, Number number, Duration time_to_root = {});
 Entry read_entry(Reader& in, Time arrival);
 
 void write_stream_name(Writer& out, const StreamName& stream);
