@@ -24,14 +24,31 @@ We guessed that gaps would be rare. In `RandomWeeks` they are common, and many h
 
 A host used to stay in office until every run on its roster had answered, and then stood once. It now steps down at once. Whoever hosted the last term tries each second, in any of its runs. It goes ahead when every member answers, by identity, and one of them has been in the meeting without a break.
 
+## How far a reopener is trusted
+
+| option | verdict |
+| --- | --- |
+| The server keeps its list, and checks each appended entry's order | Nobody has the orders in a gap. |
+| The server merges the reopener's list into its own | Stored openings would replay differently, and the ledger and the list could part. |
+| Snapshots keep the signed orders, and the server checks a guest's list against them as it is written | Chosen. The same orders prove a promotion to a member who missed it. |
+
+## Winning a call back
+
+We first only kept members from stopping at the keeper's verdict. With the kicked person still hosting, they then stopped at his first heartbeat, took his word that the chair was banned, and counted the chair's knock as her consent. Each of those needed the same rule: a member's own log outranks whoever it has kicked, until the keeper's log is seen to go on from it.
+
 ## What cannot be had
 
-- An absent member with later events looks like one without. So a reopening either waits for ever, or may use those indexes again under a new history.
-- A disk that is rolled back in place looks like one that stopped earlier. Until a witness comes, it lets in whoever was kicked since.
-- At an empty server, signatures cannot order two moderators' kicks of each other.
+In each pair, every program that is there has the same disk and gets the same messages, but only one answer is right.
+
+| one story | the other | so |
+| --- | --- | --- |
+| Bo writes a last line and never returns. The only server loses its disk. | The same without the line. | A reopening either waits for ever, or uses that index again under a new history. Only a second disk helps, and three servers are that. |
+| The server stops on Monday, and starts on Friday. Cy comes first. | Its machine is copied on Monday, Cy is kicked on Tuesday, and the copy starts on Friday. | Cy must be let in, and gets the next index, until a witness comes. |
+| The only voter of 0.4.0 moves her folder to a new laptop, and upgrades. | She copies it, writes more on the old laptop, and upgrades the copy. | No server held that release's log, so the copy must resume. A moderator's true folder can `reopen` in its place. |
+| Ada kicks Bo, and the server loses all. | Bo kicks Ada, who signs a kick of him afterwards. | Signatures cannot order the two. Receipts can. |
+| A guest hosted last, and the server is empty. It shows a list with moderator Ada. | It has made up that key and its orders. | A record's id does not name its founder, so the server cannot check the list. |
+| Under `members`, Ada leaves while the server is down. The last two then leave. | They write one more line first. | Ada and the server must wait for one of them, or reopen. |
 
 ## What is left
 
-A folder keeps only its newest snapshot. A reader from before a gap skips to the earliest that anyone had, which may be well past the gap. One of those 18 seeds, 56, still fails in this way. After a second loss, a folder that has skipped a gap offers only what follows its last one. The reopener's also offers what precedes its first.
-
-The reopener is still trusted with the access list. A restored server could keep its own, and check each appended order's signature. But nobody has the orders in a gap, and snapshots keep no signatures, so a guest could then no longer carry a meeting on. It was designed, and not built. Nor are a branch's kicks given again when it is set aside.
+A member stops as forked, and sets its kick aside at its next start, if the other branch has a live host whom it has not kicked, or if a moderator has taken part there. A branch's kicks are not given again when it is set aside.

@@ -1,13 +1,13 @@
-# A reopening misses what a present guest holds, in two cases (open)
+# A reopening missed what a present guest held, in two cases
 
 **Found by** a test from outside, of the fixes to reopening.
 
-**How it showed.** A guest who had missed the moderator's promotion gave her nothing, so the server kept a gap. And a chair who took a call back from a kicked
-reopener lacked a guest's later line. His folder keeps the events in both cases.
+**How it showed.** A guest who had missed the moderator's promotion gave her nothing, so the server kept a gap. And a chair who took a call back from a kicked reopener lacked a guest's later line.
 
-**Cause.** `FetchServer::salvage_after` judges the asker by the holder's own, older ledger. A moderator who takes a call back stands without gathering, and
-the guest has by then stopped as forked, where in 0.5.0 he waited.
+**Cause.** A member judged the asker by its own, older ledger. A moderator who took a call back stood without gathering, and the guest had by then stopped as forked.
 
-**Not tried yet.** The asker could show her signed promotion. A guest whose log bans the reopener could wait as a moderator does, and be gathered from.
+**Fix.** The ledger keeps signed promotions, and a canvass shows the chain of them that leads to its sender. Members follow a server's new key on the same proof. Taking back now gathers too, and a member waits if the other branch rests on a kick that the server lost.
 
-**Test.** `tests/process/test_known_losses.py`, which is expected to fail.
+**Test.** `tests/process/test_gathering.py`, `Gathering.TakesFromAGuestWhoMissedThePromotionsOfTheReopenerAndHerSponsor` and `AKicksHolder.*`.
+
+**Cost.** A snapshot grows by 114 bytes for each promotion. Snapshots of 0.5.0 have none, so a promotion that one covers cannot be shown.

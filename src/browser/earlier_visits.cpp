@@ -26,7 +26,7 @@ Recollection::Recollection(const KeptMember& kept, const std::string& name, size
             minutes = {name, most_meetings, kept.unsaved};
           },
       .on_doubt = [this] { minutes.current().note_doubt(); }};
-  const auto own = replay.run(kept.state, kept.starts, through, kept.profile.member);
+  const auto own = replay.run(kept.state, kept.state.starts, through, kept.profile.member);
   is_moderator = own && own->member.appointed() && own->presence != control::Presence::kKicked;
 }
 

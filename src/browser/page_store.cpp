@@ -52,7 +52,7 @@ class Entry {
     add(member.profile);
     const StoredState& state = member.state;
     add(DiskWrite{.header = state.header, .snapshot = state.snapshot, .append = state.records});
-    for (const StoredSnapshot& start : member.starts) {
+    for (const StoredSnapshot& start : state.starts) {
       tag(Tag::kStart);
       number(start.covers);
       blob(start.bytes);
@@ -118,7 +118,7 @@ bool read_part(Reader& in, KeptMember& member) {
       return bool{profile};
     }
     case Tag::kWrite:
-      return member.apply(read_write(in));
+      return member.state.apply(read_write(in));
     case Tag::kFork:
       member.forks.push_back(read_blob(in));
       return in.ok();
@@ -129,7 +129,7 @@ bool read_part(Reader& in, KeptMember& member) {
                                 std::string(in.text())});
       return in.ok();
     case Tag::kStart:
-      member.starts.push_back({.covers = in.varint(), .bytes = read_blob(in)});
+      member.state.starts.push_back({.covers = in.varint(), .bytes = read_blob(in)});
       return in.ok();
   }
   return false;
@@ -137,19 +137,9 @@ bool read_part(Reader& in, KeptMember& member) {
 
 }  // namespace
 
-bool KeptMember::apply(DiskWrite write) {
-  if (write.keep > state.records.size()) return false;
-  // Release 0.5.0 kept no start, so its latest snapshot has to serve.
-  if (write.snapshot && starts.empty() && state.missing > 0) starts.push_back(state.snapshot);
-  std::erase_if(starts, [&](const StoredSnapshot& start) { return start.covers > write.keep; });
-  if (write.snapshot && write.skip > 0) starts.push_back(*write.snapshot);
-  return state.apply(std::move(write));
-}
-
 void KeptMember::set_log_aside() {
   Entry entry;
-  entry.add(KeptMember{identity, profile, std::exchange(state, {}), std::exchange(starts, {}),
-                       std::exchange(unsaved, {})});
+  entry.add(KeptMember{identity, profile, std::exchange(state, {}), std::exchange(unsaved, {})});
   forks.push_back(entry.bytes());
 }
 
@@ -223,7 +213,7 @@ void PageStore::finish(const std::string& failure) {
   jobs_.pop_front();
   if (auto* write = std::get_if<DiskWrite>(&job)) {
     const WriteId id = write->id;
-    if (failure.empty()) member_.apply(std::move(*write));
+    if (failure.empty()) member_.state.apply(std::move(*write));
     listener_.on_write_done(id, failure);
   } else if (auto* save = std::get_if<Save>(&job)) {
     if (failure.empty()) member_.profile = std::move(save->profile);

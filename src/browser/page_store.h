@@ -24,13 +24,9 @@ struct KeptMember {
   Secret identity{};
   StoredProfile profile;
   StoredState state;
-  // The snapshots that followed the log's gaps, oldest first. Minutes are read from these on.
-  std::vector<StoredSnapshot> starts;
   room::UnloggedLines unsaved;
   std::vector<Bytes> forks;  // all this as it was at each, in the form of a stored entry
 
-  // False if the write fails.
-  bool apply(DiskWrite write);
   void set_log_aside();
 };
 

@@ -211,10 +211,9 @@ void Tab::start(Time now, KeptMember kept) {
   membership->config.is_tab = true;
   // Tabs vanish, and so does their storage, so they hold no seats.
   membership->config.council = CouncilPolicy::kServers;
-  store_.emplace(
-      browser_.database, static_cast<PageStore::Listener&>(*this),
-      KeptMember{kept.identity, membership->profile, membership->stored, std::move(kept.starts),
-                 std::move(kept.unsaved), std::move(kept.forks)});
+  store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
+                 KeptMember{kept.identity, membership->profile, membership->stored,
+                            std::move(kept.unsaved), std::move(kept.forks)});
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
                   [this](const Event& event) { report(event); });
   if (!session().failure().empty()) return fail(session().failure());

@@ -75,11 +75,17 @@ bool Member::create() {
   return bed_.run_until([this] { return client.stored() == 1; });
 }
 
-bool Member::reopen(const std::vector<Change>& access) {
+bool Member::reopen(const std::vector<Change>& access, const std::vector<Change>& warrants) {
   if (!win(Purpose::kReopen)) return false;
   log.push_back({reign.term, bytes_of("reopened")});
   Opening opening{{Change::link(bed_.suite, config_.secret)}, true, snapshot, log};
   opening.access.insert(opening.access.end(), access.begin(), access.end());
+  opening.warrants = warrants;
+  if (const Position base = client.base().position; base > start && !client.view().may_take_back) {
+    opening.afresh = false;
+    opening.snapshot.reset();
+    opening.entries.assign(log.begin() + static_cast<ptrdiff_t>(base - start), log.end());
+  }
   client.open(std::move(opening));
   return bed_.run_until([this] { return client.stored() == last(); });
 }

@@ -35,7 +35,7 @@ class Member final : public Client::Listener {
   bool win(Purpose purpose = Purpose::kElect);
   bool host(Purpose purpose = Purpose::kElect);
   // With this member's log, and `access` after the first link.
-  bool reopen(const std::vector<Change>& access);
+  bool reopen(const std::vector<Change>& access, const std::vector<Change>& warrants = {});
   bool say(std::string_view text, std::vector<Change> changes = {});
 
   void stand(Purpose purpose);

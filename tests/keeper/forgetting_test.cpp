@@ -112,7 +112,8 @@ TEST_F(Forgetting, AModeratorWithNoLogReopensARestoredServerWithAllThatItHas) {
 
 TEST_F(Forgetting, ABackupFromBeforeANewInviteIsReopenedByAHostWhoCameSince) {
   const Secret second = secret_of(202);
-  ASSERT_TRUE(bo.say("new", {ada.endorsed(Change::link(bed.suite, second))}));
+  const Change replacement = ada.endorsed(Change::link(bed.suite, second));
+  ASSERT_TRUE(bo.say("new", {replacement}));
   bo.is_up = false;
   const auto with_new_invite = [&](uint8_t person) -> Member& {
     ClientConfig config = bed.config_of(person);
@@ -129,7 +130,7 @@ TEST_F(Forgetting, ABackupFromBeforeANewInviteIsReopenedByAHostWhoCameSince) {
   Member& moderator = with_new_invite(1);
   ASSERT_TRUE(moderator.read());
   EXPECT_THAT(moderator.texts(), ElementsAre("first", "joins", "one"));
-  EXPECT_TRUE(di.reopen(list()));
+  EXPECT_TRUE(di.reopen(list(), {replacement}));
 }
 
 // A newcomer that took that meeting for a live one would be shown its chat.
@@ -199,7 +200,7 @@ TEST_F(Forgetting, AnOpeningThatIsCutShortLeavesTheLogAsItWas) {
   bed.server().config().restore = true;
   bed.restart();
   ASSERT_TRUE(bo.win(Purpose::kReopen));
-  bo.client.open({list(), true, {}, std::vector<Entry>(100, {1, Bytes(900)})});
+  bo.client.open({list(), false, {}, std::vector<Entry>(100, {1, Bytes(900)})});
   const size_t rows = bed.server().rows().size();
   ASSERT_TRUE(bed.run_until([&] { return bed.server().rows().size() > rows + 20; }));
   bo.is_up = false;
@@ -237,6 +238,56 @@ TEST(Restoring, OneServersBackupWillDoAtAnotherOfThree) {
   bed.server().config().restore = true;
   bed.restart();
   EXPECT_NE(bed.server().server()->condition(), Condition::kMisplaced);
+}
+
+// Bo has altered software. The backup has a locked door, and has banned Cy.
+class AGuestWhoReopens : public Forgetting, public ::testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override {
+    Forgetting::SetUp();
+    ASSERT_TRUE(bo.say("orders", {Change::ban(cy.id()), Change::set_door(Door::kLocked)}));
+    bed.server().config().restore = true;
+    bed.restart();
+  }
+  Change order() const {
+    return std::array{Change::promote(bo.id()),
+                      Change::ban(ada.id()),
+                      Change::unban(cy.id()),
+                      Change::set_door(Door::kOpen),
+                      Change::link(bed.suite, secret_of(202)),
+                      Change::deletion()}
+        .at(GetParam());
+  }
+  std::vector<Change> list_after(Change change) const {
+    change.position = 3;
+    return {Change::promote(ada.id()), Change::admit(bo.id()), Change::ban(cy.id()),
+            Change::set_door(Door::kLocked), change};
+  }
+};
+
+TEST_P(AGuestWhoReopens, GivesNoOrderOfItsOwn) {
+  EXPECT_FALSE(bo.reopen(list_after(order()), {bo.endorsed(order())}));
+  EXPECT_FALSE(bo.win(Purpose::kReopen));
+  EXPECT_THAT(kept(), ElementsAre("first", "joins", "one", "orders"));
+  EXPECT_TRUE(bed.add(1).reopen(list()));
+  EXPECT_TRUE(bo.look());
+}
+
+TEST_P(AGuestWhoReopens, PassesOnAModeratorsOrder) {
+  EXPECT_TRUE(bo.reopen(list_after(order()), {ada.endorsed(order())}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, AGuestWhoReopens, ::testing::Range<size_t>(0, 6));
+
+TEST_F(Forgetting, AGuestWhoReopensCannotSetTheBackupAside) {
+  bed.server().config().restore = true;
+  bed.restart();
+  ASSERT_TRUE(bo.win(Purpose::kReopen));
+  std::vector<Change> access = list();
+  access.push_back(Change::link(bed.suite, kFirstSecret));
+  bo.client.open({access, true, {}, {{1, Bytes(9)}}});
+  bed.run_for(3s);
+  EXPECT_THAT(kept(), ElementsAre("first", "joins", "one"));
 }
 
 // Bo has been kicked, and Cy hosts.
@@ -278,7 +329,7 @@ TEST_F(TakingBack, FromAKickedHostWhoReopenedARestoredServer) {
   cy.is_up = false;
   bed.server().config().restore = true;
   bed.restart(0, backup);
-  ASSERT_TRUE(next_run_of(2, bo).reopen({Change::promote(bo.id()), Change::admit(cy.id())}));
+  ASSERT_TRUE(next_run_of(2, bo).reopen(list()));
   expect_cy_to_take_it_back();
 }
 
@@ -331,16 +382,6 @@ TEST_F(KnownIssue, ADiskThatIsRolledBackUnseenKeepsAKickedGuestOut) {
   bed.restart(0, backup);
   const bool hosts = cy.host();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hosts), "hosts");
-}
-
-TEST_F(KnownIssue, AGuestWithAlteredSoftwareCannotReopenABackupWithAListOfItsOwn) {
-  bed.server().config().restore = true;
-  bed.restart(0, backup);
-  bo.reopen({Change::promote(bo.id()), Change::ban(ada.id())});
-  Member& moderator = bed.add(1);
-  ASSERT_TRUE(moderator.look());
-  const bool is_banned = moderator.client.view().standing == Standing::kBanned;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_banned), "is_banned");
 }
 
 TEST_F(Forgetting, ADamagedRowSilencesTheServer) {

@@ -105,6 +105,29 @@ TEST_P(Gathering, KeepsAllOfALongLogThatBeganAtALaterMeeting) {
   EXPECT_EQ(call.chats("di").size(), kLinesBeyondMemory + 1);
 }
 
+TEST_P(Gathering, TakesFromAGuestWhoMissedThePromotionsOfTheReopenerAndHerSponsor) {
+  call.join("absent");
+  leave_in_turn(call, {"absent"});
+  say(call, "bo", "carried");
+  leave_in_turn(call, {"bo", "ada"});
+  for (const auto& [from, to] : {std::pair("ada", "cy"), std::pair("cy", "di")}) {
+    call.restart(from);
+    call.join(to);
+    EXPECT_EQ(call.await(call.order(from, RequestKind::kPromote, to)), Answer::kAcked);
+    say(call, to, std::string("thanks, ") + from);
+    leave_in_turn(call, {from, to});
+  }
+  suffer(call, GetParam());
+  for (const char* name : {"bo", "di"}) call.restart(name);
+  reopen_when_told(call, "di");
+  say(call, "bo", "hello", 20s);
+  leave_in_turn(call, {"bo"});
+  call.restart("absent");
+  say(call, "absent", "what did I miss?", 20s);
+  EXPECT_THAT(call.chats("absent"), Contains("carried"));
+  EXPECT_THAT(call.chats("di"), testing::Not(Contains("carried")));
+}
+
 TEST_P(Gathering, BringsNoDeletedLineBack) {
   EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
   leave_in_turn(call, {"ada"});
@@ -183,6 +206,17 @@ TEST_P(ReopeningUnasked, IsTriedAgainIfTheReopenerFailsHalfway) {
   say(call, "bo", "still here", 20s);
 }
 
+TEST_P(ReopeningUnasked, IsFinishedByAnotherIfTheReopenerVanishesHalfway) {
+  call.join_all({"cy", "di"});
+  call.run_for(12s);
+  say(call, "ada", "carried");
+  suffer(call, GetParam());
+  call.when("ada", TraceKind::kElected, [&] { call.kill("ada"); });
+  ASSERT_TRUE(call.run_until([&] { return !call.is_up("ada"); }, 30s));
+  say(call, "bo", "still here", 30s);
+  EXPECT_THAT(call.chats("bo"), ElementsAre("carried", "still here"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Losses, ReopeningUnasked, testing::Values(Loss::kLogs, Loss::kRestored));
 
 // Weekly meetings of whoever comes, on poor links. The server loses the call up to twice.
@@ -214,8 +248,6 @@ TEST_P(RandomWeeks, LoseNoLineThatSomeonePresentHeld) {
     std::set<std::string> held;
     for (const std::string& name : present) {
       known.insert(name).second ? call.arrive(name) : call.restart(name);
-      // A guest's folder offers nothing from before a gap that the first loss may have left in it.
-      if (losses == 2 && name != "ada") continue;
       for (const std::string& line : call.chats(name)) held.insert(line);
     }
     if (is_lost) {
@@ -242,6 +274,7 @@ TEST_P(RandomWeeks, LoseNoLineThatSomeonePresentHeld) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomWeeks, testing::Range<uint64_t>(1, 13));
+INSTANTIATE_TEST_SUITE_P(OnceFailed, RandomWeeks, testing::Values(56));
 
 TEST(AModeratorWhoReturnsToReopen, EndsNoMeetingThatTheOthersNeverLeft) {
   Story call(with_a_lone_server());
@@ -276,8 +309,7 @@ TEST(AMemberWhoMissedWhatNobodyHas, IsToldSoAndJoinsTheMeeting) {
   }
 }
 
-// Cy's folder has the lines, but no snapshot from before them for Bo to go on from.
-TEST(KnownIssue, AMemberFromBeforeAGapGetsEveryLineAfterIt) {
+TEST(AMemberFromBeforeAGap, GetsEveryLineAfterIt) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo"});
   leave_in_turn(call, {"bo", "ada"});
@@ -293,8 +325,7 @@ TEST(KnownIssue, AMemberFromBeforeAGapGetsEveryLineAfterIt) {
   leave_in_turn(call, {"cy"});
   call.restart("bo");
   say(call, "bo", "what did I miss?", 15s);
-  const size_t lines = call.chats("bo").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lines, kLinesBeyondMemory + 1), "lines");
+  EXPECT_EQ(call.chats("bo").size(), kLinesBeyondMemory + 1);
 }
 
 TEST(ACallOfOverSixty, IsReopenedWithAllOfThemListed) {

@@ -44,19 +44,6 @@ TEST(KnownIssue, ANewcomerGetsInThoughAGuestWhomNobodyReachesIsTheHost) {
   });
 }
 
-TEST(KnownIssue, AMeetingGoesOnThoughItsReopenerVanishesHalfway) {
-  play_unchecked(with_a_lone_server(), [](Story& call) {
-    call.join_all({"ada", "bo", "cy"});
-    call.run_for(12s);
-    suffer(call, Loss::kLogs);
-    call.when("ada", TraceKind::kElected, [&] { call.kill("ada"); });
-    ASSERT_TRUE(call.run_until([&] { return !call.is_up("ada"); }, 30s));
-
-    const Answer answer = call.await(call.chat("bo", "still here"), 1min);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
-  });
-}
-
 TEST(KnownIssue, AMemberBehindANatWhoMovesWhileEveryServerIsDownHearsTheOthersAgain) {
   play_unchecked({.video_kbps = 0}, [](Story& call) {
     call.join_all({"ada", "bo", "cy"}, {.nat = NatKind::kCone});

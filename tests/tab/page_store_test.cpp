@@ -134,9 +134,9 @@ TEST(AKeptMember, OfTheFirstFormatKeepsItsSnapshotAsAStart) {
   entry.insert(entry.end(), {2, 0, 1, 2, 1, 42, 0, 0, 0, 3, 0, 0, 1, 9, 0});
   Result<KeptMember> kept = read_entries(std::span(&entry, 1));
   ASSERT_TRUE(kept);
-  ASSERT_TRUE(kept->apply({.snapshot = StoredSnapshot{3, {43}}, .keep = 3}));
+  ASSERT_TRUE(kept->state.apply({.snapshot = StoredSnapshot{3, {43}}, .keep = 3}));
   EXPECT_THAT(kept->state.records, ElementsAre(Bytes{}, Bytes{}, Bytes{9}));
-  EXPECT_THAT(kept->starts, ElementsAre(StoredSnapshot{2, {42}}));
+  EXPECT_THAT(kept->state.starts, ElementsAre(StoredSnapshot{2, {42}}));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 """Records the servers' and members' folders of a release with keepers, for test_released_stores.py.
 
-    PYTHONPATH=tools python3 -m tests.upgrade.record_kept_calls PROGRAM RELEASE.tar.xz
+    PYTHONPATH=tools python3 -m tests.upgrade.record_kept_calls PROGRAM RELEASE.tar.xz [STORY...]
 """
 
 import json
@@ -54,6 +54,13 @@ def reopened(call: Call) -> None:
     bo.chat().acked()
     assert len({history["id"] for history in bo.events("history")}) == 2
     ada.chat().acked()
+
+
+def reopened_with_a_new_invite(call: Call) -> None:
+    ada = call.live()[0]
+    ada.request("replace_invite").acked()
+    call.invite = ada.wait_for("invite")["invite"]
+    reopened(call)
 
 
 def chat_after_the_end(call: Call) -> None:
@@ -122,13 +129,14 @@ def record(story: Story, program: Path, folder: Path) -> None:
 
 def main() -> None:
     stories = {story.__name__: story for story in (
-        orders, long_chat, deleted_chat, reopened, chat_after_the_end, second_meeting)}
+        orders, long_chat, deleted_chat, reopened, reopened_with_a_new_invite, chat_after_the_end,
+        second_meeting)}
     stories |= {"orders_on_three": orders, "deleted_chat_on_three": deleted_chat,
                 "orders_under_members": orders,
                 "chat_after_the_end_under_members": chat_after_the_end}
     with tempfile.TemporaryDirectory() as scratch, tarfile.open(sys.argv[2], "w:xz") as archive:
-        for name, story in stories.items():
-            record(story, Path(sys.argv[1]), Path(scratch, name))
+        for name in sys.argv[3:] or stories:
+            record(stories[name], Path(sys.argv[1]), Path(scratch, name))
             archive.add(Path(scratch, name), name)
 
 

@@ -10,19 +10,20 @@ import pytest
 
 from harness import Call, ImpairedNetwork, wait_until
 from tests.upgrade.archives import applied, resume, unpack
+from tests.upgrade.record_calls import leave
 
 UNDER_SERVERS = ["orders", "long_chat", "deleted_chat", "reopened", "chat_after_the_end",
                  "second_meeting", "orders_on_three", "deleted_chat_on_three"]
 UNDER_MEMBERS = ["orders_under_members", "chat_after_the_end_under_members"]
 
 
-def upgrade(story: str, call: Call) -> dict[str, Any]:
+def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]:
     servers = call.use_three_servers() if story.endswith("three") else [call.rendezvous]
     for server in servers:
         server.kill()
     for folder in call.folder.glob("*.state"):
         shutil.rmtree(folder)
-    notes = unpack("a5fcafb5", story, call)
+    notes = unpack(archive, story, call)
     for server in servers:
         server.launch()
     return notes
@@ -58,6 +59,20 @@ def test_the_servers_alone_give_an_absent_member_all_that_it_missed(
     for event in notes["events"][left_at:]:
         is_deleted = event["kind"] == "chat" and event["index"] <= notes["deleted_through"]
         assert (event in applied(clerk)) != is_deleted, event
+
+
+def test_a_guest_whom_an_opening_of_0_5_0_left_out_gets_his_chat(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = upgrade("reopened_with_a_new_invite", call, "a5fcafb5-lapsed")
+    founder = call.add(notes["events"][0]["from"])
+    founder.chat().acked()
+    leave(founder)
+    clerk = call.add("clerk")
+    clerk.wait_for("applied", index=clerk.chat().acked()["index"])
+
+    assert not clerk.events("forgotten")
+    assert notes["events"][-1] in applied(clerk)
 
 
 @pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])

@@ -8,6 +8,10 @@ bool StoredState::apply(DiskWrite write) {
   LANTERNHALL_REQUIRE(left_out == 0);
   if (write.keep > records.size()) return false;
   if (write.header) header = std::move(*write.header);
+  // Release 0.5.0 kept no start, so its latest snapshot has to serve.
+  if (write.snapshot && starts.empty() && missing > 0) starts.push_back(snapshot);
+  std::erase_if(starts, [&](const StoredSnapshot& start) { return start.covers > write.keep; });
+  if (write.snapshot && write.skip > 0) starts.push_back(*write.snapshot);
   if (write.snapshot) snapshot = std::move(*write.snapshot);
   records.resize(write.keep);
   records.resize(write.keep + write.skip);

@@ -88,6 +88,7 @@ void Bans::tell(Link& link) {
 void Bans::on_bans(Link& link, Reader& body) {
   const auto page = read_as<Page>(body);
   if (!body.ok() || directory_.trust_in(link.id) == Trust::kStranger) return;
+  if (directory_.guests().of(link.id).acquaintance == Acquaintance::kKicked) return;
   for (const Notice& notice : page.notices) {
     if (notice.member != link.id && directory_.bans().size() < kMostOnHearsay) {
       directory_.ban(notice.member, notice.join,

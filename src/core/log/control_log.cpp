@@ -57,6 +57,7 @@ void ControlLog::start() {
 void ControlLog::on_message(const Contact& from, Reader& body) {
   if (role_.is_starting()) settle();
   if (stopped()) return;
+  if (keeper_election_.suspects(from.id)) return settle();
   switch (body.fixed<MessageType>()) {
     case MessageType::kDistances:
       return receive<Distances>(from, body);

@@ -55,7 +55,10 @@ void ControlLog::tell_creator_of(const keeper::View& view) {
 bool ControlLog::needs_reopening() const {
   const std::string why = awaited();
   const keeper::Client* client = replica_.keeper.client();
-  return why == kKeeperForgot || why == kKeeperReplaced ||
+  // The last meeting's voters could not hand their seats to such a keeper.
+  if (client && why.ends_with(kMayReopenWithoutVoters) && !replica_.store.imported())
+    return may_be_reopened(client->view()) || hears_only_others(client->view());
+  return why == kKeeperForgot || why == kKeeperReplaced || why == kUsurped ||
          (!leader() && client && client->view().may_take_back);
 }
 
@@ -80,7 +83,8 @@ void ControlLog::reopen(RequestId request) {
 }
 
 bool ControlLog::handle(const Contact& from, const Canvass& canvass) {
-  Holdings holdings = fetch_server_.holdings_for(from.id);
+  keeper_election_.on_canvass(from.id, canvass);
+  Holdings holdings = fetch_server_.answer(from.id, canvass);
   holdings.stamp = canvass.stamp;
   holdings.term = replica_.store.term();
   holdings.is_meeting = keeper_election_.knows_no_other_host();

@@ -438,6 +438,8 @@ Outcome Ledger::apply_request(const Entry& request) {
   if (request.kind == EntryKind::kChat) ++author.lines;
   Outcome outcome{judge(request)};
   if (outcome.verdict != Verdict::kAccepted) return outcome;
+  warrants_.note(request, author.key,
+                 request.kind == EntryKind::kKick && target_of(request)->member.appointed());
   if (request.kind >= EntryKind::kPost) {
     outcome.event = apply_to_meeting(request, author);
     outcome.subject = outcome.event->subject;
@@ -594,6 +596,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
   size_t items = accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4;
   for (const SuspendedOrders& orders : suspended_) items += 1 + orders.mutes.size();
+  items += warrants().size();
   StoredSnapshot snapshot{
       applied_,
       Bytes(items * kRoomForEach + retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
@@ -645,6 +648,7 @@ void Ledger::write_additions(Writer& out) const {
   out.fixed(static_cast<uint8_t>(static_cast<uint8_t>(ordered_door_) | kRulesFollow));
   Encoder{out}(rules_, sitting_, meeting_ended_, uint64_t{suspended_.size()});
   for (const SuspendedOrders& orders : suspended_) orders.write(out);
+  warrants_.write(out);
   for (const auto& [id, account] : accounts_) Encoder{out}(account.microphone_muted);
   Encoder{out}(chat_days_);
 }
@@ -700,6 +704,7 @@ void Ledger::read_additions(Reader& in) {
   if (rules_ == Rules::kFirst || rules_ > Rules::kLatest || sitting_ > Sitting::kLapsed) in.fail();
   suspended_.resize(in.varint_up_to(SuspendedOrders::kMostMeetings));
   for (SuspendedOrders& orders : suspended_) orders.read(in);
+  warrants_.read(in);
   for (auto& [id, account] : accounts_) Decoder{in}(account.microphone_muted);
   Decoder{in}(chat_days_);
 }

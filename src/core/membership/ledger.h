@@ -9,6 +9,7 @@
 #include "core/membership/lobby.h"
 #include "core/membership/proceedings.h"
 #include "core/membership/roster.h"
+#include "core/membership/warrants.h"
 
 namespace lanternhall::control {
 
@@ -174,6 +175,7 @@ class Ledger {
   const std::optional<Secret>& invite_code() const { return invite_code_; }
   const std::map<MemberId, Account>& accounts() const { return accounts_; }
   const Account* account(MemberId member) const;
+  std::span<const Warrant> warrants() const { return warrants_.all(); }
   // The account, if this very run of the member is in the call.
   const Account* present(const Seat& run) const;
   // Knows only of the latest, and of none from before a snapshot. So no verdict rests on it.
@@ -293,6 +295,7 @@ class Ledger {
   std::set<MemberId> outdated_mutes_;          // of those
   std::map<MemberId, Position> last_mutes_;
   std::map<MemberId, TransferTicket> crowns_;
+  Warrants warrants_;  // not in older snapshots, so no verdict rests on them
   Roster roster_;
   Proceedings proceedings_;
   std::vector<SuspendedOrders> suspended_;  // oldest first

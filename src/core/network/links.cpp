@@ -251,7 +251,9 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
   if (kind == Kind::kProbe) return on_probe(link, route, opened, body);
   if (kind == Kind::kBanned) {
     const control::Position join = body.varint();
-    if (body.ok()) listener_.on_rejected({Rejection::Why::kKicked, join});
+    // A keeper that lost its kick may have let the sender kick back.
+    if (body.ok() && directory_.guests().of(link.id).acquaintance != Acquaintance::kKicked)
+      listener_.on_rejected({Rejection::Why::kKicked, join});
     return;
   }
   if (!accept(link, std::nullopt)) return;

@@ -28,6 +28,8 @@ constexpr int64_t kHeaderPosition = -1;
 constexpr int64_t kProfilePosition = -2;
 constexpr int64_t kSnapshotPosition = -3;
 constexpr int64_t kCoveredPosition = -4;
+// Less what it covers, for each of StoredState::starts.
+constexpr int64_t kStartsPosition = -16;
 
 // FULL syncs the WAL at each commit; NORMAL could lose acknowledged events in a power cut.
 constexpr const char* kSettings = R"(
@@ -38,6 +40,9 @@ constexpr const char* kSettings = R"(
 
 constexpr const char* kRecordsFrom =
     "SELECT bytes, checksum, position FROM entries WHERE position >= ? ORDER BY position";
+
+constexpr const char* kRowsBelow =
+    "SELECT bytes, checksum, position FROM entries WHERE position < ? ORDER BY position DESC";
 
 // Without it, SQLite would read the table as one with no rows at any position.
 constexpr const char* kHasItsKey =
@@ -59,6 +64,10 @@ Bytes verified(int64_t position, const Database::Statement& row) {
   }
   const ByteView bytes = row.blob(0);
   return {bytes.begin(), bytes.end()};
+}
+
+int64_t position_of_start(uint64_t covers) {
+  return kStartsPosition - static_cast<int64_t>(covers);
 }
 
 size_t as_count(const Bytes& bytes) { return Reader(bytes).fixed<uint64_t>(); }
@@ -161,6 +170,11 @@ StoredState StateFolder::load() {
     auto position = static_cast<int64_t>(covers);
     auto rows = database_->prepare(kRecordsFrom);
     for (rows.bind(position); rows.step();) state.records.push_back(verified(position++, rows));
+    auto starts = database_->prepare(kRowsBelow);
+    for (starts.bind(kStartsPosition); starts.step();) {
+      if (const int64_t at = starts.integer(2); is_intact(at, starts))
+        state.starts.push_back({static_cast<uint64_t>(kStartsPosition - at), verified(at, starts)});
+    }
     return state;
   });
 }
@@ -210,6 +224,19 @@ size_t StateFolder::stored_or_covered() {
   return std::max<size_t>(stored, as_count(get(kCoveredPosition)));
 }
 
+void StateFolder::stage_start(const DiskWrite& write) {
+  // Release 0.5.0 kept no start, so its latest snapshot has to serve.
+  const size_t covered = as_count(get(kCoveredPosition));
+  if (covered > 0 && !database_->prepare(kRowsBelow).bind(kStartsPosition).step() &&
+      !database_->prepare("SELECT 1 FROM entries WHERE position = 0").step())
+    put(position_of_start(covered), get(kSnapshotPosition));
+  if (write.skip == 0 || !write.snapshot) return;
+  database_->prepare("DELETE FROM entries WHERE position < ?")
+      .bind(position_of_start(write.keep))
+      .step();
+  put(position_of_start(write.snapshot->covers), write.snapshot->bytes);
+}
+
 void StateFolder::stage(const DiskWrite& write) {
   const size_t stored = stored_or_covered();
   if (write.keep > stored) throw DatabaseError("an earlier write failed");
@@ -219,6 +246,7 @@ void StateFolder::stage(const DiskWrite& write) {
   }
   if (write.header) put(kHeaderPosition, *write.header);
   if (write.snapshot) {
+    stage_start(write);
     std::array<uint8_t, sizeof(uint64_t)> covers{};
     Writer(covers).fixed<uint64_t>(write.snapshot->covers);
     put(kCoveredPosition, covers);

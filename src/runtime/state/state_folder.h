@@ -62,6 +62,7 @@ class StateFolder {
   void put(int64_t position, ByteView bytes);
   size_t stored_or_covered();
   void stage(const DiskWrite& write);
+  void stage_start(const DiskWrite& write);
 
   std::filesystem::path folder_;
   std::optional<FileLock> lock_;  // outlives the database, which writes as it closes

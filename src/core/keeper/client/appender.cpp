@@ -13,7 +13,7 @@ constexpr size_t kWindow = 8;  // datagrams
 constexpr Duration kBurstGathersFor = 10ms;
 constexpr size_t kKeptForLaggards = 32;
 constexpr size_t kSnapshotPartBytes = 940;
-constexpr size_t kLongestListedChange = 80;
+constexpr size_t kLongestListedChange = 80 + sizeof(Endorsement);
 constexpr size_t kCertificateBytes = 300;
 // If no quorum can get the base in this time, another election will name another.
 constexpr Duration kBaseWithin = 2s;
@@ -64,9 +64,10 @@ void Appender::open(Opening opening) {
   const MemberId self = context_.suite.member_id(context_.config.identity.key);
   push({.kind = Item::Kind::kBegin, .end = end_, .founding = certificate_.founding(self)});
   wrap_keys(opening.access);
+  for (Change& change : opening.access) change.endorsement.reset();
+  opening.access.insert(opening.access.end(), opening.warrants.begin(), opening.warrants.end());
   Item listing{Item::Kind::kListing};
-  for (Change& change : opening.access) {
-    change.endorsement.reset();
+  for (const Change& change : opening.access) {
     listing.changes.push_back(change);
     const bool is_full = encode(listing).size() + kLongestListedChange > kMaxItemBytes ||
                          listing.changes.size() == kMaxChangesPerListing;

@@ -60,6 +60,8 @@ struct Opening {
   std::optional<Snapshot> snapshot;  // as release 0.5.0 began a log, which servers still serve
   std::vector<Entry> entries;
   std::vector<Sequel> sequels;
+  // Endorsed changes, oldest first. A guest needs one for each that the keeper has lost.
+  std::vector<Change> warrants;
 };
 
 // What the servers last said. All but the first five fields need `standing` >= kForgotten.
@@ -81,6 +83,7 @@ struct View {
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
   bool may_take_back = false;                 // whoever reopened the record had no right to
+  MemberId founder = kNobody;                 // who that was, or else who created it
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
 };
 

@@ -26,6 +26,12 @@ std::optional<Position> AccessList::reads_after(MemberId member) const {
   return found == people_.end() ? std::nullopt : std::optional(found->reads_after);
 }
 
+bool AccessList::has_moderator_in(const BanFilter& bans) const {
+  return std::ranges::any_of(people_, [&](const Person& one) {
+    return one.role == Role::kModerator && bans.may_hold(one.member);
+  });
+}
+
 Standing AccessList::standing_at_door(const PublicKey& secret,
                                       const std::optional<PublicKey>& code) const {
   if (secret != secret_) return Standing::kShutOut;
@@ -47,7 +53,7 @@ bool AccessList::needs_endorsement(const Change& change) const {
   if (change.kind == kBan) return role_of(change.member) == Role::kModerator;
   if (change.kind == kDoor) return change.door < door_ || change.door == Door::kOpen;
   return change.kind == kPromote || change.kind == kUnban || change.kind == kLink ||
-         change.kind == kDelete;
+         change.kind == kDelete || change.kind == kRecall;
 }
 
 void AccessList::apply(const Change& change, Position position, const CipherSuite& suite,
@@ -55,16 +61,42 @@ void AccessList::apply(const Change& change, Position position, const CipherSuit
   if (needs_endorsement(change)) {
     if (!change.endorsement) return;
     const Endorsement& by = *change.endorsement;
-    const auto id = EndorsementId{suite.short_hash(by.moderator, encode(by.nonce))};
     if (role_of(suite.member_id(by.moderator)) != Role::kModerator ||
-        std::ranges::find(used_, id) != used_.end() || !is_endorsed(suite, record, change)) {
+        !is_endorsed(suite, record, change) || !use_up(by, suite)) {
       return;
     }
-    push_within(used_, id, kMostEndorsements);
   }
   Change placed = change;
-  placed.position = position;
+  if (change.kind != Change::Kind::kRecall) placed.position = position;
   apply_unchecked(placed);
+}
+
+bool AccessList::use_up(const Endorsement& endorsement, const CipherSuite& suite) {
+  const auto id = EndorsementId{suite.short_hash(endorsement.moderator, encode(endorsement.nonce))};
+  if (std::ranges::find(used_, id) != used_.end()) return false;
+  push_within(used_, id, kMostEndorsements);
+  return true;
+}
+
+bool AccessList::keeps_to(const AccessList& earlier, const AccessList& warranted) const {
+  const auto by_either = [&](const auto& is_kept) {
+    return is_kept(earlier) || is_kept(warranted);
+  };
+  const auto keeps_role = [&](const Person& one) {
+    const Role role = role_of(one.member);
+    return by_either([&](const AccessList& other) {
+      const Role had = other.role_of(one.member);
+      return had >= Role::kModerator ? role == had : role != Role::kModerator;
+    });
+  };
+  const auto is_guest_or_keeps_role = [&](const Person& one) {
+    return one.role < Role::kModerator || keeps_role(one);
+  };
+  return std::ranges::all_of(people_, is_guest_or_keeps_role) &&
+         std::ranges::all_of(earlier.people_, is_guest_or_keeps_role) &&
+         by_either([&](const AccessList& other) { return secret_ == other.secret_; }) &&
+         door_ >= std::min(earlier.door_, warranted.door_) &&
+         deleted_through_ <= warranted.deleted_through_;
 }
 
 void AccessList::clear() {
@@ -116,6 +148,12 @@ void AccessList::apply_unchecked(const Change& change) {
       return;
     case Change::Kind::kDelete:
       deleted_through_ = change.position;
+      return;
+    case Change::Kind::kRecall:
+      set_role(change.member, role);
+      for (Person& one : people_) {
+        if (one.member == change.member) one.reads_after = change.position;
+      }
       return;
     case Change::Kind::kForget:
       if (role < Role::kModerator)

@@ -23,6 +23,7 @@ class AccessList {
   Position meeting_began() const { return meeting_began_; }
   Position deleted_through() const { return deleted_through_; }
   const BanFilter& bans() const { return bans_; }
+  bool has_moderator_in(const BanFilter& bans) const;
 
   // Does nothing if it needs an endorsement, and has no good and unused one.
   void apply(const Change& change, Position position, const CipherSuite& suite,
@@ -30,6 +31,10 @@ class AccessList {
   // For an opening, which builds the list anew.
   void clear();
   void apply_unchecked(const Change& change);
+  // False if it was used before.
+  bool use_up(const Endorsement& endorsement, const CipherSuite& suite);
+  // Whether, in all that only a moderator may change, this list is as one of those two has it.
+  bool keeps_to(const AccessList& earlier, const AccessList& warranted) const;
 
   static void fields(auto& self, auto& codec) {
     list(codec, self.people_, kMostPeople);

@@ -151,7 +151,13 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
       if (link.index == 1) summary.start = item.end.position;
       return;
     case Item::Kind::kListing:
-      for (const Change& change : item.changes) summary.access.apply_unchecked(change);
+      for (const Change& change : item.changes) {
+        if (change.endorsement) {
+          summary.access.use_up(*change.endorsement, suite_);
+        } else {
+          summary.access.apply_unchecked(change);
+        }
+      }
       return;
     case Item::Kind::kOpened:
       summary.opening = false;

@@ -42,6 +42,7 @@ class Connections {
   // The most recently heard first.
   std::vector<Visitor*> of(const RecordId& record);
   bool has_any(const RecordId& record) const { return by_record_.contains(record); }
+  Time last_heard(const Visitor& visitor) const { return table_.at(visitor.id).heard; }
   size_t size() const { return table_.size(); }
 
   void send(ConnectionId to, const Reply& reply);

@@ -18,17 +18,39 @@ void Desk::examine_receipt(const Visitor& visitor) {
   ++context_.counters.times_forgotten;
 }
 
-bool Desk::may_take_back(const Visitor& visitor, const Record& record) {
+bool Desk::may_take_back(const Visitor& visitor, const Record& record) const {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  if (!receipt || !(receipt->host || receipt->moderator)) return false;
   const Founding& founding = record.log().summary.founding;
-  if (!receipt || !(receipt->host || receipt->moderator) || receipt->era == founding.era) {
-    return false;
-  }
+  const AccessList& access = record.access();
   const MemberId member = visitor.holder.member;
-  if (founding.by == member) return false;
+  const bool was_reopened = receipt->era != founding.era;
+  if (was_reopened ? founding.by == member : access.role_of(member) != Role::kBanned) return false;
+  if (context_.is_lone() && context_.journal.covers({receipt->run, receipt->row})) return false;
+  // An old disk went on to there without what the receipt names, so that tip outranks nothing.
+  const auto has_bypassed = [&](const Tip& tip) {
+    return context_.is_lone() && tip.reign.history == receipt->tip.reign.history &&
+           record.holds(tip.link) && !record.holds(receipt->tip.link);
+  };
+  if (!was_reopened)
+    return receipt->moderator && access.has_moderator_in(receipt->bans) &&
+           has_bypassed(record.tip());
   // With no proof, it may have been anyone who has the link.
-  if (!founding.proof && !record.access().reads_after(member)) return true;
-  return receipt->tip > founding.proof && receipt->bans.may_hold(founding.by);
+  if (!founding.proof && !access.reads_after(member)) return true;
+  return receipt->bans.may_hold(founding.by) &&
+         (receipt->tip > founding.proof || has_bypassed(founding.proof.value_or(Tip{})));
+}
+
+Latitude Desk::latitude_of(const Visitor& visitor, const Record& record) const {
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  if (record.tip().reign == record.promises().host.reign) return Latitude::kNothing;
+  if (record.access().role_of(visitor.holder.member) == Role::kModerator ||
+      (receipt && receipt->moderator && receipt->tip > record.tip()) ||
+      may_take_back(visitor, record))
+    return Latitude::kLogAndList;
+  // A backup may end in a branch that a reopening has given up since.
+  const bool is_outdated = receipt && receipt->tip.reign.history > record.tip().reign.history;
+  return is_outdated ? Latitude::kLog : Latitude::kNothing;
 }
 
 bool Desk::has_true_passes(Visitor& visitor) const {
@@ -104,6 +126,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     if (record->promises().host.reign == report.certified) {
       report.host = record->promises().host.holder;
     }
+    report.founder = record->log().summary.founding.by;
     report.host_silence = record->host_silence();
     report.tip = record->tip();
     report.end = record->log().node.end;

@@ -16,7 +16,8 @@ class Desk {
   Standing standing_of(Visitor& visitor, const Record* record) const;
   // Its receipt is from before the keeper forgot, and shows that whoever has since begun the record
   // again had no right to.
-  static bool may_take_back(const Visitor& visitor, const Record& record);
+  bool may_take_back(const Visitor& visitor, const Record& record) const;
+  Latitude latitude_of(const Visitor& visitor, const Record& record) const;
 
   void answer_read(Visitor& visitor, const Record* record, uint64_t serial, const Read& read);
   void report(Visitor& visitor, const Record* record, uint64_t serial, Report::Answer answer);

@@ -11,8 +11,6 @@ constexpr Duration kLongestProbing = 1500ms;
 constexpr Duration kSettlingIn = 1s;
 // At 20% loss each way, all of those that have time to be answered fail once in 400 times.
 constexpr int kProbes = 12;
-// A lone server gives live hosts this long to show their receipts.
-constexpr Duration kReceiptsWithin = 4s;
 
 // So that nobody can use the numbers up. A call that is brought here may begin at large ones.
 constexpr uint64_t kMostSkipped = 1 << 16;
@@ -62,20 +60,23 @@ bool Elections::may_reopen(Visitor& visitor, const Record* record) {
   const MemberId member = visitor.holder.member;
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   const bool has_log = record && record->has_log();
-  if (has_log && Desk::may_take_back(visitor, *record)) return true;
+  if (has_log && desk_.may_take_back(visitor, *record)) return true;
   const bool is_moderator = has_log ? record->access().role_of(member) == Role::kModerator
                                     : receipt && receipt->moderator;
   if (has_log && !is_moderator) {
-    // A reopener may replace the log and the list, so a guest may only where the keeper forgot.
-    if (record->log().summary.founding.era == context_.era()) return false;
+    // A guest may only where the keeper forgot, and is then held to its Latitude.
+    if (record->log().summary.founding.era == context_.era() || record->has_refused(member))
+      return false;
+    const bool is_half_done = record->promises().promised.history > record->tip().reign.history;
     const bool was_host = record->promises().host.holder.member == member;
     const bool knows_more = shows_authority(visitor) && receipt->tip.reign >= record->tip().reign;
-    if (!was_host && !knows_more) return false;
+    if (!was_host && !knows_more && !is_half_done) return false;
   }
   // Whoever is here with a newer receipt outranks a guest, and a moderator whom it shows banned.
   return std::ranges::none_of(connections_.of(visitor.shown.record), [&](const Visitor* other) {
     const std::optional<Receipt>& theirs = other->shown.receipt;
     if (!theirs || !theirs->host || other->holder.member == member) return false;
+    if (context_.now - connections_.last_heard(*other) > kReceiptsWithin) return false;
     if (receipt && theirs->tip <= receipt->tip) return false;
     if (has_log && theirs->tip <= record->tip()) return false;
     return !is_moderator || theirs->bans.may_hold(member);
@@ -102,7 +103,7 @@ Verdict Elections::verdict_on(const Bid& bid, Visitor& visitor, const Record* re
   if (bid.refusal != Refusal::kNone || !has_vote(record, bid.holder, ballot.reign)) return verdict;
   Vote vote{context_.runs, context_.era(), record->tip()};
   if (ballot.purpose == Purpose::kReopen) {
-    if (record->has_log() && !Desk::may_take_back(visitor, *record)) vote.proof = record->tip();
+    if (record->has_log() && !desk_.may_take_back(visitor, *record)) vote.proof = record->tip();
     if (shows_authority(visitor)) {
       vote.proof = std::max(vote.proof, std::optional(visitor.shown.receipt->tip));
     }

@@ -290,7 +290,9 @@ class Server::Parts {
     if (host.reign != reign || host.holder != visitor.holder) return {reign, kUnclaimed};
     const bool is_banned = record->tip().reign == reign &&
                            record->access().role_of(visitor.holder.member) == Role::kBanned;
-    if (is_banned || host.founding.era != context.era()) return {reign, kUnseated};
+    if (is_banned || host.founding.era != context.era() ||
+        record->has_refused(visitor.holder.member))
+      return {reign, kUnseated};
     const bool is_outbid = record->promises().promised > reign;
     // A host that cannot mark a new meeting must not revive the last.
     if (!is_outbid || record->host_silence() < kMeetingEndsAfter) record->hear_host();
@@ -306,7 +308,7 @@ class Server::Parts {
     size_t bytes = 0;
     for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);
     if (bytes > 0 && has_room && quotas.take_bytes(visitor.source, bytes)) {
-      record->write(append.previous, append.items);
+      record->write(append.previous, append.items, desk_.latitude_of(visitor, *record));
       context.records.tidy(*record);
     } else if (bytes > 0) {
       ++context.counters.shed;

@@ -40,6 +40,7 @@ struct Change {
     kMeeting,  // whoever is first admitted from here on gets no earlier text
     kDelete,   // all text so far. Endorsed
     kForget,   // a guest of long ago, who is a stranger again
+    kRecall,   // a former guest whom an opening of release 0.5.0 left out. Endorsed
   };
 
   Kind kind = Kind::kAdmit;
@@ -49,7 +50,7 @@ struct Change {
   WrappedKey wrapped;  // for kLink. The host's client fills it in, and no endorsement covers it
   std::optional<Endorsement> endorsement;
   Secret secret{};        // for kLink. It is never sent
-  Position position = 0;  // for kMeeting and kDelete in an opening. Else the entry's own
+  Position position = 0;  // for kRecall, and for kMeeting and kDelete in an opening
 
   static Change admit(MemberId member) { return {Kind::kAdmit, member}; }
   static Change leave(MemberId member) { return {Kind::kLeave, member}; }
@@ -65,13 +66,14 @@ struct Change {
 
   static void fields(auto& self, auto& codec) {
     codec(self.kind);
-    if (self.kind <= Kind::kUnban || self.kind == Kind::kForget) codec(self.member);
+    if (self.kind <= Kind::kUnban || self.kind >= Kind::kForget) codec(self.member);
     if (self.kind == Kind::kDoor) codec(self.door);
     if (self.kind == Kind::kLink || self.kind == Kind::kCode) codec(self.key);
-    if (self.kind == Kind::kMeeting || self.kind == Kind::kDelete) codec(self.position);
+    if (self.kind == Kind::kMeeting || self.kind == Kind::kDelete || self.kind == Kind::kRecall)
+      codec(self.position);
     if (self.kind == Kind::kLink) codec(self.wrapped);
     codec(self.endorsement);
-    codec.require(self.kind <= Kind::kForget && self.door <= Door::kLocked);
+    codec.require(self.kind <= Kind::kRecall && self.door <= Door::kLocked);
   }
 };
 

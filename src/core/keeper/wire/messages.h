@@ -221,6 +221,7 @@ struct Report {
   Reign promised;
   Reign certified;
   Holder host;
+  MemberId founder = kNobody;  // of the history
   Duration host_silence{};
   Tip tip;
   LogEnd end;
@@ -238,6 +239,7 @@ struct Report {
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
           self.answer, self.uptime, self.chat_days, self.may_take_back);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
+    if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
   }
 };
 

@@ -24,6 +24,8 @@ inline constexpr size_t kMaxSnapshotBytes = 1 << 20;
 
 // A call that nobody has hosted for so long has ended its meeting.
 inline constexpr Duration kMeetingEndsAfter = 30s;
+// A lone server gives live hosts this long to show their receipts.
+inline constexpr Duration kReceiptsWithin = 4s;
 
 // Where a call's log ends. The greater one is the more up to date.
 struct LogEnd {

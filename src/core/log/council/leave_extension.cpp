@@ -20,7 +20,7 @@ void LeaveExtension::poll() {
   const Position council = store.council_position();
   const Stage stage{store.term(), council, store.durable() >= council,
                     replica_.commit() >= council};
-  if (std::exchange(stage_, stage) != stage) staged_at_ = now;
+  if (std::exchange(stage_, stage) != stage || replica_.keeper.is_about_to_vote()) staged_at_ = now;
 }
 
 Time LeaveExtension::heard_until() const {

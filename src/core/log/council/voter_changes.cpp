@@ -398,7 +398,9 @@ void VoterChanges::detain_leavers() {
   const auto goes_on = [this](const Progress& member) { return member.voice && stays(member); };
   const std::span<Progress> members = replication_.members();
   const bool leaving = replica_.attendance.is_leaving();
-  const bool detains = leaving ? std::ranges::any_of(members, goes_on)
+  const bool awaits_keeper =
+      !replica_.ledger().seating().is_kept() && replica_.keeper.is_about_to_vote();
+  const bool detains = leaving ? awaits_keeper || std::ranges::any_of(members, goes_on)
                                : !replica_.host.is_self() || std::ranges::any_of(members, leaves);
   if (detains || replica_.host.is_self())
     replica_.attendance.on_regard(detains, replica_.slowest_round_trip());

@@ -29,14 +29,20 @@ bool FetchServer::may_read(const Job& job) const {
 std::optional<Position> FetchServer::salvage_after(MemberId member) const {
   const LogStore& store = replica_.store;
   const Ledger& ledger = replica_.whole_ledger();
+  if (promoted_.contains(member) && !replica_.has_kicked(member) &&
+      replica_.host.age() > kIdlePatience)
+    return 0;
   if (!ledger.may_read(member)) return std::nullopt;
   const Account& account = *ledger.account(member);
   const bool may_reopen = store.tag_at(store.last()) == tag_of(store.end().term, account.boot) ||
                           (account.member.appointed() && replica_.host.age() > kIdlePatience);
-  return std::max(store.oldest(), may_reopen ? 0 : account.reads_after);
+  return may_reopen ? 0 : account.reads_after;
 }
 
-Holdings FetchServer::holdings_for(MemberId member) const {
+Holdings FetchServer::answer(MemberId member, const Canvass& canvass) {
+  promoted_.erase(member);
+  if (is_promoted(member, canvass.promotions, replica_.whole_ledger(), replica_.context.config))
+    promoted_.insert(member);
   const std::optional<Position> after = salvage_after(member);
   if (!after) return {};
   Holdings holdings = replica_.holdings();
@@ -80,7 +86,8 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   *job = {.asker = from.id, .fetch = fetch, .reading = job->reading};
   if (!may_read(*job)) return;
   if (fetch.purpose == Fetch::Purpose::kSalvageSnapshot) {
-    job->snapshot = replica_.snapshots.first();
+    const auto& starts = replica_.snapshots.starts();
+    if (starts.contains(fetch.snapshot)) job->snapshot = starts.at(fetch.snapshot);
     return;
   }
   Stretch& first = *job->fetch.wanted.begin();
@@ -119,7 +126,7 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   if (std::exchange(job->reading, true)) return;
   reads_.push_back({from.id, trusted});
   // The entry before the first is read for its term.
-  const bool has_previous = first.after != 0 && first.after != store.oldest();
+  const bool has_previous = !salvages(fetch) && first.after != 0 && first.after != store.oldest();
   replica_.context.driver.read({first.after - (has_previous ? 1 : 0), kBytesInARead});
 }
 

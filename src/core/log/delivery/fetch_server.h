@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "core/log/raft/replica.h"
 
@@ -15,7 +16,7 @@ class FetchServer {
 
   void on_fetch(const Contact& from, const Fetch& fetch);
   // For a member that means to reopen the call.
-  Holdings holdings_for(MemberId member) const;
+  Holdings answer(MemberId member, const Canvass& canvass);
   // Reads are answered in order, so this peer's own pass through here too.
   void read_for_self(const DiskRead& read);
   // Gives back the answer to one of those.
@@ -55,6 +56,7 @@ class FetchServer {
   Replica& replica_;
   Time last_sent_ = kLongAgo;
   std::map<MemberId, std::pair<BootId, uint64_t>> questions_;  // the last of each asker
+  std::set<MemberId> promoted_;                                // since this log ended
   std::list<Job> jobs_;
   std::list<Read> reads_;  // under way, in order
 };

@@ -32,6 +32,17 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
   }
 }
 
+std::optional<Change> change_by(const Warrant& warrant, const Ledger& ledger,
+                                const CipherSuite& suite) {
+  Entry order{.kind = warrant.kind};
+  order.secret = ledger.secret().value_or(Secret{});
+  order.setting = warrant.setting;
+  std::optional<Change> change = change_by_order(order, warrant.target, suite);
+  if (change)
+    change->endorsement = {warrant.author, warrant.consent.nonce, warrant.consent.signature};
+  return change;
+}
+
 std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const Ledger& ledger,
                                const CipherSuite& suite) {
   if (outcome.verdict != Verdict::kAccepted) return {};
@@ -94,6 +105,61 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
   if (const std::optional<Secret>& code = ledger.invite_code(); code && code != kDoorShut)
     list.push_back(Change::code(suite, *code));
   return list;
+}
+
+std::vector<Change> warrants_for_keeper(const Ledger& ledger, const CipherSuite& suite) {
+  std::vector<Change> changes;
+  for (const Warrant& warrant : ledger.warrants()) {
+    if (const std::optional<Change> change = change_by(warrant, ledger, suite))
+      changes.push_back(*change);
+  }
+  return changes;
+}
+
+Change recall(const Account& guest, const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  Change change{
+      .kind = Change::Kind::kRecall, .member = guest.member.id, .position = guest.reads_after};
+  change.endorsement = keeper::endorse(suite, suite.signing_key(config.identity), record_of(config),
+                                       change, static_cast<uint64_t>(guest.member.id));
+  return change;
+}
+
+Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite) {
+  Promotions promotions;
+  const std::span all = ledger.warrants();
+  for (auto warrant = all.rbegin(); warrant != all.rend() && !promotions.full(); ++warrant) {
+    if (warrant->kind != EntryKind::kPromote || warrant->target != member) continue;
+    promotions.push_back(*warrant);
+    member = suite.member_id(warrant->author);
+  }
+  return promotions;
+}
+
+bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,
+                 const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  for (const Warrant& promotion : promotions) {
+    const Account* promoted = ledger.account(member);
+    // The ledger knows better what has become of one that it has applied.
+    const auto is_same = [&](const Warrant& known) {
+      return known.consent.signature == promotion.consent.signature;
+    };
+    const std::optional<Change> change = change_by(promotion, ledger, suite);
+    if (promotion.kind != EntryKind::kPromote || promotion.target != member ||
+        (promoted && promoted->presence == Presence::kKicked) ||
+        std::ranges::any_of(ledger.warrants(), is_same) || !change ||
+        !keeper::is_endorsed(suite, record_of(config), *change))
+      return false;
+    member = suite.member_id(promotion.author);
+    if (moderates(member, ledger)) return true;
+  }
+  return false;
+}
+
+bool moderates(MemberId member, const Ledger& ledger) {
+  const Account* account = ledger.account(member);
+  return account && account->member.appointed() && account->presence != Presence::kKicked;
 }
 
 Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config) {

@@ -5,6 +5,7 @@
 #include "core/boundary/config.h"
 #include "core/keeper/client/client.h"
 #include "core/keeper/wire/change.h"
+#include "core/log/raft/delivery_messages.h"
 #include "core/membership/ledger.h"
 
 // The keeper cannot read a call's entries. These tell it what they mean for who may read and host.
@@ -19,6 +20,19 @@ keeper::Entry entry_for_keeper(Term term, ByteView body);
 
 // The whole list, for a keeper that has none.
 std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& config);
+
+// A moderator's word for where that guest's first meeting began. The keeper takes it once.
+keeper::Change recall(const Account& guest, const PeerConfig& config);
+
+// The signed orders behind the list, for a keeper whose own list is older.
+std::vector<keeper::Change> warrants_for_keeper(const Ledger& ledger, const CipherSuite& suite);
+
+bool moderates(MemberId member, const Ledger& ledger);
+Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite);
+// Whether those lead from a moderator whom the ledger knows to that member, by nobody it has
+// kicked.
+bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,
+                 const PeerConfig& config);
 
 // What a kVouch signs. Members who knew the call at another keeper follow it on that word.
 Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config);

@@ -5,6 +5,7 @@
 #include "core/boundary/config.h"
 #include "core/boundary/requests.h"
 #include "core/log/raft/messages.h"
+#include "core/membership/warrants.h"
 
 // What any two members exchange of the committed log, and what they pass on to the host.
 namespace lanternhall::control {
@@ -177,15 +178,17 @@ struct Fetch {
     kReentry,          // as kCatchUp, for a restarted member who could not join
     kBackfill,         // entries from before its snapshot
     kSalvage,          // to reopen the call with: any entries that Holdings has named
-    kSalvageSnapshot,  // the same for the parts of its snapshot
+    kSalvageSnapshot,  // the same for the parts of one of its snapshots
   };
   uint64_t question = 0;
   Purpose purpose = Purpose::kCatchUp;
   uint64_t datagrams = 0;  // at most
   Stretches wanted;
+  Position snapshot = 0;  // what that one covers
 
   static void fields(auto& self, auto& codec) {
     codec(self.question, self.purpose, self.datagrams, self.wanted);
+    if (self.purpose == Purpose::kSalvageSnapshot) codec(self.snapshot);
     codec.require(!self.wanted.empty() && self.datagrams > 0 &&
                   self.datagrams <= kMostDatagramsInAnAnswer);
   }
@@ -205,12 +208,19 @@ struct SnapshotPart {
   }
 };
 
+// From a moderator's own, back through those of whoever gave it.
+using Promotions = ShortList<Warrant, 8>;
+
 // To everyone, from one who means to reopen the call.
 struct Canvass {
   static constexpr MessageType kType = MessageType::kCanvass;
   Duration stamp{};
+  LogEnd acknowledged;  // no later entry of the sender's log can have been
+  Promotions promotions;
 
-  static void fields(auto& self, auto& codec) { codec(self.stamp); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.stamp, self.acknowledged, self.promotions);
+  }
 };
 
 // The answer: what of its log the sender will give.
@@ -220,16 +230,17 @@ struct Holdings {
   Term term = 0;
   bool is_meeting = false;  // and nobody but the last host that it knows of can have hosted since
   Position oldest = 0;      // its entries follow this one
-  Position snapshot = 0;    // what its earliest covers
+  Position last_gap = 0;    // it lacks none after this one
+  ShortList<Position, 32> starts;  // what the snapshots that follow its gaps cover, newest first
   Position settled = 0;
   LogEnd end;
   HistoryId history = 0;  // at `settled`
   Lineage lineage;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.stamp, self.term, self.is_meeting, self.oldest, self.snapshot, self.settled,
-          self.end, self.history, self.lineage);
-    codec.require(self.snapshot <= self.settled && self.settled <= self.end.position);
+    codec(self.stamp, self.term, self.is_meeting, self.oldest, self.last_gap, self.starts,
+          self.settled, self.end, self.history, self.lineage);
+    codec.require(self.settled <= self.end.position);
   }
 };
 

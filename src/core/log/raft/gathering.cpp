@@ -1,11 +1,24 @@
 #include "core/log/raft/gathering.h"
 
+#include "core/log/raft/access_list.h"
+
 namespace lanternhall::control {
 namespace {
 
 constexpr Duration kAskAgainAfter = 200ms;
 // A program that has just started needs this long to meet those who are there.
 constexpr Duration kMetWithin = 2s;
+
+Canvass canvass_by(Replica& replica) {
+  const LogStore& store = replica.store;
+  const bool has_hosted =
+      store.tag_at(store.last()) == tag_of(store.end().term, replica.seat().boot) &&
+      store.term_at(replica.settled()) == store.end().term;
+  const Position last = has_hosted ? replica.settled() : store.last();
+  return {replica.stamp(),
+          {store.term_at(last), last},
+          promotions_of(replica.id(), replica.whole_ledger(), *replica.context.config.suite)};
+}
 
 }  // namespace
 
@@ -17,7 +30,7 @@ bool Gathering::canvass(Alarm& alarm) {
     if (answers_.contains(contact.id)) continue;
     awaits_any |=
         now - std::max(contact.last_heard, began_ - kIdlePatience + kPatience) < kIdlePatience;
-    if (now >= due_) replica_.post.send(contact.id, Canvass{replica_.stamp()});
+    if (now >= due_) replica_.post.send(contact.id, canvass_by(replica_));
   }
   if (now >= due_) {
     replica_.transport.seek_members();
@@ -69,14 +82,34 @@ void Gathering::plan() {
   committed_ = own.settled;
   sources_.clear();
   for (const auto& [member, holdings] : answers_) {
-    const Source source{member, {holdings.oldest, shared(holdings)}, holdings.snapshot};
-    if (source.held.through <= source.held.after) continue;
+    const std::vector<Source> more = sources_in(member, holdings, shared(holdings));
+    if (more.empty()) continue;
     committed_ = std::max(committed_, holdings.settled);
-    sources_.insert(member == newest_ ? sources_.end() : sources_.begin(), source);
+    sources_.insert(member == newest_ ? sources_.end() : sources_.begin(), more.begin(),
+                    more.end());
   }
   replica_.commit_through(std::max(own.settled, std::min(committed_, shared(own))));
   replica_.older_entries.salvaged = {};
   progress_at_ = due_ = replica_.now();
+}
+
+std::vector<Gathering::Source> Gathering::sources_in(MemberId member, const Holdings& log,
+                                                     Position shared) {
+  std::vector<Source> sources;
+  const auto add = [&](Position after, Position through, Position snapshot) {
+    const Stretch held{std::max(after, log.oldest), std::min(through, shared)};
+    if (held.after < held.through)
+      sources.push_back({member, held, snapshot, held.after == 0 && log.last_gap > 0});
+  };
+  Position after = 0;
+  Position next = 0;
+  for (size_t left = log.starts.size(); left > 0 && next < log.last_gap; --left) {
+    next = log.starts[left - 1];
+    add(after, std::min(next, log.last_gap), after);
+    after = next;
+  }
+  add(log.last_gap, shared, next);
+  return sources;
 }
 
 // It moves the start of what the source holds past all that is at hand.
@@ -86,10 +119,10 @@ std::optional<Fetch> Gathering::question_for(Source& source, Position stored) co
   // The last committed entry is asked for too, since logs of earlier releases have no tags.
   const auto is_wanted = [&](Position position) {
     const bool is_newer = position > oldest && position >= replica_.settled();
-    return !salvaged.entries.contains(position) &&
+    return !salvaged.entries.contains(position) && !beginning_.contains(position) &&
            (is_newer ? newest_ != kNobody : position <= oldest && position >= stored);
   };
-  Fetch fetch{.purpose = Fetch::Purpose::kSalvageSnapshot};
+  Fetch fetch{.purpose = Fetch::Purpose::kSalvageSnapshot, .snapshot = source.snapshot};
   const bool follows_gap = source.held.after > 0 && is_wanted(source.held.after);
   if (follows_gap && source.snapshot != 0 && !salvaged.snapshots.contains(source.snapshot)) {
     const auto lacking = std::ranges::find_if(parts_, &Bytes::empty);
@@ -113,10 +146,15 @@ bool Gathering::is_asked(MemberId member) const {
 
 void Gathering::on_salvage(MemberId from, const Salvage& salvage) {
   if (!is_asked(from)) return;
-  auto& entries = replica_.older_entries.salvaged.entries;
+  Source& source = sources_.back();
+  if (salvage.entries.empty() && salvage.answer.question == question_ && !has_progressed_) {
+    source.held.through = source.held.after;  // its gap begins here
+    due_ = replica_.now();
+  }
+  auto& entries = source.is_beginning ? beginning_ : replica_.older_entries.salvaged.entries;
   const size_t before = entries.size();
   Position position = salvage.after;
-  for (Reader in(salvage.entries); in.remaining() > 0 && position < sources_.back().held.through;) {
+  for (Reader in(salvage.entries); in.remaining() > 0 && position < source.held.through;) {
     const Term term = in.varint();
     const ByteView body = in.blob();
     entries.try_emplace(++position, keeper::Entry{term, {body.begin(), body.end()}});
@@ -159,6 +197,7 @@ bool Gathering::collect(Position stored, Alarm& alarm) {
       if (!fetch || now - progress_at_ >= kHostIsGoneAfter) {
         progress_at_ = now;
         parts_.clear();
+        replica_.older_entries.salvaged.add_beginning(std::exchange(beginning_, {}));
         continue;
       }
       // Unlike any of the fetcher's, or of an earlier gathering.

@@ -31,10 +31,13 @@ class Gathering {
     MemberId member = kNobody;
     Stretch held;  // of the newest log
     Position snapshot = 0;
+    bool is_beginning = false;  // of a folder that has a gap
   };
 
   bool fits(const Holdings& holdings) const;
   void plan();
+  // One for each stretch of that log, the newest last.
+  static std::vector<Source> sources_in(MemberId member, const Holdings& log, Position shared);
   std::optional<Fetch> question_for(Source& source, Position stored) const;
   bool is_asked(MemberId member) const;
   void on_answer(const InAnswer& answer, bool of_use);
@@ -57,6 +60,7 @@ class Gathering {
   Time progress_at_;
   bool has_progressed_ = false;  // since the last question
   std::vector<Bytes> parts_;
+  std::map<Position, keeper::Entry> beginning_;
 };
 
 }  // namespace lanternhall::control

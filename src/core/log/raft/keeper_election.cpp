@@ -161,9 +161,10 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
   // By value, since a step may change the state.
   Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
   const auto* verdict = std::get_if<Verdict>(&outcome);
-  if (!verdict || *verdict != Verdict::kForked || !replica_.keeper.open().view().may_take_back ||
-      !is_moderator(replica_.whole_ledger(), replica_.id()))
-    return outcome;
+  if (!verdict || *verdict != Verdict::kForked) return outcome;
+  const bool may_take_back = replica_.keeper.open().view().may_take_back &&
+                             is_moderator(replica_.whole_ledger(), replica_.id());
+  if (!may_take_back && !is_usurped()) return outcome;
   wait(Obstacle::kForked, kLongestRead);
   return {};
 }
@@ -438,7 +439,9 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
                     LogEnd{store.term_at(replica_.settled()), replica_.settled()});
   if (!takes_back && !loses_events && !skip_what_the_keeper_lacks()) return {};
   const bool fits = !loses_events && take_reading();
-  if ((takes_back || is_outdated) && !(fits && store.holds(base))) {
+  const bool is_fork = !fits || (base.position < replica_.settled() && !store.holds(base));
+  if ((takes_back || is_outdated || (opens && is_fork && is_usurped())) &&
+      !(fits && store.holds(base))) {
     client.disown_base();
     base = {};
   } else if (!fits) {
@@ -621,6 +624,7 @@ void KeeperElection::catch_up(bool may_skip) {
 void KeeperElection::read_abroad() {
   keeper::Client& client = replica_.keeper.open();
   client.set_keeper({});
+  client.read_whole_log();  // a snapshot would hide who has vouched for that keeper
   client.read(read_after());
   state_ = Reading{replica_.now() + kLongestRead, true, true};
 }
@@ -675,7 +679,9 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
     const bool was_reopened_short =
         is_admitted && view.end.position < replica_.settled() &&
         start_of(view.history) > start_of(replica_.store.seating().history);
+    const bool reaches_this_log = !read.entries.empty() && read.last() >= replica_.settled();
     const bool fits = take_reading();
+    has_checked_kicks_ = (fits && reaches_this_log) || !is_usurped();
     if (was_reopened_short || (!fits && is_proof)) return Verdict::kForked;
     if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
       replica_.commit_through(std::min(view.kept, view.end.position));
@@ -688,13 +694,23 @@ bool KeeperElection::is_vouched_for() {
   const PeerConfig& config = replica_.context.config;
   const Bytes vouched =
       vouched_part(replica_.keeper.open().view().keeper.value_or(kAnyKeeper), config);
-  return std::ranges::any_of(replica_.keeper.reading().entries, [&](const keeper::Entry& read) {
+  const KeeperLink::Reading& reading = replica_.keeper.reading();
+  const Ledger& known = replica_.whole_ledger();
+  // Only its warrants are of use, and those are checked.
+  Ledger later = reading.snapshot ? replica_.ledger_of_reading() : known;
+  Position position = reading.after;
+  bool is_vouched = false;
+  for (const keeper::Entry& read : reading.entries) {
     const std::optional<Entry> entry = decode(read.body);
-    if (!entry || entry->kind != EntryKind::kVouch) return false;
-    const Account* signer = replica_.whole_ledger().account(config.suite->member_id(entry->key));
-    return signer && signer->member.appointed() && signer->presence != Presence::kKicked &&
-           config.suite->verify(entry->key, vouched, entry->signature);
-  });
+    if (++position == later.applied() + 1 && entry) later.apply(*entry);
+    if (!entry || entry->kind != EntryKind::kVouch) continue;
+    const MemberId signer = config.suite->member_id(entry->key);
+    is_vouched |=
+        (moderates(signer, known) ||
+         is_promoted(signer, promotions_of(signer, later, *config.suite), known, config)) &&
+        config.suite->verify(entry->key, vouched, entry->signature);
+  }
+  return is_vouched;
 }
 
 // A member that has lost its folder is owed the events since its join, which a snapshot may hide.
@@ -715,7 +731,18 @@ bool KeeperElection::take_reading() {
   const bool fits = std::ranges::all_of(replica_.keeper.before_gaps(),
                                         [this](const auto& stretch) { return take(stretch); });
   const KeeperLink::Reading last = replica_.keeper.take_reading();
-  return fits && take(last);
+  joined_other_branch_.clear();
+  if (fits && take(last)) return true;
+  Position position = last.after;
+  for (const keeper::Entry& read : last.entries) {
+    const std::optional<Entry> entry = decode(read.body);
+    if (++position <= replica_.settled() || !entry || entry->kind == EntryKind::kLeave) continue;
+    // A moderator who has only knocked there has accepted nothing.
+    if (is_request(entry->kind) || (entry->kind == EntryKind::kJoin &&
+                                    !moderates(entry->author.member, replica_.whole_ledger())))
+      joined_other_branch_.push_back(entry->author.member);
+  }
+  return false;
 }
 
 bool KeeperElection::take(const KeeperLink::Reading& reading) {
@@ -774,6 +801,7 @@ std::string KeeperElection::why_waiting() const {
              "operator's token, which was missing or wrong. Give the token, or wait for a member "
              "who has it";
     case Obstacle::kForked:
+      if (is_usurped()) return std::string(kUsurped);
       return "the call has forked: it has gone on without events of this state folder. Nothing was "
              "deleted. To join it, use a new state folder with this one's identity. Or `reopen` "
              "the call from this folder, in place of the other branch";

@@ -20,6 +20,16 @@ inline constexpr std::string_view kKeeperReplaced =
     "another key. Events wait until it is back. Only if it is lost for good should a moderator "
     "`reopen` the call";
 
+inline constexpr std::string_view kMayReopenWithoutVoters =
+    ". A moderator can `reopen` it without them";
+
+inline constexpr std::string_view kUsurped =
+    "the call has forked: the rendezvous lost a kick, and the call has gone on with that person "
+    "and "
+    "without events of this state folder. Nothing was deleted. A moderator can `reopen` it in "
+    "place "
+    "of the other branch. To join that instead, use a new state folder with this one's identity";
+
 // For an election in which members vote too.
 struct KeepersVote {
   Term term = 0;
@@ -54,7 +64,11 @@ class KeeperElection {
   void let_rival_finish();
   // Stands to reopen the call, unless the keeper turns out to hold all of it.
   void reopen_if_lost();
-  // Null unless this peer is about to.
+  // This log has kicked that member, whose word counts only once the keeper's log has shown that
+  // the kick was not lost. Asking has that log read.
+  bool suspects(MemberId member);
+  void on_canvass(MemberId from, const Canvass& canvass);
+  // Null unless this peer is about to reopen it.
   Gathering* gathering() { return gathering_ ? &*gathering_ : nullptr; }
   void on_woken() { woke_at_ = replica_.now(); }
   // Its meeting has gone on without a break since it last had a host.
@@ -151,6 +165,11 @@ class KeeperElection {
 
   // In reopening.cpp.
   bool keeper_has_everything();
+  // The keeper's branch rests on a kick that it has lost, and no moderator has accepted it.
+  bool is_usurped() const;
+  bool is_next_to_try();
+  // How far that member's log counted when it set about a reopening that has come to nothing.
+  std::optional<LogEnd> left_off_at(MemberId member) const;
   bool tries_unasked(Alarm& alarm);
   bool whole_meeting_answers(const std::map<MemberId, Holdings>& answers);
   void decide_to_reopen();
@@ -195,6 +214,9 @@ class KeeperElection {
   std::string reopening_failure_;
   std::map<MemberId, Time> supporters_;
   std::vector<MemberId> shunned_;
+  std::vector<MemberId> joined_other_branch_;
+  std::map<MemberId, LogEnd> canvassers_;  // see Canvass::acknowledged
+  Position canvassed_at_ = 0;              // how far this log was settled then
   std::pair<Term, MemberId> followed_;
   Duration bursts_last_{};
   Time following_since_ = kLongAgo;
@@ -208,6 +230,7 @@ class KeeperElection {
   Time woke_at_ = kLongAgo;
   int refusals_ = 0;  // since it last had a host
   bool call_exists_ = false;
+  bool has_checked_kicks_ = false;
   bool reads_whole_log_ = false;
   Position taken_through_ = 0;  // by the last reading, which the next goes on from
   Term wanted_term_ = 0;

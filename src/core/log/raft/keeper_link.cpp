@@ -48,6 +48,11 @@ void KeeperLink::close() {
   take_reading();
 }
 
+bool KeeperLink::is_about_to_vote() const {
+  return client_ && client_->in_touch() && client_->view().servers == 1 &&
+         client_->view().uptime < keeper::kReceiptsWithin + 1s;
+}
+
 KeeperLink::Reading KeeperLink::take_reading() {
   before_gaps_.clear();
   return std::exchange(reading_, {});

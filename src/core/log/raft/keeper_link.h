@@ -52,6 +52,9 @@ class KeeperLink final : private keeper::Client::Listener {
   keeper::Client* client() { return client_.get(); }
   const keeper::Client* client() const { return client_.get(); }
 
+  // A lone server votes for no host just after its start, and so cannot yet take the seats over.
+  bool is_about_to_vote() const;
+
   // What it shows to create a record, once it has been opened.
   std::optional<Permit> permit() const {
     return told_.permit != 0 ? std::optional(Permit{told_.permit}) : std::nullopt;

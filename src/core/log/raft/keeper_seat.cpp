@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/keeper/wire/item.h"
 #include "core/log/raft/access_list.h"
 
 namespace lanternhall::control {
@@ -14,6 +15,8 @@ constexpr Duration kBetweenBallots = 500ms;
 constexpr Duration kBetweenOpenings = 3s;
 // Of entries that members have committed while the keeper is silent. More are read again later.
 constexpr size_t kMostUnsavedBytes = 4'000'000;
+// An entry that is no longer has room for three endorsed changes.
+constexpr size_t kLongestCarrier = 400;
 
 keeper::Snapshot for_keeper(const StoredSnapshot& snapshot) {
   return {{Summary::of(snapshot.bytes).end.term, snapshot.covers}, snapshot.bytes};
@@ -189,11 +192,32 @@ void KeeperSeat::open_history(Position through) {
   std::erase_if(sequels,
                 [](const keeper::Sequel& sequel) { return sequel.snapshot.bytes.empty(); });
   opening.access = access_list(ledger, replica_.context.config);
+  opening.warrants = warrants_for_keeper(ledger, *replica_.context.config.suite);
   client_.open(std::move(opening));
 }
 
+// Release 0.5.0 left lapsed guests out of an opening's list, and the keeper would withhold their
+// chat.
+void KeeperSeat::recall_guests(keeper::Entry& entry, const Ledger& ledger) {
+  if (entry.body.size() > kLongestCarrier || !moderates(replica_.id(), ledger)) return;
+  const auto& accounts = ledger.accounts();
+  for (auto next = accounts.upper_bound(recalled_);
+       next != accounts.end() && entry.changes.size() + 1 < keeper::kMaxChangesPerEntry; ++next) {
+    const auto& [id, account] = *next;
+    recalled_ = id;
+    // That release tagged no term, and this one tags all but a log's first entry.
+    if (ledger.has_lapsed(id) &&
+        replica_.store.tag_at(account.reads_after + 2) == TermTag::kUnknown)
+      entry.changes.push_back(recall(account, replica_.context.config));
+  }
+}
+
 void KeeperSeat::send(Ledger& ledger, Position through) {
-  while (ledger.applied() < through) client_.append(next_entry(ledger, {}));
+  while (ledger.applied() < through) {
+    keeper::Entry entry = next_entry(ledger, {});
+    recall_guests(entry, ledger);
+    client_.append(std::move(entry));
+  }
   const Snapshot& start = replica_.snapshots.start_of_meeting();
   if (!start || start->covers > ledger.applied() || std::exchange(offered_, start) == start) return;
   if (start->covers > client_.base().position) client_.offer(for_keeper(*start));

@@ -255,7 +255,7 @@ std::string KeeperElection::why_members_wait() const {
                                 "on a full disk, to come with the one that it used last"
                               : "the call waits for " + listed(absent) +
                                     ", since they may hold events that nobody here has";
-  return why + ". A moderator can `reopen` it without them";
+  return why + std::string(kMayReopenWithoutVoters);
 }
 
 }  // namespace lanternhall::control

@@ -46,16 +46,23 @@ std::vector<keeper::Entry> OlderEntries::take() {
   return entries;
 }
 
-std::vector<keeper::Entry> OlderEntries::take_beginning() {
-  if (store_.oldest() == 0) return {};
-  std::vector<keeper::Entry> entries = std::exchange(runs_[0], {}).entries;
-  // What a voter of an earlier release held before it skipped may never have been committed.
-  const bool has_later_council = std::ranges::any_of(entries, [](const keeper::Entry& held) {
-    const Entry entry = decode_trusted(held.body);
+void OlderEntries::salvage_those_before_gaps() {
+  for (auto& [after, run] : runs_) {
+    if (after >= store_.oldest()) break;
+    std::map<Position, keeper::Entry> stretch;
+    Position position = after;
+    for (keeper::Entry& entry : run.entries) stretch[++position] = std::move(entry);
+    after == 0 ? salvaged.add_beginning(std::move(stretch)) : salvaged.entries.merge(stretch);
+  }
+}
+
+// What a voter of an earlier release held before it skipped may never have been committed.
+void Salvaged::add_beginning(std::map<Position, keeper::Entry> beginning) {
+  const bool has_later_council = std::ranges::any_of(beginning, [](const auto& held) {
+    const Entry entry = decode_trusted(held.second.body);
     return entry.kind == EntryKind::kCouncil && !entry.seating.is_imported();
   });
-  if (!has_later_council) entries.clear();
-  return entries;
+  if (has_later_council) entries.merge(beginning);
 }
 
 }  // namespace lanternhall::control

@@ -13,6 +13,9 @@ namespace lanternhall::control {
 struct Salvaged {
   std::map<Position, keeper::Entry> entries;
   std::map<Position, StoredSnapshot> snapshots;
+
+  // For entries with which a folder begins, and after which it has a gap.
+  void add_beginning(std::map<Position, keeper::Entry> beginning);
 };
 
 // Loads the entries that only the disk still holds, for a keeper that lacks them.
@@ -20,9 +23,9 @@ class OlderEntries {
  public:
   explicit OlderEntries(const LogStore& store) : store_(store) {}
 
-  // Until these are true, it wants reads. The second is for those before the disk's first gap.
+  // Until these are true, it wants reads. The second is for a stretch that ends in a gap.
   bool load() { return load(store_.oldest(), store_.base()); }
-  bool load_beginning() { return load(0, store_.oldest()); }
+  bool load_before_gap(Position after) { return load(after, store_.oldest()); }
   // The disk lacks some too, so other members are asked for all after that one.
   void fetch_after(Position position) { needed_after_ = position; }
   Position needed_after() const { return needed_after_; }
@@ -31,7 +34,7 @@ class OlderEntries {
   void on_read(const Records& records);
   // They end at the store's base. Empty if the disk could not give them all.
   std::vector<keeper::Entry> take();
-  std::vector<keeper::Entry> take_beginning();
+  void salvage_those_before_gaps();
 
   Salvaged salvaged;
 

@@ -1,11 +1,17 @@
 // The part of KeeperElection that decides to reopen a call, and gathers its log before it stands.
 
+#include "core/log/raft/access_list.h"
 #include "core/log/raft/keeper_election.h"
 
 namespace lanternhall::control {
 namespace {
 
 constexpr Duration kBetweenUnaskedTries = 1s;
+
+bool is_kicked(MemberId member, const Ledger& ledger) {
+  const Account* account = ledger.account(member);
+  return account && account->presence == Presence::kKicked;
+}
 
 }  // namespace
 
@@ -29,6 +35,30 @@ bool KeeperElection::keeper_has_everything() {
          obstacle_ != Obstacle::kForked &&
          std::pair(view.history, view.end.position) >=
              std::pair(replica_.store.seating().history, replica_.settled());
+}
+
+bool KeeperElection::is_usurped() const {
+  const keeper::Client* client = replica_.keeper.client();
+  if (!client) return false;
+  std::vector<MemberId> there = joined_other_branch_;
+  there.push_back(client->view().host.member);
+  const Ledger& ledger = replica_.whole_ledger();
+  if (std::ranges::any_of(there, [&](MemberId one) { return moderates(one, ledger); }))
+    return false;
+  if (client->view().history > replica_.store.seating_at(replica_.settled()).history)
+    there.push_back(client->view().founder);
+  return std::ranges::any_of(there, [&](MemberId one) { return is_kicked(one, ledger); });
+}
+
+bool KeeperElection::suspects(MemberId member) {
+  if (has_checked_kicks_ || replica_.attendance.has_joined() || !replica_.store.is_kept() ||
+      !is_kicked(member, replica_.whole_ledger()))
+    return false;
+  catch_up();
+  replica_.keeper.open().stay_connected(true);
+  return obstacle_ == Obstacle::kForked ||
+         replica_.keeper.open().view().standing != keeper::Standing::kUnknown ||
+         replica_.now() < replica_.started + kOwnKeeperWithin;
 }
 
 KeeperElection::Outcome KeeperElection::give_up_reopening(std::string_view why, Alarm& alarm) {
@@ -63,8 +93,8 @@ KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& al
   if (is_admitted && seats_members() && obstacle_ != Obstacle::kForked &&
       view.host.member != replica_.id() && view.host_silence < kOwnKeeperWithin)
     return give_up_reopening("another member hosts it", alarm);
-  // One branch is to replace another, or may be one of several that release 0.3 left.
-  if (obstacle_ == Obstacle::kForked || replica_.store.imported()) {
+  // It may be one of several branches that release 0.3 left, which no tags tell apart.
+  if (replica_.store.imported()) {
     stand(keeper::Purpose::kReopen, replica_.now() + kReopenWithin);
   } else {
     gathering_.emplace(replica_);
@@ -74,13 +104,41 @@ KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& al
   return {};
 }
 
-// In any of its runs, and until it succeeds.
-bool KeeperElection::tries_unasked(Alarm& alarm) {
+void KeeperElection::on_canvass(MemberId from, const Canvass& canvass) {
+  if (std::exchange(canvassed_at_, replica_.settled()) != replica_.settled()) canvassers_.clear();
+  if (replica_.ledger().roster().find(from)) canvassers_[from] = canvass.acknowledged;
+}
+
+std::optional<LogEnd> KeeperElection::left_off_at(MemberId member) const {
+  const auto found = canvassers_.find(member);
+  const Contact* contact = replica_.transport.find(member);
+  if (found == canvassers_.end() || canvassed_at_ != replica_.settled() ||
+      (contact && replica_.now() - contact->last_heard < kHostIsGoneAfter))
+    return std::nullopt;
+  return found->second;
+}
+
+// The last host is, in any of its runs. If that has vanished halfway, one other member takes over.
+bool KeeperElection::is_next_to_try() {
   const LogStore& store = replica_.store;
+  if (!store.is_kept() || store.seating().keeper == kAnyKeeper || creates()) return false;
+  if (store.voted_for() == replica_.id() && store.end().term == store.term()) return true;
+  bool has_vanished = false;
+  std::optional<std::pair<bool, MemberId>> first;
+  for (const Member& member : replica_.ledger().roster().members()) {
+    const std::pair rank(!member.appointed(), member.id);
+    if (left_off_at(member.id)) {
+      has_vanished = true;
+    } else if (!first || rank < *first) {
+      first = rank;
+    }
+  }
+  return has_vanished && first && first->second == replica_.id();
+}
+
+bool KeeperElection::tries_unasked(Alarm& alarm) {
   keeper::Client* client = replica_.keeper.client();
-  const bool hosted_last = store.is_kept() && store.seating().keeper != kAnyKeeper &&
-                           store.voted_for() == replica_.id() && store.end().term == store.term();
-  if (!hosted_last || creates() || !client || !may_be_reopened(client->view())) return false;
+  if (!client || !may_be_reopened(client->view()) || !is_next_to_try()) return false;
   if (replica_.now() < next_unasked_try_) {
     alarm.no_later_than(next_unasked_try_);
     return false;
@@ -96,13 +154,17 @@ bool KeeperElection::tries_unasked(Alarm& alarm) {
 // Then no event has been acknowledged that all of them lack.
 bool KeeperElection::whole_meeting_answers(const std::map<MemberId, Holdings>& answers) {
   bool is_meeting = knows_no_other_host();
+  LogEnd newest = replica_.store.end();
   for (const auto& [member, answer] : answers) {
     if (answer.term > replica_.store.term()) return false;
     is_meeting |= answer.is_meeting;
+    newest = std::max(newest, answer.end);
   }
   if (!is_meeting || !replica_.apply_settled()) return false;
   return std::ranges::all_of(replica_.ledger().roster().members(), [&](const Member& member) {
-    return member.id == replica_.id() || answers.contains(member.id);
+    const std::optional<LogEnd> left_off = left_off_at(member.id);
+    return member.id == replica_.id() || answers.contains(member.id) ||
+           (left_off && *left_off <= newest);
   });
 }
 
@@ -124,6 +186,7 @@ KeeperElection::Outcome KeeperElection::step(const Salvaging& salvaging, Alarm& 
   next_unasked_try_ = now + kBetweenUnaskedTries;
   if (keeper_has_everything())
     return give_up_reopening("the rendezvous has lost none of its events", alarm);
+  const bool takes_back = obstacle_ == Obstacle::kForked;
   if (replica_.leader.is_heard() && replica_.host.age() < kPatience)
     return give_up_reopening("another member hosts it", alarm);
   if (!gathering_ || !gathering_->canvass(alarm)) return {};
@@ -136,7 +199,7 @@ KeeperElection::Outcome KeeperElection::step(const Salvaging& salvaging, Alarm& 
     alarm.no_later_than(now);
     return {};
   }
-  if (gathering_->has_found_later_branch()) {
+  if (!takes_back && gathering_->has_found_later_branch()) {
     return give_up_reopening(
         "a member who is here holds a later history, which this state folder does not fit, so "
         "another moderator should reopen it",
@@ -148,6 +211,7 @@ KeeperElection::Outcome KeeperElection::step(const Salvaging& salvaging, Alarm& 
   }
   take_reading();
   const bool shares_history =
+      !takes_back && !is_usurped() &&
       view.history == replica_.store.seating_at(replica_.store.base()).history;
   if (!gathering_->collect(shares_history ? view.end.position : 0, alarm)) return {};
   stand(keeper::Purpose::kReopen, now + kReopenWithin);

@@ -8,6 +8,7 @@ namespace lanternhall::control {
 
 Replica::Replica(Context& shared, Transport& links, const StoredState& stored)
     : context(shared), transport(links), started(shared.now), store(shared, stored) {
+  for (const StoredSnapshot& start : stored.starts) snapshots.add_start(start);
   context.holds_log = store.last() > 0;
 }
 
@@ -35,7 +36,8 @@ void Replica::build_whole_ledger() {
       if (context.config.invite_code == entry.secret) kicked_in_doubt_ = kNobody;
     }
     if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kReplaceInvite)
-      kicked_in_doubt_ = holds_earlier_code ? outcome.subject : kNobody;
+      kicked_in_doubt_ =
+          holds_earlier_code && whole_ledger_->applied() > settled() ? outcome.subject : kNobody;
   }
 }
 
@@ -86,13 +88,15 @@ News Replica::news() const {
 }
 
 Holdings Replica::holdings() const {
-  const Snapshot& first = snapshots.first();
-  return {.oldest = store.oldest(),
-          .snapshot = first ? first->covers : 0,
-          .settled = settled(),
-          .end = store.end(),
-          .history = store.seating_at(settled()).history,
-          .lineage = store.lineage()};
+  Holdings held{.last_gap = store.oldest(),
+                .settled = settled(),
+                .end = store.end(),
+                .history = store.seating_at(settled()).history,
+                .lineage = store.lineage()};
+  const auto& starts = snapshots.starts();
+  for (auto start = starts.rbegin(); start != starts.rend() && !held.starts.full(); ++start)
+    held.starts.push_back(start->first);
+  return held;
 }
 
 void Replica::trace_council(TraceKind kind, const Council& council, Position position) {
@@ -170,19 +174,22 @@ void Replica::skip_to(const StoredSnapshot& snapshot) {
 }
 
 bool Replica::salvage_own_log(Position through) {
-  if (!older_entries.load_beginning() || !older_entries.load()) return false;
+  const auto is_loaded = [this](const auto& start) {
+    return older_entries.load_before_gap(start.first);
+  };
+  if (!older_entries.load_before_gap(0) || !std::ranges::all_of(snapshots.starts(), is_loaded) ||
+      !older_entries.load())
+    return false;
   Salvaged& salvaged = older_entries.salvaged;
-  Position position = 0;
-  for (keeper::Entry& entry : older_entries.take_beginning())
-    salvaged.entries[++position] = std::move(entry);
+  older_entries.salvage_those_before_gaps();
   std::vector<keeper::Entry> older = older_entries.take();
-  position = store.base() - older.size();
+  Position position = store.base() - older.size();
   for (keeper::Entry& entry : older) salvaged.entries[++position] = std::move(entry);
   while (position++ < through) {
     const ByteView body = store.body_at(position);
     salvaged.entries[position] = {store.term_at(position), {body.begin(), body.end()}};
   }
-  if (const Snapshot& first = snapshots.first()) salvaged.snapshots[first->covers] = *first;
+  for (const auto& [covers, start] : snapshots.starts()) salvaged.snapshots[covers] = *start;
   if (const Position applied = ledger_.applied(); applied > 0)
     salvaged.snapshots[applied] = ledger_.snapshot(store.term_at(applied));
   return true;

@@ -12,7 +12,11 @@ constexpr size_t kStoredEveryBytes = 128'000;
 }  // namespace
 
 void Snapshots::start_from(const StoredSnapshot& snapshot) {
-  first_ = newest_ = offered_ = next_stored_ = std::make_shared<StoredSnapshot>(snapshot);
+  first_ = newest_ = offered_ = next_stored_ = add_start(snapshot);
+}
+
+const Snapshot& Snapshots::add_start(const StoredSnapshot& snapshot) {
+  return starts_[snapshot.covers] = std::make_shared<StoredSnapshot>(snapshot);
 }
 
 size_t Snapshots::bytes_since(const Snapshot& snapshot) const {

@@ -20,8 +20,9 @@ class Snapshots {
 
   // The ledger has been restored from it.
   void start_from(const StoredSnapshot& snapshot);
-  // Null if the ledger began at the first entry.
-  const Snapshot& first() const { return first_; }
+  // From which the stretches of this log can be read, by what each covers.
+  const std::map<Position, Snapshot>& starts() const { return starts_; }
+  const Snapshot& add_start(const StoredSnapshot& snapshot);
   // After each entry that may be made known.
   void on_applied();
   // After the entry that begins a meeting or deletes the chat. No newcomer is offered anything from
@@ -59,6 +60,7 @@ class Snapshots {
   LogStore& store_;
   const Ledger& ledger_;
   Snapshot first_;  // of this run
+  std::map<Position, Snapshot> starts_;
   Snapshot stored_;
   Snapshot newest_;
   Snapshot offered_;

@@ -1,18 +1,9 @@
-"""Reopenings that still drop what a member who is there holds."""
-
-import pytest
+"""A reopening takes in what a guest who is there holds."""
 
 from harness import Call, Peer, wait_until
 from tests.process.test_kept_calls import lose_logs
 
 LINE = "the motion is carried"
-
-
-class Lost(Exception):
-    """Unlike a failure of the set-up."""
-
-
-pytestmark = pytest.mark.xfail(strict=True, raises=Lost)
 
 
 def leave(*peers: Peer) -> None:
@@ -31,8 +22,7 @@ def reopen(call: Call, moderator: Peer, *others: Peer) -> None:
 
 def require_line_at(peer: Peer) -> None:
     peer.chat().acked()
-    if not peer.events("applied", text=LINE):
-        raise Lost
+    assert peer.events("applied", text=LINE)
 
 
 def test_a_guest_who_missed_the_reopeners_promotion_gives_her_his_events(call: Call) -> None:

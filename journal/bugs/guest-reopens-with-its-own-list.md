@@ -1,0 +1,13 @@
+# A guest who reopened a backup could make itself the moderator
+
+**Found by** a review of the keeper.
+
+**How it showed.** With altered software, the last host could ban the moderators, open the door, replace the invite, delete the chat or set the whole log aside.
+
+**Cause.** An opening replaced the list unchecked.
+
+**Fix.** The ledger keeps the signed orders on which moderators, door, invite and deletion rest, and an opening shows them. The server applies them to a copy of its own list, and refuses a guest's opening that goes beyond either, or that does not append. Stored rows replay as before, since the check is made as they are written.
+
+**Test.** `AGuestWhoReopens.*` and `Forgetting.AGuestWhoReopensCannotSetTheBackupAside`. `AGuestWhoHosts.*` guards the honest case.
+
+**Cost.** A guest that lacks a signature is refused, and a moderator must reopen. The server still trusts it with where each person's first meeting began.

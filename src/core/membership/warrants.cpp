@@ -1,0 +1,31 @@
+#include "core/membership/warrants.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr size_t kMostWarrants = 128;
+
+}  // namespace
+
+void Warrants::note(const Entry& order, const PublicKey& author, bool is_of_moderator) {
+  using enum EntryKind;
+  if (!order.consent || (order.kind == kKick && !is_of_moderator)) return;
+  const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
+  // Later orders may rest on any change of moderators. Of the others, the last says it all.
+  if (target == kNobody)
+    std::erase_if(all_, [&](const Warrant& earlier) { return earlier.kind == order.kind; });
+  if (all_.size() == kMostWarrants) all_.erase(all_.begin());
+  all_.push_back({order.kind, target, order.setting, author, *order.consent});
+}
+
+void Warrants::write(Writer& out) const {
+  out.varint(all_.size());
+  for (const Warrant& warrant : all_) Encoder{out}(warrant);
+}
+
+void Warrants::read(Reader& in) {
+  all_.resize(in.varint_up_to(kMostWarrants));
+  for (Warrant& warrant : all_) Decoder{in}(warrant);
+}
+
+}  // namespace lanternhall::control
