@@ -16,4 +16,4 @@ Under a like load, 40 runs of 40 then delivered nothing older than 1.5 s.
 **What others sent it.** A root or a listener that read its socket late played that old audio too. Each datagram has its sender's stamp, in a page as well, which shows how much longer than usual it took.
 Media that is over 400 ms late, and was due before the thaw ended, is now dropped. The test is `AFrozenMember.PlaysNothingThatWaitedHoweverLateItIsRead`.
 
-**What stays.** Those stamps wrap, so after a freeze of over 8 s a member may still rely on the 50 ms.
+**What stays.** Those stamps wrap, so after a freeze of over 8 s a member may still rely on the 50 ms. A test from outside showed that on real programs. The expected failure is `AMemberPlaysNothingThatWaitedThroughALongFreeze`.

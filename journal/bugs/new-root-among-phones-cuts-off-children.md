@@ -24,6 +24,16 @@ Each row is the same 32 calls of 60 on seed 902, cut to 12 s, with 1,906 samples
 
 A few collapses decide each row, so the differences among those without A are mostly chance. We had expected B, which was [among the changes taken back](../talker-first.md), to be the cure. It is what brings the talker's picture back, and A is what keeps the audio.
 
+We then played `all-phones` with `--untold --scale 0.5`, which is 156 calls, on three fresh seeds. Each cell has 64107c20 and then e3218ebb, so it includes the other fixes between them.
+
+| seed | transfer, p99 | transfer, longest | host's death, p99 | talker seen in calls of 60 |
+| --- | --- | --- | --- | --- |
+| 61843 | 606, 266 | 1,966, 422 | 1,065, 1,008 | 0.83, 0.88 |
+| 15290 | 279, 256 | 1,190, 562 | 1,016, 1,327 | 0.83, 0.86 |
+| 77356 | 258, 242 | 1,002, 309 | 967, 950 | 0.87, 0.89 |
+
+So two of these seeds met the p99 before too, and single members still pass 300 ms. The host's death did not get better. On one seed it was worse, with one member who said `disconnected`.
+
 **Tests.** `ARootThatLosesItsRoomForTiles.CutsOffNoChildWhoseAudioFits` and `Pacer.RoutineControlKeepsNoQueueThatATrialWouldCount`.
 
 **Cost.** A child of an overfull parent keeps its audio and may lack pictures for longer. On a full uplink more maps and reports are dropped, and wait for their repeat.

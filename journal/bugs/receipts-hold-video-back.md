@@ -14,4 +14,4 @@ three lost in a row are enough.
 
 **Cost.** None was measured.
 
-**Left.** Lost receipts. Sending them every 40 ms on a lossy path moved a thin root needlessly, and is still out.
+**Left.** Lost receipts. Sending them every 40 ms on a lossy path moved a thin root needlessly, and is still out. The expected failure is `FourReceiptsLostInARowHoldNoVideoBack`.

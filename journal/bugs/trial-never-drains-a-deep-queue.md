@@ -26,3 +26,4 @@ In 300 calmer calls, audio on time rose from 0.959 to 0.962, and calls with an o
 
 **Left.** Most of those calls. A bucket that has refilled lets trains raise the rate again, so each turn to speak can cost 2 to 4 s of audio. A member whose first datagrams to a contact came through the queue
 sees none on that path. And two thin members who send to each other take their two queues for a shared one, and start no trial.
+The expected failure is `TalkersOnThinLinesWithDeepQueuesAreHeardWithinSixSeconds`. There two thirds of the members have a bucket and 2.5 s of queue: 47 calls of 100 have an orphan, and 4 keep two roots too long.

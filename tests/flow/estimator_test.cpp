@@ -1,9 +1,11 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
 
 #include "core/flow/inflow.h"
 #include "core/flow/outflow.h"
+#include "core/flow/path_limit.h"
 #include "core/flow/size_limit.h"
 #include "core/flow/train.h"
 
@@ -57,6 +59,25 @@ TEST(Receipts, GiveTheRateTheLossAndTheRoundTripThoughSomeAreLost) {
   EXPECT_NEAR(1. * outcomes.lost / (outcomes.lost + outcomes.arrived), 0.2, 0.005);
   EXPECT_NEAR(outflow.delivered_kbps(), 3200, 100);
   EXPECT_EQ(round_trip, 50ms);
+}
+
+TEST(KnownIssue, FourReceiptsLostInARowHoldNoVideoBack) {
+  Downlink downlink;
+  Inflow inflow;
+  PathLimit path(kStart, {});
+  int receipts = 0;
+  int held = 0;
+  for (int number = 0; number < 2000; ++number) {
+    const Time now = kStart + number * 5ms;
+    held += path.clear_at(now, Priority::kVideo) > now ? 1 : 0;
+    path.charge(now, 1000, Priority::kVideo);
+    if (number % 10 == 9) continue;
+    inflow.on_datagram(now, {stamp_of(now), 1000, number % 10 == 0 ? 2U : 1U}, downlink);
+    if (!inflow.has_news(now, downlink)) continue;
+    inflow.write_receipt(now, downlink);
+    if (++receipts % 40 < 36) path.follow(now, {});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held, 0), "held");
 }
 
 TEST(Inflow, TheBacklogOfAStallIsNoQueue) {

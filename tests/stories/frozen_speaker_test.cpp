@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 namespace lanternhall::story {
@@ -29,27 +31,37 @@ TEST(AFrozenSpeaker, SendsNothingThatWaitedHoweverLateItIsRead) {
   EXPECT_GE(bytes_sent_of_speech_that_waited(10ms), 1000U);
 }
 
+// Its socket holds the first 300 ms of the freeze, which it reads from 200 ms after it wakes.
+ptrdiff_t old_packets_played(const char* sleeper, Duration freeze) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy"});
+  call.give_floor("bo");
+  call.run_for(3s);
+  Rule& waiting = call.delay(kEverything, freeze + 200ms).to(sleeper);
+  call.pause(sleeper, freeze);
+  call.run_for(300ms);
+  waiting.end();
+  Rule& behind_it = call.lose(kEverything).to(sleeper);
+  call.run_for(freeze + 250ms);
+  behind_it.end();
+  call.run_for(3s);
+
+  const auto& arrivals = call.diary(sleeper).arrivals;
+  EXPECT_GT(arrivals.back().stamp.captured, call.now() - 200ms) << sleeper;
+  return std::ranges::count_if(
+      arrivals, [&](const Arrival& one) { return one.time - one.stamp.captured > freeze + 100ms; });
+}
+
 // The same goes for what others sent it: a speaker to the root, and the root to a listener.
 TEST(AFrozenMember, PlaysNothingThatWaitedHoweverLateItIsRead) {
-  for (const char* sleeper : {"ada", "cy"}) {
-    Story call({.video_kbps = 0});
-    call.join_all({"ada", "bo", "cy"});
-    call.give_floor("bo");
-    call.run_for(3s);
-    Rule& waiting = call.delay(kEverything, 1700ms).to(sleeper);
-    call.pause(sleeper, 1500ms);
-    call.run_for(300ms);
-    waiting.end();
-    Rule& behind_it = call.lose(kEverything).to(sleeper);
-    call.run_for(1750ms);
-    behind_it.end();
-    call.run_for(3s);
+  EXPECT_EQ(old_packets_played("ada", 1500ms), 0);
+  EXPECT_EQ(old_packets_played("cy", 1500ms), 0);
+}
 
-    const auto& arrivals = call.diary(sleeper).arrivals;
-    const auto is_old = [](const Arrival& one) { return one.time - one.stamp.captured > 1600ms; };
-    EXPECT_EQ(std::ranges::count_if(arrivals, is_old), 0) << sleeper;
-    EXPECT_GT(arrivals.back().stamp.captured, call.now() - 200ms) << sleeper;
-  }
+// Stamps wrap, so what has waited this long does not look late.
+TEST(KnownIssue, AMemberPlaysNothingThatWaitedThroughALongFreeze) {
+  const ptrdiff_t played = old_packets_played("ada", 10s) + old_packets_played("cy", 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, 0), "played");
 }
 
 }  // namespace

@@ -8,8 +8,23 @@
 namespace lanternhall::story {
 namespace {
 
-uint64_t overbookings_under_a_cap_on_every_uplink(int seed) {
-  const std::string file = "seed = " + std::to_string(seed) + R"(
+// In the first of so many seeds that has any. Enough calls show each issue below that no change of
+// timing hides it in all of them.
+uint64_t first_violations(check::Violation kind, int seeds, const std::string& file) {
+  uint64_t count = 0;
+  for (int seed = 1; seed <= seeds && count == 0; ++seed) {
+    const scenario::Scenario scenario =
+        scenario::parse("seed = " + std::to_string(seed) + file, "overload.toml");
+    const check::Results results =
+        sim::run_fleet(sim::scenario_fleet(scenario, 1, ""), 1, 1).run.results;
+    count = results.violations[static_cast<size_t>(kind)].count;
+  }
+  return count;
+}
+
+// A parent can take the cap for an upload, or for a link that all share.
+TEST(KnownIssue, ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce) {
+  const uint64_t overbookings = first_violations(check::Violation::kOverbooked, 80, R"(
 name = "caps"
 warm_up_s = 8
 duration_s = 12
@@ -17,21 +32,23 @@ told = []
 links = [{name = "l", weight = 1, up_kbps = 20000, down_kbps = 100000, queue_ms = 40, delay_ms = 6, jitter_ms = 3}]
 calls = [{name = "a", count = 1, size = 14}]
 events = [{at_s = 2, over_s = 3, do = "impair", who = "all", up_kbps = 1300, for_s = 8}]
-)";
-  const scenario::Scenario scenario = scenario::parse(file, "caps.toml");
-  const check::Results results =
-      sim::run_fleet(sim::scenario_fleet(scenario, 1, ""), 1, 1).run.results;
-  return results.violations[static_cast<size_t>(check::Violation::kOverbooked)].count;
+)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overbookings, 0U), "");
 }
 
-// A parent can take the cap for an upload, or for a link that all share. Enough calls show it that
-// no change of timing hides it in all of these.
-TEST(KnownIssue, ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce) {
-  uint64_t overbookings = 0;
-  for (int seed = 1; seed <= 80 && overbookings == 0; ++seed) {
-    overbookings = overbookings_under_a_cap_on_every_uplink(seed);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overbookings, 0U), "");
+TEST(KnownIssue, TalkersOnThinLinesWithDeepQueuesAreHeardWithinSixSeconds) {
+  const uint64_t orphans = first_violations(check::Violation::kOrphaned, 200, R"(
+name = "thin"
+warm_up_s = 6
+duration_s = 9
+told = []
+links = [
+  {name = "shaped", weight = 2, up_kbps = 520, down_kbps = 6000, queue_ms = 2500, delay_ms = 25, jitter_ms = 8, burst_kb = 200},
+  {name = "cable", weight = 1, up_kbps = 12000, down_kbps = 60000, delay_ms = 8, jitter_ms = 3},
+]
+calls = [{name = "a", count = 1, size = 6, speakers = 2, speaker_change_s = 10}]
+)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(orphans, 0U), "orphans");
 }
 
 TEST(KnownIssue, AFalseClaimIsLoweredBehindABucketThatOutlastsEveryTrain) {
