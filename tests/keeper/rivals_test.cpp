@@ -39,6 +39,26 @@ TEST_F(Rivals, SplitTheVoteOnlyOnce) {
   EXPECT_EQ(in_office(Office::kElected), 1U);
 }
 
+// One votes before the better rival has asked, and the other after that.
+TEST_F(Rivals, AreNotSplitByTwoServersThatAreOutOfStep) {
+  bed.server(2).stop();
+  std::ranges::sort(rivals, {}, &Member::id);
+  Member& better = *rivals[0];
+  Member& quicker = *rivals[1];
+  cut(*rivals[2], 1);
+  rivals[2]->stand(Purpose::kElect);
+  bed.run_for(300ms);
+  bed.heal();
+  ASSERT_TRUE(bed.run_until([&] { return in_office(Office::kElected) == 1; }));
+  rivals[2]->is_up = false;
+  const Client::Candidacy next{Purpose::kElect, {0, rivals[2]->reign.term + 1}};
+  quicker.client.stand(next);
+  bed.run_for(250ms);
+  better.client.stand(next);
+  ASSERT_TRUE(bed.run_until([&] { return in_office(Office::kStanding) == 0; }));
+  EXPECT_EQ(quicker.client.office(), Office::kElected);
+}
+
 TEST_F(Rivals, DoNotOutbidAWinnerBeforeItCanShowItsVotes) {
   Member& winner = *rivals[0];
   Member& loser = *rivals[1];

@@ -166,13 +166,18 @@ class Client::Parts {
   }
 
   void ask_for_votes() {
+    const bool has_a_vote = std::ranges::any_of(quorum.members(), [](const Connection* server) {
+      const Verdict* verdict = verdict_of(*server);
+      return verdict && verdict->vote;
+    });
     for (Connection* server : quorum.members()) {
       const Verdict* verdict = verdict_of(*server);
       if (!server->can_send() || (verdict && !verdict->vote)) continue;
       // A vote is asked for again in case it names a run that has ended.
       if (server->ballot.due <= context.now) {
         server->send(Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears,
-                            context.config.permit, candidacy_.is_meeting, candidacy_.patience});
+                            context.config.permit, candidacy_.is_meeting, candidacy_.patience,
+                            has_a_vote});
         server->back_off(server->ballot, true);
       }
       alarm.no_later_than(server->ballot.due);

@@ -143,6 +143,7 @@ Verdict Elections::on_ballot(Visitor& visitor, const Ballot& ballot) {
   } else if (earlier->holder == bid.holder && earlier->ballot.reign == ballot.reign &&
              earlier->ballot.purpose == ballot.purpose) {
     earlier->connection = visitor.id;
+    earlier->ballot.has_a_vote |= ballot.has_a_vote;
     bid.refusal = earlier->refusal;
   }
   advance(id, &visitor);
@@ -236,14 +237,15 @@ void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
   ++context_.counters.votes;
 }
 
-// The order of arrival may have split the last vote. This one is the same at every server.
+// The order of arrival may have split the last vote. This one is the same at every server, and
+// one that votes later follows the first.
 void Elections::rank_rivals(Contest& contest) const {
   const std::optional<Probing>& probing = contest.probing;
   const bool awaits_host = probing && (probing->until == kLongAgo || probing->until > context_.now);
   const auto is_rival = [](const Bid& bid) { return !bid.waits || bid.defers_to; };
   if (awaits_host || !std::ranges::all_of(contest.bids, is_rival)) return;
   std::ranges::sort(contest.bids, {}, [](const Bid& bid) {
-    return std::pair(!bid.ballot.is_meeting, bid.holder.member);
+    return std::tuple(!bid.ballot.is_meeting, !bid.ballot.has_a_vote, bid.holder.member);
   });
 }
 

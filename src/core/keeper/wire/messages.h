@@ -117,9 +117,11 @@ struct Ballot {
   uint64_t permit = 0;      // see permit_for()
   bool is_meeting = false;  // the candidate has gone on meeting with others, and so goes first
   Duration patience{};      // for so long, the call's bursts of loss may hide a living host
+  bool has_a_vote = false;  // of another server
 
   static void fields(auto& self, auto& codec) {
-    codec(self.purpose, self.reign, self.hears, self.is_meeting, self.patience);
+    codec(self.purpose, self.reign, self.hears, self.patience);
+    codec.flags(self.is_meeting, self.has_a_vote);
     if (opens(self.purpose)) codec.fixed(self.permit);
     codec.require(self.purpose <= Purpose::kReopen);
   }
