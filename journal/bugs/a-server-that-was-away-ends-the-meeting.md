@@ -8,6 +8,8 @@
 
 **Fix.** Partners tell that silence with each record that has changed, and a server takes the shorter. It adds the time since it asked, so a notice that lay in a paused server's socket revives no meeting.
 
+**What is left.** Heartbeats change no record. So a server that the host of a quiet meeting cannot reach learns nothing until 3 s after that host's death.
+
 **Test.** `WithholdingAtThree.AServerThatWasAwayLearnsThatTheMeetingWentOn`.
 
 **Cost.** A few bytes for each notice.

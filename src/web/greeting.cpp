@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 
 #include <regex>
+#include <thread>
 
 #include "core/link/address_scope.h"
 #include "runtime/net/addresses.h"
@@ -29,6 +30,26 @@ bool is_turn_url(const std::string& url) {
 }
 
 bool is_https(std::string_view url) { return url.starts_with("https"); }
+
+// The name service may not be up yet after a boot.
+std::vector<Address> resolve_patiently(const HostPort& name) {
+  for (;; std::this_thread::sleep_for(10s)) {
+    try {
+      return resolve(name);
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+}
+
+Greeting::Mapping mapping_of(const HostPort& turn) {
+  for (const Address& outer : resolve_patiently(turn)) {
+    const Address inner = source_toward(outer);
+    if (link::is_public(outer) && link::is_private_v4(inner))
+      return {ip_to_string(inner), ip_to_string(outer)};
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -80,16 +101,9 @@ void Greeting::locate_turn() {
   if (turn_urls.empty() ||
       !std::regex_search(turn_urls[0], host, std::regex(R"(^turns?:([\w.-]+))")))
     return;
-  try {
-    for (const Address& outer : resolve({host.str(1), udp_port})) {
-      const Address inner = source_toward(outer);
-      if (!link::is_public(outer) || !link::is_private_v4(inner)) continue;
-      turn_inner = ip_to_string(inner);
-      turn_outer = ip_to_string(outer);
-    }
-  } catch (const std::runtime_error&) {
-    return;  // TURN's own word stands
-  }
+  std::packaged_task<Mapping(const HostPort&)> lookup(mapping_of);
+  turn_mapping = lookup.get_future();
+  std::thread(std::move(lookup), HostPort{host.str(1), udp_port}).detach();
 }
 
 Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
@@ -103,8 +117,11 @@ Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
   const std::string user = fmt::format("{}:{:02x}", (unix_time + kTurnPasswordLasts) / 1s,
                                        fmt::join(ByteView(page.ip).last(8), ""));
   const std::string password = turn_password(turn_secret, user);
-  gateway::Turn& turn = welcome.turn.emplace(
-      gateway::Turn{.user = user, .password = password, .inner = turn_inner, .outer = turn_outer});
+  gateway::Turn& turn = welcome.turn.emplace(gateway::Turn{.user = user, .password = password});
+  if (turn_mapping.valid() && turn_mapping.wait_for(0s) == std::future_status::ready) {
+    turn.inner = turn_mapping.get().inner;
+    turn.outer = turn_mapping.get().outer;
+  }
   for (const std::string& url : turn_urls) turn.urls.push_back(url);
   return gateway::encode(welcome);
 }

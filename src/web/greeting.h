@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <string>
 
 #include "core/gateway/protocol.h"
@@ -8,6 +9,12 @@ namespace lanternhall::web {
 
 // What a server tells each page that connects.
 struct Greeting {
+  // See gateway::Turn.
+  struct Mapping {
+    std::string inner;
+    std::string outer;
+  };
+
   // A page that stays is greeted again long before its password for TURN runs out.
   static constexpr Duration kTurnPasswordLasts = 1h;
   static constexpr Duration kRepeatEvery = 20min;
@@ -20,12 +27,11 @@ struct Greeting {
   std::string page_url;              // the one origin of the page, which any of them may serve
   std::vector<std::string> turn_urls;
   std::string turn_secret;
-  std::string turn_inner;  // see gateway::Turn
-  std::string turn_outer;
+  std::shared_future<Mapping> turn_mapping;
 
   // Throws std::runtime_error, naming the option that is wrong.
   void check() const;
-  // Sets those two. May wait for the name service.
+  // Begins to look the mapping up. Pages are greeted without it meanwhile.
   void locate_turn();
   // What `start` is told. Where it would not trust the page's address, this server's leads there.
   std::string url_for_links() const;

@@ -181,6 +181,30 @@ def test_a_removal_waits_for_ntp_after_a_leap(call: Call, monkeypatch: pytest.Mo
     assert (removal.returncode, removal.stdout) == (0, "")
 
 
+SILENT_NAMES = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <unistd.h>
+int getaddrinfo(const char *name, const char *port, const void *hints, void *found) {
+  if (name && strcmp(name, "turn.example") == 0) return sleep(90), -3;
+  __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
+  return real(name, port, hints, found);
+}
+"""
+
+
+def test_a_start_waits_for_no_name_of_turn(call: Call, monkeypatch: pytest.MonkeyPatch) -> None:
+    preload(monkeypatch, call.folder, SILENT_NAMES)
+    secret = call.folder / "secret"
+    secret.write_text("secret")
+    server = Watched(call)
+    server.options += ["--turn", "turn:turn.example", "--turn-secret-file", secret]
+    began = time.monotonic()
+    server.start()
+    assert server.is_healthy() and time.monotonic() - began < 90
+
+
 def test_a_disk_that_hangs_is_no_secret(call: Call, monkeypatch: pytest.MonkeyPatch) -> None:
     hangs = call.folder / "hangs"
     preload(monkeypatch, call.folder, HANGING_SYNC, HANG_WHILE=hangs)

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -272,6 +273,13 @@ TEST_P(WithholdingAtThree, AServerThatWasAwayLearnsThatTheMeetingWentOn) {
   EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
   bed.run_for(25s);
   EXPECT_THAT(lines_for(3), ElementsAre(">"));
+}
+
+TEST_P(WithholdingAtThree, KnownIssueAServerThatAQuietHostCannotReachHidesNoChat) {
+  chat(ada, "decision");
+  bed.set_cut(ada.address, Bed::address_of(0));
+  bed.run_for(36s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines_for(2), ElementsAre(">decision")), "decision");
 }
 
 // One server alone has the second snapshot, and the beginning of a third from the next host.
