@@ -21,6 +21,7 @@ Changes an hour in 24 calls of 5 minutes, with peers told nothing. The calls are
 | 3 and 4, and a deputy waits longer before it stands | 42, 34, 78 | 0.901 | 45, 20, 26 | 0.974 |
 | 3 and 4, with that wait moved into the probe, and 2 (kept) | 45, 37, 21 | 0.904 | 45, 21, 12 | 0.974 |
 
+On a fresh seed, 9917, *uneven* went from 54, 42 and 27 to 44, 23 and 10, and its audio on time from 0.974 to 0.971.
 With the 60 ms bursts of `bursts.toml` itself, 9.0, 7 and 4 became 8.9, 5 and 4. Waiting before standing did less, since most who stand have had a burst of their own.
 
 **Left.** Most of the remaining changes of parent in the larger calls are made by members whose own link has the bursts, and who hear their standby first when one ends.
