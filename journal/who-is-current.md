@@ -8,7 +8,7 @@ while its servers are down, and then nobody has a host's word. So "wait for a ho
 `Currency` owns the question. It took over the host's word from `GuestList`, and the time of waking from `Reentry`.
 
 - **Doubt** begins after 5 s asleep, or 5 s with no host and nobody heard. A fresh word of a host ends it. So does 1.5 s in company, if the keeper is silent or has nothing new. If the keeper has more, or the
-  meeting may have ended, it lasts up to 5 s. A member in doubt sends no media of its own and hands on no chat.
+  meeting may have ended, it lasts up to 5 s, and for as long as a keeper that answers has no host. A member in doubt sends no media of its own and hands on no chat.
 - **Chat** goes only to a run whose join the sender has applied (`TextGate`). That needs no clock: every deletion from before that run lies before its join. There are three exceptions. A leader has the whole log.
   Voters under `members` need their logs before there can be a host. And a restarted member gets the log after it has itself asked the keeper in vain.
 - **A place at the rendezvous** is taken only by a peer that knows the door, or has had 1.5 s of answers from a server with no word from a keeper. Until then it is only introduced to those who are listed.

@@ -66,6 +66,38 @@ TEST(SplitMeeting, SoDoesAnUnsavedKick) {
   }
 }
 
+TEST(SplitMeeting, NotByTheBallotOfOneWhoHasSleptSince) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+    call.join_all(kOffice);
+    call.run_for(3s);
+    call.set_rendezvous_up(false);
+    call.kill("ada");
+    call.run_for(8s);
+    call.pause("bo", 35s);
+    call.run_for(35s);
+    call.set_rendezvous_up(true);
+    ASSERT_TRUE(call.settle());
+    EXPECT_EQ(std::ranges::count(call.diary("cy").all<Applied>(), true, &Applied::begins_meeting),
+              1)
+        << seed;
+  }
+}
+
+TEST(SplitMeeting, ANapDoesNotMakeOneWhoWasAloneVouchForIt) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  call.run_for(3s);
+  call.pause("bo", 15s);
+  call.run_for(100ms);
+  call.partition({"bo"}, 40s);
+  call.kill("ada");
+  call.run_for(35s);
+  call.join("outsider");
+  ASSERT_TRUE(call.settle(15s));
+  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), 1U);
+}
+
 void reload(Story& call, const std::string& name) {
   call.run_for(4s);
   call.kill(name);

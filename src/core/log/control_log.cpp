@@ -259,12 +259,12 @@ void ControlLog::run_roles() {
     keeper_election_.on_woken();
   }
   alarm_.clear();
-  // Before any heartbeat, which would make the keeper take the last meeting to be going on.
+  // Before any heartbeat or ballot, which would make the keeper take the last meeting to go on.
+  const bool has_vouched = solitude_.is_meeting();
   if (solitude_.outlasts_meeting()) {
-    if (leader()) {
-      step_down();
-      replica_.keeper.close();
-    }
+    const bool has_led = leader() != nullptr;
+    if (has_led) step_down();
+    if (has_led || has_vouched) replica_.keeper.close();
     on_left_over();
   }
   poll_departure();

@@ -34,6 +34,9 @@ void Currency::review(bool is_meeting, Alarm& alarm) {
     company_since_ = unserved_since_ = now;
     replica_.keeper.open().refresh();
   }
+  // Its meeting may have ended, and the keeper is about to elect someone who will say.
+  if (!is_meeting && replica_.store.is_kept() && is_served_by_keeper() && !keeper_hears_host())
+    company_since_ = now;
   // A host, or the keeper's log, has told it the rest by then.
   const bool awaits_more = !lacks_keeper() && (is_behind_keeper() || !is_meeting);
   const Time due = company_since_ + (awaits_more ? kHostIsGoneAfter : kServersAnswerWithin);

@@ -30,7 +30,9 @@ class Solitude {
     if (now - since_ < kHostIsGoneAfter) return false;
     for (const Member& member : replica_.ledger().roster().members()) {
       const Contact* contact = replica_.transport.find(member.id);
-      if (contact && member.id != replica_.id()) since_ = std::max(since_, contact->last_heard);
+      if (contact && member.id != replica_.id() &&
+          contact->last_heard >= replica_.context.thawed_at)
+        since_ = std::max(since_, contact->last_heard);
     }
     return false;
   }
