@@ -1,0 +1,75 @@
+#include "check/scripted_call.h"
+
+namespace lanternhall::check {
+namespace {
+
+using enum EventKind;
+
+class Meetings : public ScriptedCall {
+ protected:
+  static constexpr Seat kStranger = kSeats;
+
+  Meetings() {
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      apply({.kind = kJoin, .from = name(seat), .begins_meeting = seat == 0});
+      say(seat, PeerState::kConnected);
+    }
+    observer.requested(now, 0, {1, RequestKind::kMute, name(4)});
+    apply({.kind = kMute, .from = name(0), .target = name(4)});
+    observer.on_event(now, 0, Acked{.request = 1, .index = index});
+  }
+  void apply(Applied event) {
+    event.index = event.time_ms = ++index;
+    for (Seat seat = 0; seat < kSeats; ++seat) observer.on_event(now, seat, event);
+  }
+  void begin_next_meeting() {
+    for (Seat seat = 0; seat < kSeats; ++seat)
+      apply({.kind = kLeave, .from = name(seat), .after_meeting = true});
+    apply({.kind = kUnmute, .from = name(4), .target = name(4), .after_meeting = true});
+    add_peer(kStranger);
+    apply({.kind = kJoin, .from = name(kStranger), .begins_meeting = true});
+  }
+  void resume_mute() { apply({.kind = kMute, .from = name(4), .target = name(4)}); }
+
+  uint64_t index = 0;
+};
+
+TEST_F(Meetings, AnEndUnderAWorkingHostIsCaught) {
+  EXPECT_EQ(violations(), Counts{});
+  begin_next_meeting();
+  EXPECT_EQ(violations(), (Counts{{"order", 1}}));
+}
+
+TEST_F(Meetings, AMuteComesBackOnlyWithOneWhoStayed) {
+  begin_next_meeting();
+  resume_mute();
+  apply({.kind = kJoin, .from = name(1)});
+  EXPECT_EQ(violations(), (Counts{{"order", 1}}));
+  resume_mute();
+  EXPECT_EQ(violations(), (Counts{{"order", 2}}));
+}
+
+TEST_F(Meetings, AndMustHaveByThen) {
+  begin_next_meeting();
+  apply({.kind = kJoin, .from = name(1)});
+  EXPECT_EQ(violations(), (Counts{{"order", 2}}));
+}
+
+TEST_F(Meetings, UnknownIsAnAnswerOnlyForARunThatEnds) {
+  for (const Seat seat : {3, 4}) {
+    request_chat(seat, 1, "hello");
+    observer.on_event(now, seat, Refused{1, "left the call", true});
+  }
+  say(4, PeerState::kLeft);
+  play(200ms);
+  EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
+}
+
+TEST_F(Meetings, ARunThatEndsMustHaveAnsweredEverything) {
+  request_chat(3, 1, "hello");
+  say(3, PeerState::kLeft);
+  EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
+}
+
+}  // namespace
+}  // namespace lanternhall::check
