@@ -6,7 +6,7 @@
 
 **Cause.** A new host logged them as their repeats arrived.
 
-**Fix.** A request says how long its hand has waited. The host gathers late hands for 600 ms, and logs the oldest first. So the events still give the order, for programs and the minutes. A hand whose member was cut off comes after those that were acknowledged meanwhile, since the host could not know of it.
+**Fix.** A request says how long its hand has waited. The host gathers late hands for 600 ms, and logs the oldest first. A first version gathered anew for each raise of one author, so ten toggles held its chat for 7 s, as a test from outside found. Only the last raise waits now. So the events still give the order, for programs and the minutes. A hand whose member was cut off comes after those that were acknowledged meanwhile, since the host could not know of it.
 
 **Cost.** Such hands show 600 ms later.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A waiting order stood only while its author was on the roster, and a split signs everyone off. The outsider knew of no such order, and passed media on.
 
-**Fix.** Those who stayed together go on obeying an author who has yet to rejoin. While they shun someone, they serve nobody who has come since.
+**Fix.** Those who stayed together go on obeying an author who has yet to rejoin. While they shun someone, they serve nobody from outside their own meeting.
 
 **Cost.** Such a newcomer waits for media until the kick is saved, or 6 s if its author has gone.
 

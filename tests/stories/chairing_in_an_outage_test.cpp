@@ -101,6 +101,43 @@ TEST_F(ServerDown, TwoRestartsGiveNoLeave) {
   EXPECT_EQ(call.diary("ada").all<Applied>().size(), 3U);
 }
 
+TEST_F(ServerDown, AHandThatWentUpAndDownKeepsItsPlaceAndHoldsUpNoLine) {
+  call.kill("ada");
+  for (int toggles = 0; toggles < 10; ++toggles) {
+    for (const RequestKind kind : {kLowerHand, kRaiseHand}) call.order("cy", kind, {});
+  }
+  const Ticket line = call.chat("cy", "sorry");
+  call.run_for(3s);
+  const Ticket later = call.order("bo", kRaiseHand, {});
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(later), Answer::kAcked);
+  EXPECT_EQ(call.await(line, 1s), Answer::kAcked);
+  EXPECT_EQ(call.peer("cy").meeting().hands, (Names{"cy", "bo"}));
+}
+
+TEST_F(ServerDown, ANewcomerDoesNotWaitForAKickWhoseAuthorHasGone) {
+  call.order("ada", kKick, "cy");
+  call.run_for(2s);
+  call.kill("ada");
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.run_until([&] { return call.host() == "bo"; }));
+  call.count_as_cut_off("cy", true);
+  call.arrive("di");
+  EXPECT_TRUE(call.run_until([&] { return !call.diary("di").arrivals.empty(); }, 2s));
+}
+
+TEST(NapInAnOutage, StrandsNobodyBehindAMissedLine) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  call.partition({"bo"}, 4s);
+  say(call, "ada", "quiet, please");
+  ASSERT_EQ(call.await(call.order("ada", kMute, "bo")), Answer::kAcked);
+  call.set_rendezvous_up(false);
+  call.pause("ada", 8s);
+  call.run_for(14s);
+  EXPECT_EQ(call.diary("bo").all<Applied>().back().kind, EventKind::kMute);
+}
+
 TEST(NoticeOfRecording, IsWithdrawnByARestartOnlyWithAnEvent) {
   Story call({.video_kbps = 0});
   call.join_all({"ada", "bo"});

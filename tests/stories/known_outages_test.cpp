@@ -64,5 +64,14 @@ TEST_F(KnownIssueInAnOutage, OneWhoseKickIsTakenBackGetsChatAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(lines, 0U), "lines");
 }
 
+TEST_F(KnownIssueInAnOutage, AHandThatWasRaisedOutOfReachKeepsItsPlace) {
+  call.partition({"cy"}, 4s);
+  const Ticket first = call.order("cy", kRaiseHand, {});
+  call.run_for(2s);
+  ASSERT_EQ(call.await(call.order("bo", kRaiseHand, {})), Answer::kAcked);
+  ASSERT_EQ(call.await(first), Answer::kAcked);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.peer("cy").meeting().hands.at(0), "cy"), "");
+}
+
 }  // namespace
 }  // namespace lanternhall::story

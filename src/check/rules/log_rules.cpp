@@ -267,10 +267,11 @@ void LogRules::on_exit(Seat seat) {
 // Only a run that skips events, or ends before the log has signed it off, cannot know a fate.
 void LogRules::tick() {
   for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    if (const auto entry = std::exchange(seats_[seat].given_up, {});
-        entry && call_.members[seat].local)
+    std::optional<Entry>& entry = seats_[seat].given_up;
+    if (entry && call_.members[seat].local)
       call_.violated(Violation::kGap, seat, "runs on, yet was not told the fate of {}",
                      describe(*entry));
+    entry.reset();
   }
 }
 

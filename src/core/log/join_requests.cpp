@@ -153,6 +153,11 @@ void ControlLog::on_join_applied(const Seat& run) {
     replica_.attendance.on_joined(position);
     if (replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term())
       solitude_.on_joined();
+    // A host writes only to its roster, and those whom it has signed off may knock but seldom.
+    for (const Contact& contact : replica_.transport.contacts()) {
+      if (leader() && replica_.ledger().is_left_over({contact.id, contact.boot}))
+        compare_with(contact.id);
+    }
   } else if (run.member == replica_.id()) {
     if (caught_up_ && position > joiner_.claim())
       stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);

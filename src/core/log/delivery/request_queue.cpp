@@ -560,8 +560,8 @@ void RequestQueue::hold_chat(bool held) {
 }
 
 Duration RequestQueue::hand_age() const {
-  const auto hand = std::ranges::find_if(waiting_, &Waiting::raises_hand);
-  return hand == waiting_.end() ? Duration{} : replica_.now() - hand->made_at;
+  const auto hand = std::ranges::find_if(waiting_.rbegin(), waiting_.rend(), &Waiting::raises_hand);
+  return hand == waiting_.rend() ? Duration{} : replica_.now() - hand->made_at;
 }
 
 uint64_t RequestQueue::last_order() const {

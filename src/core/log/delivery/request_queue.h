@@ -47,7 +47,7 @@ class RequestQueue {
   bool order_waits() const {
     return last_order() != 0 || (!waiting_.empty() && waiting_.back().leaves);
   }
-  // For how long the first raised hand that has a number has waited, or 0.
+  // For how long the last raised hand that has a number has waited, or 0.
   Duration hand_age() const;
   uint64_t last_number() const { return last_number_; }
   const AppliedRequests& applied() const { return applied_; }

@@ -75,7 +75,8 @@ void WaitingOrders::review() {
   // Where members are the council, a kick may need its target's vote to be settled.
   if (replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter) shunned_ = kicked_;
   if (shunned_.empty()) informed_.clear();
-  if (!shunned_.empty() && informed_.empty()) {
+  if (informed_.empty()) last_end_ = ledger.meeting_ended();
+  if (!shunned_.empty() && ledger.meeting_ended() == last_end_) {
     for (const Member& member : ledger.roster().members()) informed_.insert(member.id);
   }
   note_own_mutes(listed);

@@ -25,7 +25,7 @@ class WaitingOrders {
   bool has_told_of(const Entry& mute) const;
   // `ahead` is CallView::silenced_ahead.
   void report(std::vector<MemberId> ahead);
-  // It has come since someone was shunned, and would pass media on to them.
+  // It is not of this meeting, and would pass media on to someone who is shunned.
   bool is_uninformed(MemberId member) const {
     return !informed_.empty() && !informed_.contains(member);
   }
@@ -47,7 +47,8 @@ class WaitingOrders {
   std::vector<MemberId> silenced_;
   std::vector<MemberId> kicked_;
   std::vector<MemberId> shunned_;
-  std::set<MemberId> informed_;  // the roster as the shunning began
+  std::set<MemberId> informed_;  // the roster of the meeting in which the shunning began
+  Position last_end_ = 0;        // before that
   std::vector<MemberId> reported_;
   std::vector<Mute> own_logged_mutes_;
   std::vector<Mute> own_mutes_;

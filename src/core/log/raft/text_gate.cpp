@@ -15,14 +15,11 @@ bool knows_of_deletions(const Replica& replica, MemberId to, bool is_stranded) {
   const Account* account = replica.ledger().account(to);
   const Contact* contact = replica.transport.find(to);
   const bool is_inside = replica.attendance.has_attended() || replica.leader.is_self();
-  if (!account || !is_inside || currency.is_in_doubt() ||
-      (currency.has_slept() && replica.host.age() >= kHostIsGoneAfter)) {
-    return false;
-  }
+  if (!account || !is_inside || currency.is_in_doubt()) return false;
   // Whoever has applied a run's join has applied every deletion from before that run.
-  return !contact || contact->boot == account->boot ||
-         (is_stranded && (account->presence == Presence::kPresent ||
-                          replica.now() - currency.complete_at() < kIdlePatience));
+  if (!contact || contact->boot == account->boot) return true;
+  const bool is_witness = account->presence == Presence::kPresent && !currency.has_slept();
+  return is_stranded && (is_witness || replica.now() - currency.complete_at() < kIdlePatience);
 }
 
 }  // namespace

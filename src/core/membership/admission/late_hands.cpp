@@ -11,7 +11,7 @@ constexpr Duration kGatherFor = 600ms;
 }  // namespace
 
 bool LateHands::holds(const Entry& hand, Duration age) {
-  if (hands_.empty() && age < kGatherFor) return false;
+  if (hands_.empty() && (age < kGatherFor || replica_.now() - age < gathered_at_)) return false;
   const auto is_same = [&](const Hand& held) { return held.entry.author == hand.author; };
   if (std::ranges::none_of(hands_, is_same)) hands_.push_back({replica_.now() - age, hand});
   return true;
@@ -23,6 +23,7 @@ void LateHands::poll(Alarm& alarm) {
   due_ = std::min(due_, replica_.now() + kGatherFor);
   if (replica_.now() < due_) return alarm.no_later_than(due_);
   due_ = kNever;
+  gathered_at_ = replica_.now();
   std::ranges::stable_sort(hands_, {}, &Hand::raised_at);
   for (const Hand& hand : std::exchange(hands_, {})) replication_.append(hand.entry);
 }

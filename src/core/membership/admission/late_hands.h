@@ -27,6 +27,7 @@ class LateHands {
   Replication& replication_;
   std::vector<Hand> hands_;
   Time due_ = kNever;
+  Time gathered_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::control
