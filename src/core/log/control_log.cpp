@@ -264,7 +264,10 @@ void ControlLog::run_roles() {
   if (solitude_.outlasts_meeting()) {
     const bool has_led = leader() != nullptr;
     if (has_led) step_down();
-    if (has_led || has_vouched) replica_.keeper.close();
+    // One that has only been busy with a long read must not lose it.
+    const keeper::Client* client = replica_.keeper.client();
+    const bool was_away = solitude_.woke_at() == replica_.now() || (client && !client->in_touch());
+    if (has_led || (has_vouched && was_away)) replica_.keeper.close();
     on_left_over();
   }
   poll_departure();
