@@ -73,5 +73,20 @@ TEST_F(KnownIssueInAnOutage, AHandThatWasRaisedOutOfReachKeepsItsPlace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.peer("cy").meeting().hands.at(0), "cy"), "");
 }
 
+TEST(KnownIssue, ADoorClosedOutOfTheServersReachShowsAStrangerNoAddress) {
+  play_unchecked(seated_members({.video_kbps = 0, .first_invite = true}), [](Story& call) {
+    const Names members{"ada", "bo", "cy", "di", "ed"};
+    call.join_all(members);
+    call.run_for(8s);
+    call.partition(members, 8s);
+    ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+    const Rule& datagrams = call.watch(kEverything).from("sam").to("ada");
+    call.run_for(5s);
+    call.arrive("sam");
+    call.run_for(5s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(datagrams.hits(), 0U), "datagrams");
+  });
+}
+
 }  // namespace
 }  // namespace lanternhall::story

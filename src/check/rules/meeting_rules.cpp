@@ -129,6 +129,7 @@ bool MeetingRules::accounts_for(const Applied& event) const {
       is_muting(event) && event.from == event.target ? call_.seat_named(event.target) : kNoSeat;
   if (target == kNoSeat) return false;
   if (event.kind == EventKind::kUnmute) return event.after_meeting;
+  if (call_.forgot_at != kLongAgo || event.time_ms == 0) return false;
   return seats_[target].mute_lapsed_in != 0 || !seats_[target].has_muted_itself;
 }
 

@@ -27,6 +27,17 @@ constexpr Duration kLastCall = 2s;
 
 MemberId id_of(const Progress& member) { return member.run.member; }
 
+// Only the time of its last entry tells a meeting under way from last week's.
+bool was_meeting_at_upgrade(Replica& replica) {
+  constexpr Duration kLongestLull = 6h;
+  if (replica.whole_ledger().rules() != Rules::kFirst) return false;
+  for (Position at = replica.store.last(); at > replica.store.base(); --at) {
+    if (const uint64_t time_ms = replica.store.entry_at(at).time_ms; time_ms != 0)
+      return std::cmp_greater(time_ms, (replica.wall_clock() - kLongestLull) / 1ms);
+  }
+  return false;
+}
+
 }  // namespace
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
@@ -35,10 +46,9 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       first_position_(replica.store.last() + 1),
       keeper_(replica, mandate) {
   // A server has stored no silence of a call that it is only now given, nor before its upgrade.
-  const bool may_go_on =
-      mandate.begins_meeting &&
-      (replica.store.imported() || replica.whole_ledger().rules() == Rules::kFirst) &&
-      keeper().view().uptime < keeper::kMeetingEndsAfter;
+  const bool may_go_on = mandate.begins_meeting &&
+                         (replica.store.imported() || was_meeting_at_upgrade(replica)) &&
+                         keeper().view().uptime < keeper::kMeetingEndsAfter;
   append(Entry{.kind = EntryKind::kCouncil,
                .seating = mandate.seating,
                .begins_meeting = mandate.begins_meeting,

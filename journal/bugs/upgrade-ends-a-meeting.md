@@ -1,0 +1,13 @@
+# An upgrade ends the meeting that is under way
+
+**Found by** two tests from outside, of upgrades.
+
+**How it showed.** Everyone got a leave and a join, and mutes and limits were lifted.
+
+**Cause.** A server of 0.5.0 stored no time of its last host, which the new one takes for a long silence.
+
+**Fix.** Within 30 s of the server's start, a log under the first rules keeps its roster and orders if its last entry is under six hours old. A first fix had no such age, and revived last week's meeting.
+
+**Cost.** Latecomers are still not given the earlier chat, since nobody can be sure that the meeting went on.
+
+**Tests.** A script from outside, which the project's own tests do not yet have.
