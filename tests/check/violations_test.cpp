@@ -434,6 +434,16 @@ TEST_F(Violations, WrongMediaOnlyWhereAndWhileAMuteIsApplied) {
   EXPECT_EQ(violations(), (Counts{{"wrong_media", 2 + kParts}}));
 }
 
+TEST_F(Violations, NoneForAMuteWhoseEndIsLearntAfterARunsFirstEvent) {
+  observer.requested(now, 1, {1, RequestKind::kMute, name(0)});
+  observer.requested(now, 1, {2, RequestKind::kUnmute, name(0)});
+  observer.on_event(now, 0, Applied{1, EventKind::kMute, name(1), name(0)});
+  observer.on_event(now, 2, Applied{3, EventKind::kJoin, name(2)});
+  observer.on_event(now, 0, Applied{2, EventKind::kUnmute, name(1), name(0)});
+  play(40ms);
+  EXPECT_EQ(violations(), Counts{});
+}
+
 TEST_F(Violations, WrongMediaForAMuteThatCameBeforeARunsFirstEvent) {
   observer.requested(now, 1, {1, RequestKind::kMute, name(0)});
   observer.on_event(now, 0, Applied{1, EventKind::kMute, name(1), name(0)});

@@ -114,6 +114,11 @@ void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_reque
   const auto [first, is_first] = log_.try_emplace(applied.index, entry);
   if (is_first) {
     record_first(seat, applied.index, entry, needs_no_request);
+    // Nobody is left to see a meeting's last events, which a newcomer's snapshot stands for.
+    for (Seat ahead = 0; ahead < seats_.size(); ++ahead) {
+      for (auto at = first; at != log_.end() && at->first <= seats_[ahead].last_index; ++at)
+        obey(ahead, at->second);
+    }
   } else if (first->second != entry) {
     call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
                    describe(entry), applied.index, describe(first->second));
