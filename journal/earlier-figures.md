@@ -150,3 +150,14 @@ line in seven is of 850 bytes.
 
 The rest was written down at da651c3. With 790 kB of log and uplinks of 10 Mbit/s, a simulated newcomer has the roster 0.4 s after it starts, also at 20% loss.
 A member that missed all of it takes 1.5 s, or 3.1 s at that loss.
+
+## Of 0.5.0 and before
+
+At 20% loss:
+
+- `make bench-etcd`: five members acknowledged again 286 after their leader's death. The best tuning of etcd, which is made for data centres, took 865 to 1,124.
+- `make bench-relays`: over three hops, under half as many packets were late as with tuned SRT or RIST, with fewer bytes and a third of the delay. Those two deliver in order, which Lanternhall leaves to the player.
+
+Ten machines of two cores played a hundredth of `bench/swarm/full-size.toml`, which is 400 calls and 2,469 peers, through tunnels with an MTU of 60,000. None fell behind. When hosts and a server were killed, the gap was 98 / 207, against the simulator's 94 / 205. [Of two later runs](fleet-at-full-size.md), both had machines behind and one had violations. Another run cut the power of members and of all three servers, and lost none of 23,054 acknowledged events. [The journal](fleet-rehearsals.md) has the runs that failed.
+
+In `make bench-wake-ups`, a leaf wakes 17 times a second while nobody sends, 33 times among eight quiet microphones, and 98 to 115 times with a talker.
