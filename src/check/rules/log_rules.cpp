@@ -115,7 +115,7 @@ void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_reque
   if (is_first) {
     record_first(seat, applied.index, entry, needs_no_request);
     // Nobody is left to see a meeting's last events, which a newcomer's snapshot stands for.
-    for (Seat ahead = 0; ahead < seats_.size(); ++ahead) {
+    for (Seat ahead = 0; ahead < call_.seats(); ++ahead) {
       for (auto at = first; at != log_.end() && at->first <= seats_[ahead].last_index; ++at)
         obey(ahead, at->second);
     }
