@@ -15,3 +15,13 @@ so holds in every story and scenario too:
 - `unknown` is an answer only for a run that skipped events, or that ends before the log has signed it off. A run that ends has answered everything.
 
 That the keeper and the ledger admit the same people is checked by its effects, and not after every entry: the first to come to an empty call has only the keeper to go by.
+
+## Results
+
+Three old bugs are planted in `tests/planted`. Of 100 calls, an `end` that marks no boundary shows in 12, a newcomer who ends a live meeting in 7, and a promotion that the keeper misses in 5.
+
+Seeds 901 to 908, with 500 calls each, were run once, after the fixes. They had no leak and no wrong order. Eight calls had a member without a host or audio for over 6 s. One meeting was split by a sleeper who woke as the
+server returned (903, call 498). One failure is the script's own: the timer of an earlier nap woke its sleeper (902, call 113). The aim of 20,000 calls with no breach is not met.
+
+Three findings of the first family were the checker's mistakes. It kept an admission after `turn_away`. It blamed a stranger for applying the log that opened the door. And it bound a newcomer by a mute whose end, with its
+meeting, nobody had been shown.

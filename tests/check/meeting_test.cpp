@@ -55,6 +55,21 @@ TEST_F(Meetings, AndMustHaveByThen) {
   EXPECT_EQ(violations(), (Counts{{"order", 2}}));
 }
 
+TEST_F(Meetings, ANewcomerIsNotBoundByAMuteWhoseEndNobodyWasShown) {
+  add_peer(kStranger);
+  observer.on_event(now, kStranger,
+                    Applied{.index = index + 7,
+                            .kind = kJoin,
+                            .from = name(kStranger),
+                            .time_ms = 99,
+                            .begins_meeting = true});
+  speaker = 4;
+  deliver(kStranger, audio_stamp());
+  EXPECT_FALSE(violations().contains("wrong_media"));
+  deliver(1, audio_stamp());
+  EXPECT_TRUE(violations().contains("wrong_media"));
+}
+
 TEST_F(Meetings, UnknownIsAnAnswerOnlyForARunThatEnds) {
   for (const Seat seat : {3, 4}) {
     request_chat(seat, 1, "hello");

@@ -31,7 +31,7 @@ Ticket order_while_offline(Story& call, RequestKind kind) {
   call.join_all(kOffice);
   call.partition(kOffice, 45s);
   call.run_for(8s);
-  const Ticket order = call.order("ada", kind, "pest");
+  Ticket order = call.order("ada", kind, "pest");
   call.run_for(6s);
   for (const char* name : {"bo", "cy"}) call.chat(name, "good riddance");
   call.run_for(20s);

@@ -104,10 +104,16 @@ void LogRules::on_request(Seat seat, const Request& request) {
 
 void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_request) {
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
+  if (applied.begins_meeting) meeting_began_ = std::max(meeting_began_, applied.index);
   // A run that begins from a snapshot is bound by the orders that it stands for.
   if (!seats_[seat].last_index) {
     for (const auto& [index, earlier] : log_) {
       if (index < applied.index) obey(seat, earlier);
+    }
+    // Perhaps nobody has been shown the ends of the last meeting's mutes.
+    for (const auto& [target, index] : muted_at_) {
+      if (index < meeting_began_ && meeting_began_ <= applied.index)
+        grown(seats_[seat].silenced, target) &= ~kMuted;
     }
   }
   check_sequence(seat, applied.index);
@@ -173,6 +179,9 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool 
     acked_.try_emplace(index, Acknowledged{entry, call_.now});
     return;
   }
+  if (const Seat target = entry.kind == EventKind::kMute ? call_.seat_named(entry.target) : kNoSeat;
+      target != kNoSeat)
+    muted_at_[target] = std::max(muted_at_[target], index);
   if (needs_no_request || (author != kNoSeat && is_withdrawn_by_restart(author, entry))) return;
   // A machine that was lost may never have told of its peers' last requests.
   if (author != kNoSeat && call_.members[author].lost) return;

@@ -96,6 +96,8 @@ class LogRules {
   std::map<uint64_t, Entry> log_;  // as first applied anywhere
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
+  std::map<Seat, uint64_t> muted_at_;  // the last index
+  uint64_t meeting_began_ = 0;
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper
 };
