@@ -66,7 +66,7 @@ def test_commands_answer_in_words(terminal: Terminal) -> None:
         ("/unban ada", "unban refused: not a moderator"),
         ("/kick", "/kick needs a"),
         ("/dance", "unknown command /dance"),
-        ("/stats", "Hops from the host"),
+        ("/stats", "Hops from the root"),
         ("/mic off", "your microphone is off"),
         ("/camera", "/camera takes on or off"),
         ("/tiles 50", "tiles refused: at most 49"),

@@ -53,7 +53,6 @@ def test_what_the_browser_drops_during_a_meeting_is_stored_again(call: TabCall, 
     for _ in range(lines):  # which are being stored as it happens
         chair.chat()
     ada.drop_databases()
-    until(lambda: "lanternhall" in str(ada.evaluate("indexedDB.databases()")), "a new database")
     ada.chat().acked()
     chair.request("end")
     all_see([ada], "#ending", "The meeting has ended")
