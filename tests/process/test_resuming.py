@@ -75,7 +75,7 @@ def test_a_lone_founder_who_joins_from_a_second_machine_is_in_one_call(
 
     wait_until(lambda: not first.alive, "the first run to stop")
     assert "identity" in first.events("error")[-1]["why"]
-    second.chat().acked()
+    second.request("chat", text="from the second machine").acked()
     assert len(second.events("applied", kind="chat")) == 2
 
 
@@ -98,7 +98,7 @@ def test_a_copy_knows_of_the_last_events_of_a_founder_who_leaves_as_it_starts(
     finally:
         server.send_signal(signal.SIGCONT)
 
-    second.chat().acked()
+    second.request("chat", text="from the second machine").acked()
     assert len(second.events("applied", kind="chat")) == 3
 
 
