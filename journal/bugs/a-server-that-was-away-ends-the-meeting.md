@@ -8,8 +8,8 @@
 
 **Fix.** Partners tell that silence with each record that has changed, and a server takes the shorter. It adds the time since it asked, so a notice that lay in a paused server's socket revives no meeting.
 
-**What is left.** Heartbeats change no record. So a server that the host of a quiet meeting cannot reach learns nothing until 3 s after that host's death.
+**What is left.** A server that is up, but that the host cannot reach, still counts alone. Taking a partner's word there too spread a leak: a server that thaws takes old heartbeats for new ones, for up to 30 s. A date that was behind at a boot did the same, so such a stop now counts as a minute.
 
-**Test.** `WithholdingAtThree.AServerThatWasAwayLearnsThatTheMeetingWentOn`.
+**Test.** `WithholdingAtThree.AServerThatWasAwayLearnsThatTheMeetingWentOn`, `.ServersThatWereListeningKeepTheirOwnCountOfTheSilence` and `Withholding.AServerThatBootsWithAnOldDateRevivesNoMeeting`.
 
 **Cost.** A few bytes for each notice.

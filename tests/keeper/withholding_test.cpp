@@ -161,6 +161,18 @@ TEST_P(Withholding, ExpiryMakesRoomThoughTheServersRestartAtOnce) {
   EXPECT_FALSE(ada.client.view().full);
 }
 
+TEST_P(Withholding, AServerThatBootsWithAnOldDateRevivesNoMeeting) {
+  bed.server().shift_date(bed.now, 48h);
+  chat(ada, "secret");
+  bed.server().lose_power();
+  ada.is_up = false;
+  bed.run_for(45s);
+  bed.server().shift_date(bed.now, -24h);
+  bed.restart();
+  bed.run_for(6s);
+  EXPECT_THAT(lines_for(2), ElementsAre(">"));
+}
+
 TEST_P(Withholding, MeetingsAloneFillNoRecord) {
   Member& early = bed.add(1);
   for (uint8_t meeting = 0; meeting < 30; ++meeting) {
@@ -273,6 +285,17 @@ TEST_P(WithholdingAtThree, AServerThatWasAwayLearnsThatTheMeetingWentOn) {
   EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
   bed.run_for(25s);
   EXPECT_THAT(lines_for(3), ElementsAre(">"));
+}
+
+// The first takes old heartbeats for new ones, as when it has been frozen.
+TEST_P(WithholdingAtThree, ServersThatWereListeningKeepTheirOwnCountOfTheSilence) {
+  chat(ada, "secret");
+  for (const size_t server : {1, 2}) bed.set_cut(ada.address, Bed::address_of(server));
+  bed.run_for(25s);
+  ada.is_up = false;
+  bed.run_for(8s);
+  bed.server(0).stop();
+  EXPECT_THAT(lines_for(2), ElementsAre(">"));
 }
 
 TEST_P(WithholdingAtThree, KnownIssueAServerThatAQuietHostCannotReachHidesNoChat) {

@@ -35,6 +35,8 @@ void Calendar::start(Duration date) {
   if (ends_.size() == kMostEnds) ends_.erase(ends_.begin());
   ends_.push_back(now_);
   Duration length = date - std::exchange(date_, date).value_or(date);
+  // Its length is unknown, and must not pass for a pause within a meeting.
+  if (length <= -kLeastStep) now_ += kLeastStep;
   if (length < Duration{}) return go_back(-length);
   // A date that is nearer to the one from before it was set back has been put right.
   if (2 * length >= set_back_) {

@@ -173,7 +173,10 @@ void Partner::on(const Notices& notices) {
 void Partner::take(const Notices::Notice& notice, Duration age) {
   Record& record = context_.records.find_or_make(notice.record, context_.now);
   record.hear(link_.partner(), notice.copy);
-  record.hear_of_host(notice.host_silence + age);
+  // Its word only fills the time in which this server could not listen.
+  const Duration silence = notice.host_silence + age;
+  if (!caught_up_ || context_.now - silence < context_.started + kHostsReturnWithin)
+    record.hear_of_host(silence);
   Promises promises = record.promises();
   // A server that took up every term at once would pass one server's vote on to the others, and so
   // past the host's objection.

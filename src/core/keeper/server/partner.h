@@ -6,6 +6,8 @@
 
 namespace lanternhall::keeper {
 
+inline constexpr Duration kHostsReturnWithin = 7s;  // of a server's start
+
 // Another server of the keeper. Each follows the other's journal from a cursor on its own disk, and
 // copies what it lacks. A cursor passes a row only with all that the row's record then held, so an
 // old disk has an old cursor, and reads again whatever it may have lost.

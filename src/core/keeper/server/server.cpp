@@ -11,7 +11,6 @@
 namespace lanternhall::keeper {
 namespace {
 
-constexpr Duration kHostsReturnWithin = 7s;
 // A member takes withheld text for erased, so after a doubted stop reads wait for NTP's first
 // answer.
 constexpr Duration kReadsAwaitDateFor = 12s;
