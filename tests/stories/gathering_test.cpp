@@ -328,6 +328,27 @@ TEST(AMemberFromBeforeAGap, GetsEveryLineAfterIt) {
   EXPECT_EQ(call.chats("bo").size(), kLinesBeyondMemory + 1);
 }
 
+TEST(KnownIssue, AReopeningStoresNoExpiredChatAgain) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.set_keeper_limits({.chat_days = 1});
+    call.set_server_up(0, false);
+    call.set_server_up(0, true);
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, {"bo"});
+    say(call, "ada", "of yesterday");
+    leave_in_turn(call, {"ada"});
+    call.run_for(26h);
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    leave_in_turn(call, {"ada"});
+    call.restart("bo");
+    say(call, "bo", "hello", 15s);
+
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call.chats("bo"), ElementsAre("hello")), "of yesterday");
+  });
+}
+
 TEST(ACallOfOverSixty, IsReopenedWithAllOfThemListed) {
   Story call(with_a_lone_server());
   call.join("ada");

@@ -125,6 +125,25 @@ TEST(AGuestWhoHoldsALostKick, StopsWaitingOnceAModeratorHasJoinedTheOtherBranch)
   });
 }
 
+TEST(KnownIssue, AKicksHolderWinsTheCallBackFromAHostWhoMissedTheKick) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "pest", "bo"});
+    leave_in_turn(call, {"pest", "bo"});
+    call.run_for(12s);
+    order(call, "ada", RequestKind::kKick, "pest");
+    leave_in_turn(call, {"ada"});
+    suffer(call, Loss::kRolledBack);
+    call.restart("bo");
+    say(call, "bo", "hello", 20s);
+    call.restart("pest");
+    for (int line = 0; line < 10; ++line) pest_says(call, std::to_string(line));
+    call.restart("ada");
+    call.run_for(10s);
+
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.is_up("ada")), "is_up");
+  });
+}
+
 TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {
   for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
     Story call(with_a_lone_server(council));

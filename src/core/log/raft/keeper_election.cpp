@@ -50,6 +50,15 @@ bool is_of_another_branch(const keeper::Snapshot& snapshot, const Replica& repli
   return replica.store.differs(shared, Summary::of(snapshot.bytes).lineage.tag_at(shared));
 }
 
+// It may end in a branch that an earlier reopening gave up.
+bool is_outdated_backup(HistoryId history, const LogEnd& end, const Replica& replica) {
+  const LogStore& store = replica.store;
+  const Position settled = replica.settled();
+  return store.is_kept() &&
+         std::pair(start_of(history), end) < std::pair(start_of(store.seating_at(settled).history),
+                                                       LogEnd{store.term_at(settled), settled});
+}
+
 // Where members vote, a folder need not have noted how much of its log is committed.
 bool holds_no_events(const Replica& replica) {
   return replica.settled() == 0 && (replica.store.last() == 0 || replica.store.is_kept());
@@ -431,12 +440,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   if (waits_as_stranger() || (!opens && lets_members_go_first())) return {};
   const bool loses_events = would_lose_events();
   const bool takes_back = opens && (client.view().may_take_back || obstacle_ == Obstacle::kForked);
-  // A backup may end in a branch that an earlier reopening gave up.
-  const bool is_outdated =
-      opens && store.is_kept() &&
-      std::pair(start_of(client.view().history), base) <
-          std::pair(start_of(store.seating_at(replica_.settled()).history),
-                    LogEnd{store.term_at(replica_.settled()), replica_.settled()});
+  const bool is_outdated = opens && is_outdated_backup(client.view().history, base, replica_);
   if (!takes_back && !loses_events && !skip_what_the_keeper_lacks()) return {};
   const bool fits = !loses_events && take_reading();
   const bool is_fork = !fits || (base.position < replica_.settled() && !store.holds(base));
