@@ -5,29 +5,6 @@
 namespace lanternhall::story {
 namespace {
 
-Answer chat_after_a_death_a_join_and_a_restart(Duration from_death_to_join) {
-  Answer answer = Answer::kNone;
-  play_unchecked(with_a_lone_server(CouncilPolicy::kMembers), [&](Story& call) {
-    call.join_all({"ada", "bo"});
-    call.run_for(5s);
-    call.kill("bo");
-    call.run_for(from_death_to_join);
-    call.arrive("cy");
-    call.run_for(4s);
-    say(call, "cy", "hello");
-    call.kill("ada");
-    call.restart("ada");
-    answer = call.await(call.chat("ada", "back"), 1min);
-  });
-  return answer;
-}
-
-TEST(KnownIssue, ARestartedHostDoesNotWaitForACompanionWhoDiedAsANewcomerJoined) {
-  ASSERT_EQ(chat_after_a_death_a_join_and_a_restart(5s), Answer::kAcked);
-  const Answer answer = chat_after_a_death_a_join_and_a_restart(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
-}
-
 TEST(KnownIssue, ANewcomerGetsInThoughAGuestWhomNobodyReachesIsTheHost) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "bo"});

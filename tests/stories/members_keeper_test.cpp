@@ -57,5 +57,27 @@ TEST_P(MembersAndKeeper, AModeratorWhoWaitsForVotersIsToldThatSheCanReopen) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MembersAndKeeper, testing::Range<uint64_t>(1, 5));
 
+Answer chat_after_a_death_a_join_and_a_restart(Duration from_death_to_join) {
+  Answer answer = Answer::kNone;
+  play_unchecked(with_a_lone_server(CouncilPolicy::kMembers), [&](Story& call) {
+    call.join_all({"ada", "bo"});
+    call.run_for(5s);
+    call.kill("bo");
+    call.run_for(from_death_to_join);
+    call.arrive("cy");
+    call.run_for(4s);
+    say(call, "cy", "hello");
+    call.kill("ada");
+    call.restart("ada");
+    answer = call.await(call.chat("ada", "back"), 1min);
+  });
+  return answer;
+}
+
+TEST(ARestartedHost, DoesNotWaitForACompanionWhoDiedAsANewcomerJoined) {
+  for (const Duration between : {0s, 5s})
+    EXPECT_EQ(chat_after_a_death_a_join_and_a_restart(between), Answer::kAcked);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kReviewInterval = 250ms;
 constexpr Duration kReviewIntervalInChange = 25ms;
 constexpr Duration kLongestLag = 1s;
+constexpr Duration kSilentUntilKeeperSits = 2s;
 constexpr double kMeritWorthATransfer = 2.25;
 constexpr size_t kCaughtUpWithinBytes = 4 * kEntriesBudget;
 
@@ -296,9 +297,17 @@ bool VoterChanges::move_one_seat(const MemberList& plan) {
   MemberId surplus = kNobody;
   MemberId silent = kNobody;
   bool stuck = false;
+  // Two of three survive no further fault, but a pair and the keeper do.
+  const auto gives_way_to_keeper = [&](const Seat& seat) {
+    return seating.members() == 3 && replication_.keeper_seat().is_responsive() &&
+           replication_.find(seat.member)->silence(replica_.now()) > kSilentUntilKeeperSits &&
+           std::ranges::none_of(plan, [&](MemberId id) {
+             return !seat_of(council, id) && fit(*replication_.find(id));
+           });
+  };
   for (const Seat& seat : council) {
     if (seat.member == replica_.id() || seat == kKeepersSeat) continue;
-    if (must_go(seat)) {
+    if (must_go(seat) || gives_way_to_keeper(seat)) {
       if (holds_seat_for_recruit(seat, plan)) continue;
       if (remove(seat.member)) return true;
       stuck = true;
