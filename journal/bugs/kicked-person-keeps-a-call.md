@@ -8,6 +8,8 @@
 
 **Fix.** A tip that an old disk reached without a receipt's item no longer outranks that receipt, and a receipt that the disk holds gives no right to take back. A member heeds nobody whom its log has kicked until the keeper's log is seen to hold the kick. If the other branch has such a person, it waits for a moderator's `reopen`, unless a moderator has hosted or written there.
 
-**Test.** `AKicksHolder.*`, `ARolledBackDisk.*` and `AGuestWhoHoldsALostKick.*`.
+The first version also doubted a rightful reopening whose last host had been unbanned, and the advised `reopen` replaced it. A test from outside found that. A later history is now judged by its founder alone.
+
+**Test.** `ARightfulReopening.*`, `AKicksHolder.*`, `ARolledBackDisk.*` and `AGuestWhoHoldsALostKick.*`.
 
 **Cost.** A member that missed the lifting of its host's ban reads the keeper's log before it joins.

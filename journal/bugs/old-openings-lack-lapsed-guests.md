@@ -10,4 +10,4 @@
 
 **Test.** `test_a_guest_whom_an_opening_of_0_5_0_left_out_gets_his_chat`.
 
-**Cost.** About 120 bytes for each such guest in each term that a moderator hosts. A guest who returns before any moderator has hosted still misses the chat.
+**Cost.** About 120 bytes for each such guest in each term that a moderator hosts. A guest still misses the chat if it returns before a moderator has sent its word, and each entry carries at most three.

@@ -125,6 +125,28 @@ TEST(AGuestWhoHoldsALostKick, StopsWaitingOnceAModeratorHasJoinedTheOtherBranch)
   });
 }
 
+TEST(ARightfulReopening, IsNotCalledInQuestionOnceAnUnbannedGuestHasHosted) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "pest", "bo"});
+    leave_in_turn(call, {"pest"});
+    order(call, "ada", RequestKind::kKick, "pest");
+    leave_in_turn(call, {"ada"});
+    for (int line = 0; line < 25; ++line) say(call, "bo", std::to_string(line));
+    leave_in_turn(call, {"bo"});
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    order(call, "ada", RequestKind::kUnban, "pest");
+    call.restart("pest");
+    pest_says(call, "back");
+    leave_in_turn(call, {"ada"});
+    pest_says(call, "last");
+    call.kill("pest");
+    call.restart("bo");
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up("bo"); }, 10s));
+  });
+}
+
 TEST(KnownIssue, AKicksHolderWinsTheCallBackFromAHostWhoMissedTheKick) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "pest", "bo"});

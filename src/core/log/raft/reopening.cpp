@@ -40,13 +40,19 @@ bool KeeperElection::keeper_has_everything() {
 bool KeeperElection::is_usurped() const {
   const keeper::Client* client = replica_.keeper.client();
   if (!client) return false;
-  std::vector<MemberId> there = joined_other_branch_;
-  there.push_back(client->view().host.member);
+  const keeper::View& view = client->view();
   const Ledger& ledger = replica_.whole_ledger();
+  // A keeper in good order has judged a moderator's receipt itself.
+  if (view.standing == keeper::Standing::kAdmitted && !view.may_take_back &&
+      moderates(replica_.id(), ledger))
+    return false;
+  std::vector<MemberId> there = joined_other_branch_;
+  there.push_back(view.host.member);
   if (std::ranges::any_of(there, [&](MemberId one) { return moderates(one, ledger); }))
     return false;
-  if (client->view().history > replica_.store.seating_at(replica_.settled()).history)
-    there.push_back(client->view().founder);
+  // After anyone else's reopening, the ban may have been lifted.
+  if (view.history > replica_.store.seating_at(replica_.settled()).history)
+    return is_kicked(view.founder, ledger);
   return std::ranges::any_of(there, [&](MemberId one) { return is_kicked(one, ledger); });
 }
 
