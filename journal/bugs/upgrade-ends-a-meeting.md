@@ -6,7 +6,7 @@
 
 **Cause.** A server of 0.5.0 stored no time of its last host, which the new one takes for a long silence.
 
-**Fix.** Within 30 s of the server's start, a log under the first rules keeps its roster and orders if its last entry is under six hours old. A first fix had no such age, and revived last week's meeting.
+**Fix.** Within 30 s of the server's start, a log under the first rules keeps its roster and orders if its last entry is under six hours old. A first fix had no such age, and revived last week's meeting. A second also revived one at a reopening, where nobody had stayed.
 
 **Cost.** Latecomers are still not given the earlier chat, since nobody can be sure that the meeting went on.
 

@@ -4,11 +4,13 @@ The archive has a folder for each story of record_kept_calls.py.
 """
 
 import shutil
+import time
 from typing import Any
 
 import pytest
 
 from harness import Call, ImpairedNetwork, wait_until
+from harness.preload import DATE_AHEAD, preload
 from tests.upgrade.archives import applied, resume, unpack
 from tests.upgrade.record_calls import leave
 
@@ -85,9 +87,40 @@ def test_a_kick_holds(call: Call, network: ImpairedNetwork, story: str) -> None:
     assert not kicked.events("state", state="connected")
 
 
+def date_members(
+    seconds_later: int, notes: dict[str, Any], call: Call, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ahead = notes["events"][-1]["time_ms"] / 1000 + seconds_later - time.time()
+    preload(monkeypatch, call.folder, DATE_AHEAD % ahead)
+
+
 @pytest.mark.parametrize("story", ["orders", "orders_on_three"])
-def test_the_upgrade_lifts_no_mute(call: Call, network: ImpairedNetwork, story: str) -> None:
-    peer = resume(call, upgrade(story, call))[0]
+@pytest.mark.parametrize(("seconds_later", "goes_on"), [(10, True), (7 * 86400, False)])
+def test_the_upgrade_keeps_a_mute_only_in_a_meeting_that_goes_on(
+    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch,
+    story: str, seconds_later: int, goes_on: bool
+) -> None:
+    notes = upgrade(story, call)
+    date_members(seconds_later, notes, call, monkeypatch)
+    peer = resume(call, notes)[0]
     peer.wait_for("applied", index=peer.chat().acked()["index"])
 
-    assert peer.events("applied", kind="mute") and not peer.events("applied", kind="unmute")
+    assert peer.events("applied", kind="mute")
+    assert bool(peer.events("applied", kind="unmute")) != goes_on
+
+
+def test_a_reopening_after_the_upgrade_begins_a_meeting(
+    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    notes = upgrade("orders", call)
+    call.rendezvous.kill()
+    for file in call.folder.glob("*.state/**/keeper.db*"):
+        file.unlink()
+    call.rendezvous.launch()
+    date_members(60, notes, call, monkeypatch)
+    chair = call.add("ada")
+    chair.wait_for("state", needs_reopening=True)
+    chair.request("reopen").acked()
+    chair.chat().acked()
+
+    assert chair.events("applied", kind="unmute")

@@ -26,6 +26,17 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
   return result;
 }
 """
+# Takes the seconds by which the date is ahead.
+DATE_AHEAD = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  const int result = syscall(SYS_clock_gettime, clock, now);
+  if (clock == CLOCK_REALTIME) now->tv_sec += %d;
+  return result;
+}
+"""
 STOCK_RMEM_MAX = """
 #include <sys/socket.h>
 #include <sys/syscall.h>

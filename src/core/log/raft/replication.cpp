@@ -46,9 +46,11 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       first_position_(replica.store.last() + 1),
       keeper_(replica, mandate) {
   // A server has stored no silence of a call that it is only now given, nor before its upgrade.
-  const bool may_go_on = mandate.begins_meeting &&
-                         (replica.store.imported() || was_meeting_at_upgrade(replica)) &&
-                         keeper().view().uptime < keeper::kMeetingEndsAfter;
+  const bool reopens = mandate.by_keeper == keeper::Purpose::kReopen;
+  const bool may_go_on =
+      mandate.begins_meeting &&
+      (replica.store.imported() || (!reopens && was_meeting_at_upgrade(replica))) &&
+      keeper().view().uptime < keeper::kMeetingEndsAfter;
   append(Entry{.kind = EntryKind::kCouncil,
                .seating = mandate.seating,
                .begins_meeting = mandate.begins_meeting,
