@@ -177,10 +177,14 @@ void Bed::send(const Address& from, const Address& to, ByteView datagram) {
   LANTERNHALL_REQUIRE(datagram.size() <= kMaxBytes && is_keeper_datagram(datagram));
   Flying flying{from, to, {datagram.begin(), datagram.end()}};
   if ((tap && !tap(from, to, flying.bytes)) || cut_.contains(std::minmax(from, to))) return;
+  Time arrives = now + delay;
+  for (const Station& station : servers_) {
+    if (station.address == to) arrives = std::max(arrives, station.thaws);
+  }
   for (int copies = random.chance(repeats) ? 2 : 1; copies > 0; --copies) {
     if (random.chance(loss)) continue;
     const Duration extra = random.between({}, random.chance(stragglers) ? 6s : jitter);
-    flying_.emplace(now + delay + extra, flying);
+    flying_.emplace(arrives + extra, flying);
     LANTERNHALL_REQUIRE(flying_.size() < 5000);
   }
 }
@@ -207,13 +211,13 @@ bool Bed::run_until(const std::function<bool()>& is_done, Duration within) {
       next = std::min(next, member.client.deadline());
     }
     if (done || now >= end) return done;
-    for (const Station& station : servers_) next = std::min(next, station.model.deadline());
+    for (const Station& station : servers_) next = std::min(next, station.deadline());
     if (!flying_.empty()) next = std::min(next, flying_.begin()->first);
     if (next > now) spins = 0;
     LANTERNHALL_REQUIRE(spins < 100'000);
     now = std::max(now, next);
     for (Station& station : servers_) {
-      if (station.model.deadline() <= now) station.model.handle_timer(now);
+      if (station.deadline() <= now) station.model.handle_timer(now);
     }
     if (!flying_.empty() && flying_.begin()->first <= now) {
       deliver(flying_.extract(flying_.begin()).mapped());

@@ -76,6 +76,8 @@ class Bed {
   size_t texts_on_disks();
   // With its disk as it was then.
   void restart(size_t index = 0, Time disk_of = kNever);
+  // Its timers wait, and so does what is sent to it from now on.
+  void freeze(size_t index, Duration length) { servers_[index].thaws = now + length; }
 
   // Of a new run of that person, who holds the first invite.
   ClientConfig config_of(uint8_t person, uint8_t call = 0);
@@ -106,10 +108,12 @@ class Bed {
     Station(Bed& owner, const ServerConfig& config)
         : bed(owner), address(address_of(config.server)), model(config, *this) {}
     void send(const Address& to, ByteView datagram) override { bed.send(address, to, datagram); }
+    Time deadline() const { return std::max(model.deadline(), thaws); }
 
     Bed& bed;
     Address address;
     ModelServer model;
+    Time thaws = kLongAgo;
   };
   struct Flying {
     Address from;

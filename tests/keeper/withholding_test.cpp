@@ -298,6 +298,18 @@ TEST_P(WithholdingAtThree, ServersThatWereListeningKeepTheirOwnCountOfTheSilence
   EXPECT_THAT(lines_for(2), ElementsAre(">"));
 }
 
+// The first server takes the heartbeats that waited for it as new.
+TEST_P(WithholdingAtThree, KnownIssueAServerThatWasFrozenRevivesNoMeeting) {
+  chat(ada, "secret");
+  bed.run_for(1s);
+  bed.freeze(0, 26s);
+  bed.run_for(1500ms);
+  ada.is_up = false;
+  bed.run_for(50s);
+  const Texts lines = lines_for(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre(">")), ">secret");
+}
+
 TEST_P(WithholdingAtThree, KnownIssueAServerThatAQuietHostCannotReachHidesNoChat) {
   chat(ada, "decision");
   bed.set_cut(ada.address, Bed::address_of(0));

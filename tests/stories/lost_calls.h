@@ -37,6 +37,13 @@ inline void reopen_when_told(Story& call, const std::string& who) {
   EXPECT_EQ(call.await(call.submit(who, {.kind = RequestKind::kReopen}), 15s), Answer::kAcked);
 }
 
+// A story itself sends no more requests for someone who was kicked.
+inline Answer ask_though_kicked(Story& call, const std::string& who, Request request) {
+  request.id = call.diary(who).events.size() + 1000;
+  call.tell(who, [&](Peer& peer, Time now) { peer.submit(now, request); });
+  return call.await({who, request.id}, 20s);
+}
+
 // The checker knows one history, so it is right to object when a branch uses indexes again. This
 // sets aside what it finds during `play`. Whatever the story itself expects still counts.
 inline void play_unchecked(const Setting& setting, const std::function<void(Story&)>& play) {

@@ -11,11 +11,8 @@ void order(Story& call, const std::string& who, RequestKind kind, const std::str
   EXPECT_EQ(call.await(call.order(who, kind, target)), Answer::kAcked) << target;
 }
 
-// A story itself sends no more requests for someone who was kicked.
-Answer pest_asks(Story& call, Request request) {
-  request.id = call.diary("pest").events.size() + 1000;
-  call.tell("pest", [&](Peer& peer, Time now) { peer.submit(now, request); });
-  return call.await({"pest", request.id}, 20s);
+Answer pest_asks(Story& call, const Request& request) {
+  return ask_though_kicked(call, "pest", request);
 }
 
 void pest_says(Story& call, const std::string& text) {
@@ -164,6 +161,30 @@ TEST(KnownIssue, AKicksHolderWinsTheCallBackFromAHostWhoMissedTheKick) {
 
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.is_up("ada")), "is_up");
   });
+}
+
+Names chat_that_ada_wins_back(bool pest_kicks_cy) {
+  Names chat;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
+    lose_a_kick(call, Loss::kLogs, true);
+    if (pest_kicks_cy) {
+      EXPECT_EQ(pest_asks(call, {.kind = RequestKind::kKick, .target = "cy"}), Answer::kAcked);
+    }
+    call.restart("cy");
+    call.run_for(4s);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    say(call, "ada", "ours again", 15s);
+    chat = call.chats("ada");
+  });
+  return chat;
+}
+
+TEST(KnownIssue, ACallIsWonBackWithTheLineOfAGuestWhomTheUsurperKicked) {
+  EXPECT_THAT(chat_that_ada_wins_back(false), Contains("carried"));
+  const Names chat = chat_that_ada_wins_back(true);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat, Contains("carried")), R"({ "hello", "ours again" })");
 }
 
 TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {
