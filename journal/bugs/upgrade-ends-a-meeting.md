@@ -10,4 +10,4 @@
 
 **Cost.** Latecomers are still not given the earlier chat, since nobody can be sure that the meeting went on.
 
-**Tests.** A script from outside, which the project's own tests do not yet have.
+**Tests.** `test_the_upgrade_keeps_a_mute_only_in_a_meeting_that_goes_on` and `test_a_reopening_after_the_upgrade_begins_a_meeting`.
