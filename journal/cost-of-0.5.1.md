@@ -1,15 +1,21 @@
 # What the fixes of 0.5.1 cost
 
-    build/lanternhall sim scenarios/host-loss.toml --untold --seed 771203 --scale 0.01
+    build/lanternhall sim scenarios/host-loss.toml --untold --seed 482911 --scale 0.01
 
 That is 400 calls, run in turn three times for each commit on 32 AMD EPYC cores. Pairs are the median and p99 in ms.
 
-| | a5fcafb5 | 9f1d35d9 |
+| | a5fcafb5 | e238fdc1 |
 | --- | --- | --- |
-| delay | 73 / 240 | 73 / 238 |
-| acknowledgement | 135 / 500 | 135 / 455 |
-| join | 463 / 999 | 467 / 1,008 |
+| audio gap at the host's death | 95 / 532 | 97 / 532 |
+| video gap, p99 | 713 | 680 |
+| listeners who missed sound | 10.4% | 10.5% |
+| time without a host | 406 / 844 | 406 / 950 |
+| members with no host after 6 s | 0.36% | 0 |
+| delay | 74 / 244 | 75 / 242 |
+| acknowledgement | 133 / 393 | 137 / 360 |
+| join | 467 / 1,008 | 467 / 1,016 |
+| wire ratio | 1.63 | 1.64 |
 | violations | 0 | 0 |
-| CPU s of each run | 579, 562, 496 | 598, 589, 486 |
+| CPU s of each run | 610, 596, 593 | 597, 623, 605 |
 
-The gaps at the host's death were not recorded. Each fix's cost in availability is in its own file, and the largest is in [pledges](pledges.md).
+An earlier comparison, of 9f1d35d9 on seed 771203, had delay, acknowledgement and join no worse within 1%. Each fix's cost in availability is in its own file, and the largest is in [pledges](pledges.md).
