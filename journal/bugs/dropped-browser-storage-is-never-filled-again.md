@@ -10,6 +10,8 @@
 
 **Holes in that fix,** found by a check from outside. A change that was under way made the rewrite look needless, which left a damaged store. Firefox never ends a transaction of a dropped database. And the switches' notes brought back the names that a user had just cleared.
 
+The test then failed once: the store heard of the loss only when the new database was open, and by then the meeting had ended. It now hears at once.
+
 **Test.** `test_what_the_browser_drops_during_a_meeting_is_stored_again`.
 
 **Cost.** Clearing the site's data during a meeting no longer clears that meeting.

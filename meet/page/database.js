@@ -1,6 +1,7 @@
 // A database of the browser's IndexedDB, with one store in it.
 
 const RETRY_MS = 100;
+const MOST_RETRIES = 100;
 
 export class Database {
   /** @type {Promise<IDBDatabase> | undefined} */
@@ -42,13 +43,23 @@ export class Database {
 
   /** @returns {Promise<IDBDatabase>} */
   open() {
-    return this.#opened ??= new Promise((resolve, reject) => {
+    return this.#opened ??= this.#connect();
+  }
+
+  /** @returns {Promise<IDBDatabase>} */
+  #connect(retries = 0) {
+    return new Promise((resolve, reject) => {
       const opening = indexedDB.open(this.#name, 1);
       opening.onupgradeneeded = () => opening.result.createObjectStore(this.#store);
       opening.onsuccess = () => resolve(Object.assign(opening.result, { onclose: () => this.#onDropped() }));
       opening.onerror = () => {
-        this.#opened = undefined;
-        reject(opening.error);
+        // Chromium aborts every opening for as long as it is dropping the site's data.
+        if (opening.error?.name === "AbortError" && retries < MOST_RETRIES) {
+          setTimeout(() => resolve(this.#connect(retries + 1)), RETRY_MS);
+        } else {
+          this.#opened = undefined;
+          reject(opening.error);
+        }
       };
     });
   }
@@ -56,14 +67,9 @@ export class Database {
   #onDropped() {
     for (const reject of this.#underWay) reject(new DOMException("", "AbortError"));
     this.#underWay.clear();
-    this.#replace();
-  }
-
-  // Chromium aborts every opening for as long as it is dropping the site's data.
-  #replace() {
     if (!this.refill) return;
     this.#opened = undefined;
-    this.open().then(this.refill, (error) => error.name === "AbortError" && setTimeout(() => this.#replace(), RETRY_MS));
+    this.refill();
   }
 
   /**

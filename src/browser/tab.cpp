@@ -280,8 +280,9 @@ void Tab::on_stored(Time now, const std::string& failure) {
 }
 
 void Tab::on_storage_lost(Time now) {
+  if (stage_ != Stage::kRunning) return;
   // Whoever has left and clears the site's data means it.
-  if (stage_ != Stage::kRunning || session().has_ended()) return;
+  if (session().has_ended() && store_->is_idle()) return;
   store_->on_lost();
   settle(now);
 }
