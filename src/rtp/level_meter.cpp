@@ -8,7 +8,6 @@
 #include <cmath>
 #include <utility>
 
-#include "core/media/noise_floor.h"
 #include "rtp/extensions.h"
 #include "rtp/g711.h"
 
@@ -44,7 +43,7 @@ uint8_t level_of_power(double power) {
 
 void LevelMeter::Destroy::operator()(OpusDecoder* decoder) const { opus_decoder_destroy(decoder); }
 
-// Undeclared, only the usual id counts, and not while it stays one digit or letter, as a MID does.
+// Undeclared, only the usual id counts, and not while it is a digit or small letter, as MIDs are.
 bool LevelMeter::has_sure_label(const Packet& packet) {
   if (std::exchange(ssrc_, packet.ssrc) != packet.ssrc) {
     first_usual_.reset();
@@ -54,19 +53,19 @@ bool LevelMeter::has_sure_label(const Packet& packet) {
   for_each_extension(packet, [&](uint8_t id, ByteView value) {
     if (id != kUsualAudioLevelId || !has_size_of_level(packet, value)) return;
     has_usual = true;
-    const bool is_text = std::isalnum(value[0]) != 0;
+    const bool is_text = std::isdigit(value[0]) != 0 || std::islower(value[0]) != 0;
     usual_is_level_ |= !is_text || first_usual_.value_or(value[0]) != value[0];
     if (!first_usual_) first_usual_ = value[0];
   });
   return packet.extension_profile == kNamedProfile || (has_usual && usual_is_level_);
 }
 
-// A label that is only a guess never makes audible sound count as quieter than it is.
+// A label that is only a guess never makes sound count as quieter than it is.
 std::optional<uint8_t> LevelMeter::level(Codec codec, const Packet& packet) {
   const std::optional<uint8_t> label = read_label(packet);
   if (label && has_sure_label(packet)) return label;
   const std::optional<uint8_t> measured = measure(codec, packet.payload);
-  return label && (!measured || label < measured || !media::audible(*measured)) ? label : measured;
+  return label && (!measured || label < measured) ? label : measured;
 }
 
 // Of a sender that has declared no ids, this takes the usual one, or else the first element of the
