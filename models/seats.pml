@@ -63,9 +63,15 @@
 #else
 #define A_FOLDERS_RUN_PRECEDES_THE_VOTES 1
 #endif
+#ifdef WITHOUT_A_MAJORITY_IS_JOINT_BEFORE_CEDING
+#define A_MAJORITY_IS_JOINT_BEFORE_CEDING 0
+#else
+#define A_MAJORITY_IS_JOINT_BEFORE_CEDING 1
+#endif
 
 #define KEEPER 8
 #define JOINT 16 /* the keeper must agree, besides a majority of the seats */
+#define CEDED 32 /* of a joint council: the keeper alone may agree */
 #define only(x) (1 << (x))
 #define has(set, x) (((set) >> (x)) & 1)
 #define size(s) (has(s, 0) + has(s, 1) + has(s, 2) + has(s, 3))
@@ -102,8 +108,9 @@ bit may_fail = 1;
 hidden byte i, set;
 
 #define keeper_agrees(p, who) (!(NOW(p).seats & JOINT) || ((who) & KEEPER))
-#define is_quorum(p, who) \
-    (2 * size((who) & NOW(p).seats) > size(NOW(p).seats) && keeper_agrees(p, who))
+#define is_majority(p, who) (2 * size((who) & NOW(p).seats) > size(NOW(p).seats))
+#define is_ceded(p) (NOW(p).seats & CEDED)
+#define is_quorum(p, who) ((is_majority(p, who) || is_ceded(p)) && keeper_agrees(p, who))
 #define voters(p) (member[p].tally | member[p].folders)
 #define has_folders(p) (keeper_agrees(p, voters(p)) && (size(NOW(p).seats) == 2 -> \
     contains(voters(p), (TWO_FOLDERS_NEED_THE_THIRD_AND_THE_KEEPER -> 15 : NOW(p).seats & 7)) : \
@@ -234,10 +241,14 @@ inline stand(p, step) {
   PROPOSE(p, may_write(p), NOW(p).seats, NOW(p).held) \
   RESEAT(p, 0) RESEAT(p, 1) RESEAT(p, 2) RESEAT(p, 3) \
   TAKE_FROM_KEEPER(p, 7) TAKE_FROM_KEEPER(p, only(p) | only((p + 1) % 3) | KEEPER) \
-  PROPOSE(p, may_reseat(p) && NOW(p).seats != KEEPER, NOW(p).seats ^ JOINT, NOW(p).held) \
+  PROPOSE(p, may_reseat(p) && NOW(p).seats != KEEPER && !is_ceded(p), NOW(p).seats ^ JOINT, NOW(p).held) \
   PROPOSE(p, may_reseat(p) && (NOW(p).seats & JOINT) == BETWEEN, KEEPER, 0) \
+  PROPOSE(p, may_write(p) && (NOW(p).seats & JOINT) && \
+          (is_majority(p, member[p].tally) || !A_MAJORITY_IS_JOINT_BEFORE_CEDING), \
+          NOW(p).seats | CEDED, NOW(p).held) \
   /* It undoes a change that does not commit. */ \
-  PROPOSE(p, may_write(p) && member[p].commit, entry[member[p].commit].seats, entry[member[p].commit].held)
+  PROPOSE(p, may_write(p) && member[p].commit && !is_ceded(p), \
+          entry[member[p].commit].seats, entry[member[p].commit].held)
 
 /* ---- Reads and faults. A scene has one of these. ---- */
 

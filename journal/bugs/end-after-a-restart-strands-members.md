@@ -10,4 +10,4 @@
 
 **Test.** `MembersAndKeeper.AnEndJustAfterTheServersRestartLeavesNobodyToWaitFor`.
 
-**Cost.** Such a leave takes up to 5 s. With the server down, [nothing can help](../reopening.md#what-cannot-be-had).
+**Cost.** Such a leave takes up to 5 s. With the server down, [voters cede their seats](end-in-an-outage-strands-members.md).

@@ -34,6 +34,7 @@ Time LeaveExtension::heard_until() const {
 Time LeaveExtension::until() const {
   const Attendance& attendance = replica_.attendance;
   if (!attendance.is_leaving() || !replica_.has_seat(replica_.id())) return kLongAgo;
+  if (replica_.store.seating().is_ceded && !replica_.keeper.is_about_to_vote()) return kLongAgo;
   const Duration step =
       kLongestStep + 2 * (replica_.slowest_round_trip() + replica_.store.write_time());
   return std::min({attendance.needed_until(), heard_until(), staged_at_ + step,

@@ -238,6 +238,11 @@ bool VoterChanges::seats_members(const MemberList& plan) const {
 // False if there is nothing to do.
 bool VoterChanges::step_toward(const MemberList& plan) {
   const Seating seating = replica_.store.seating();
+  if (seating.is_ceded) return may_change() && change_to({with({}, kKeepersSeat)});
+  if (disbands_in_outage()) {
+    cede_to_keeper();
+    return true;
+  }
   if (!may_change()) {
     if (!responsive(seating)) undo();
     return true;
@@ -254,6 +259,38 @@ bool VoterChanges::step_toward(const MemberList& plan) {
     return move_one_seat(plan) || is_for_keeper;
   }
   return true;
+}
+
+// A majority is still here but is about to go, and nobody can take the seats over.
+bool VoterChanges::disbands_in_outage() const {
+  const Seating seats{replica_.store.council()};
+  if (replication_.keeper().in_touch() || !responsive(seats)) return false;
+  const bool leaving = replica_.attendance.is_leaving();
+  const auto remains = [&](const Seat& seat) {
+    const Progress* voter = replication_.find(seat.member);
+    if (!voter) return seat != kKeepersSeat && !leaving;
+    return voter->fitness != Fitness::kLeaving || !(leaving || must_go(seat));
+  };
+  const auto could_sit = [this](const Progress& member) { return !member.is_tab && stays(member); };
+  return !seats.reached(remains) &&
+         std::ranges::count_if(replication_.members(), could_sit) < (leaving ? 2 : 1);
+}
+
+// Any one of these voters can then bring the keeper the log, and begin the next meeting.
+void VoterChanges::cede_to_keeper() {
+  // Nothing more is acknowledged afterwards, and the keeper may yet return.
+  if (replica_.attendance.is_leaving() &&
+      replica_.now() < replica_.context.departure.end_of(leave_budget::kQueuedRequests))
+    return;
+  const Seating seating = replica_.store.seating();
+  if (!seating.is_joint) {
+    if (may_change())
+      propose({.council = seating.council, .is_joint = true, .third = seating.third});
+  } else if (stored_by({seating.council}) >= replica_.store.council_position()) {
+    Seating ceded = seating;
+    ceded.is_ceded = true;
+    propose(ceded);
+  }
 }
 
 bool VoterChanges::take_seats_from_keeper(const MemberList& plan) {
@@ -451,7 +488,7 @@ void VoterChanges::undo() {
 void VoterChanges::withdraw_change() {
   const Seating& committed = replica_.ledger().seating();
   if (replication_.established() && committed.council.size() % 2 == 1 && !committed.is_joint &&
-      !replica_.store.seating().has_quorums_of(committed)) {
+      !replica_.store.seating().is_ceded && !replica_.store.seating().has_quorums_of(committed)) {
     propose(committed);
   }
 }
@@ -477,6 +514,7 @@ void VoterChanges::propose(const Seating& next) {
   Entry entry{.kind = EntryKind::kCouncil, .seating = replica_.store.seating()};
   entry.seating.council = next.council;
   entry.seating.is_joint = next.is_joint;
+  entry.seating.is_ceded = next.is_ceded;
   entry.seating.third = next.third;
   entry.seating.policy = replica_.ledger().policy();
   replication_.append(entry);

@@ -69,6 +69,8 @@ class VoterChanges {
   MemberList plan(std::vector<Applicant> applicants) const;
   bool seats_members(const MemberList& plan) const;
   bool step_toward(const MemberList& plan);
+  bool disbands_in_outage() const;
+  void cede_to_keeper();
   bool take_seats_from_keeper(const MemberList& plan);
   bool has_lost_companion() const;
   bool move_one_seat(const MemberList& plan);

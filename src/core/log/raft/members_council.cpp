@@ -249,7 +249,8 @@ std::string KeeperElection::why_members_wait() const {
   if (has_quorum && needs_keeper && !seating.is_imported() &&
       view.standing != keeper::Standing::kAdmitted)
     return std::string(kKeeperForgot);
-  if (present.seated_majority() || resumes_alone(replica_)) return {};
+  if (present.seated_majority() || resumes_alone(replica_) || (seating.is_ceded && has_quorum))
+    return {};
   const std::string why = absent.empty()
                               ? "the call waits for a voter whose state folder is empty or old, or "
                                 "on a full disk, to come with the one that it used last"

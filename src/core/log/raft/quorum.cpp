@@ -20,6 +20,7 @@ void Tally::add_keeper() {
 bool Tally::elects() const {
   if (seating_.is_joint && !has_keeper_) return false;
   const size_t voters = seated_ + restarted_;
+  if (seating_.is_ceded) return voters > (seating_.seats_keeper() ? 1 : 0);
   if (seated_majority()) return true;
   // Either of two may have gone on with the third or the keeper, and come back with an old folder.
   if (seating_.council.size() == 2)

@@ -43,6 +43,9 @@ struct Seating {
   // The keeper must agree, besides a majority of the seats. Such a council comes between the
   // keeper's own and any that seats members.
   bool is_joint = false;
+  // A majority of the seats has stored that joint council, so none can go on without the keeper.
+  // The keeper alone may therefore agree, though it has yet to be sent the log.
+  bool is_ceded = false;
   HistoryId history = 0;
   PublicKey keeper = kAnyKeeper;
   CouncilPolicy policy =
@@ -67,11 +70,12 @@ struct Seating {
   bool counts_keeper() const { return is_joint || seats_keeper(); }
   size_t members() const { return council.size() - (seats_keeper() ? 1 : 0); }
   bool has_quorums_of(const Seating& other) const {
-    return council == other.council && is_joint == other.is_joint;
+    return council == other.council && is_joint == other.is_joint && is_ceded == other.is_ceded;
   }
 
   // The greatest value that a quorum has reached.
   auto reached(const auto& value_of_seat) const {
+    if (is_ceded) return value_of_seat(kKeepersSeat);
     ShortList<decltype(value_of_seat(kKeepersSeat)), kMaxSeats> values;
     for (const Seat& seat : council) values.push_back(value_of_seat(seat));
     std::ranges::partial_sort(values, values.end(), std::greater{});
@@ -84,11 +88,11 @@ struct Seating {
     if (self.is_imported())
       return codec.require(self.imported_third == kNobody || self.council.size() == 2);
     bool is_tagged = self.tag != TermTag::kUnknown;
-    codec.flags(self.is_joint, is_tagged);
+    codec.flags(self.is_joint, is_tagged, self.is_ceded);
     codec(self.history, self.keeper, self.policy);
     if (is_tagged) codec(self.tag, self.history_follows, self.permit);
     if (self.council.size() == 2) codec(self.third);
-    codec.require(self.policy <= CouncilPolicy::kServers);
+    codec.require(self.policy <= CouncilPolicy::kServers && (self.is_joint || !self.is_ceded));
   }
 };
 
