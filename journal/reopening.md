@@ -51,4 +51,4 @@ In each pair, every program that is there has the same disk and gets the same me
 
 ## What is left
 
-A member stops as forked, and sets its kick aside at its next start, if the other branch has a live host whom it has not kicked, or if a moderator has taken part there. A branch's kicks are not given again when it is set aside.
+A member stops as forked, and sets its kick aside at its next start, if a moderator has taken part in the other branch, or the kicked person has not. A branch's kicks are not given again when it is set aside.

@@ -25,8 +25,12 @@ void pest_reopens(Story& call) {
 }
 
 // An old disk is from before the kick. Bo hosts last, and Cy never does.
-void lose_a_kick(Story& call, Loss loss, bool of_a_moderator) {
+void lose_a_kick(Story& call, Loss loss, bool of_a_moderator, bool has_absentee = false) {
   call.join_all({"ada", "pest", "bo", "cy"});
+  if (has_absentee) {
+    call.join("di");
+    leave_in_turn(call, {"di"});
+  }
   if (of_a_moderator) order(call, "ada", RequestKind::kPromote, "pest");
   pest_says(call, "hello");
   leave_in_turn(call, {"pest"});
@@ -144,47 +148,93 @@ TEST(ARightfulReopening, IsNotCalledInQuestionOnceAnUnbannedGuestHasHosted) {
   });
 }
 
-TEST(KnownIssue, AKicksHolderWinsTheCallBackFromAHostWhoMissedTheKick) {
+// Bo and the disk miss the kick, which Ada and Cy hold. Bo then hosts, and lets the pest in.
+void let_a_kicked_guest_back_in(Story& call, int lost_lines, int later_lines) {
+  call.join_all({"ada", "pest", "bo", "cy"});
+  leave_in_turn(call, {"pest", "bo"});
+  call.run_for(12s);
+  order(call, "ada", RequestKind::kKick, "pest");
+  for (int line = 0; line < lost_lines; ++line) say(call, "ada", "lost " + std::to_string(line));
+  leave_in_turn(call, {"ada"});
+  say(call, "cy", "carried");
+  leave_in_turn(call, {"cy"});
+  suffer(call, Loss::kRolledBack);
+  call.restart("bo");
+  say(call, "bo", "hello", 20s);
+  call.restart("pest");
+  pest_says(call, "back");
+  for (int line = 0; line < later_lines; ++line) say(call, "bo", std::to_string(line));
+}
+
+// How many lines each branch has, and who leaves the second.
+class AHostWhoMissedAKick : public testing::TestWithParam<std::tuple<int, int, Names>> {};
+
+TEST_P(AHostWhoMissedAKick, LosesTheCallToItsHolder) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
-    call.join_all({"ada", "pest", "bo"});
-    leave_in_turn(call, {"pest", "bo"});
-    call.run_for(12s);
-    order(call, "ada", RequestKind::kKick, "pest");
-    leave_in_turn(call, {"ada"});
-    suffer(call, Loss::kRolledBack);
-    call.restart("bo");
-    say(call, "bo", "hello", 20s);
-    call.restart("pest");
-    for (int line = 0; line < 10; ++line) pest_says(call, std::to_string(line));
-    call.restart("ada");
-    call.run_for(10s);
-
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.is_up("ada")), "is_up");
-  });
-}
-
-Names chat_that_ada_wins_back(bool pest_kicks_cy) {
-  Names chat;
-  play_unchecked(with_a_lone_server(), [&](Story& call) {
-    lose_a_kick(call, Loss::kLogs, true);
-    if (pest_kicks_cy) {
-      EXPECT_EQ(pest_asks(call, {.kind = RequestKind::kKick, .target = "cy"}), Answer::kAcked);
+    const auto& [lost_lines, later_lines, gone] = GetParam();
+    let_a_kicked_guest_back_in(call, lost_lines, later_lines);
+    leave_in_turn(call, gone);
+    for (const char* name : {"cy", "ada"}) {
+      call.restart(name);
+      call.run_for(40s);
+      ASSERT_TRUE(call.is_up(name)) << name;
     }
-    call.restart("cy");
-    call.run_for(4s);
-    call.restart("ada");
     reopen_when_told(call, "ada");
-    say(call, "ada", "ours again", 15s);
-    chat = call.chats("ada");
+    say(call, "cy", "ours again", 15s);
+    EXPECT_THAT(call.chats("ada"), Contains("carried"));
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up("pest"); }, 20s));
   });
-  return chat;
 }
 
-TEST(KnownIssue, ACallIsWonBackWithTheLineOfAGuestWhomTheUsurperKicked) {
-  EXPECT_THAT(chat_that_ada_wins_back(false), Contains("carried"));
-  const Names chat = chat_that_ada_wins_back(true);
+INSTANTIATE_TEST_SUITE_P(Branches, AHostWhoMissedAKick,
+                         testing::Combine(testing::Values(0, 20), testing::Values(0, 40),
+                                          testing::Values(Names{}, Names{"pest"},
+                                                          Names{"pest", "bo"})));
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat, Contains("carried")), R"({ "hello", "ours again" })");
+// The loss, and whether an absentee has joined the usurper, and so passes his bans on.
+class AGuestWhomTheUsurperKicked : public testing::TestWithParam<std::tuple<Loss, bool>> {};
+
+TEST_P(AGuestWhomTheUsurperKicked, GivesItsLineToWhoeverWinsTheCallBack) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    const auto [loss, has_company] = GetParam();
+    lose_a_kick(call, loss, true, has_company);
+    if (has_company) {
+      call.restart("di");
+      say(call, "di", "what is new?", 15s);
+    }
+    for (const char* name : {"cy", "ada"})
+      EXPECT_EQ(pest_asks(call, {.kind = RequestKind::kKick, .target = name}), Answer::kAcked);
+    call.restart("cy");
+    call.run_for(10s);
+    ASSERT_TRUE(call.is_up("cy"));
+    call.restart("ada");
+    EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "ada"); }, 20s));
+    EXPECT_EQ(ask_though_kicked(call, "ada", {.kind = RequestKind::kReopen}), Answer::kAcked);
+    EXPECT_EQ(ask_though_kicked(call, "cy", {.text = "ours again"}), Answer::kAcked);
+    EXPECT_THAT(call.chats("ada"), ElementsAre("hello", "carried", "ours again"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, AGuestWhomTheUsurperKicked,
+                         testing::Combine(testing::Values(Loss::kLogs, Loss::kRestored,
+                                                          Loss::kRolledBack),
+                                          testing::Bool()));
+
+TEST(AGuestWhoMissedAnUnban, BelievesAKickByThatPerson) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "pest", "cy"});
+    leave_in_turn(call, {"pest"});
+    order(call, "ada", RequestKind::kKick, "pest");
+    leave_in_turn(call, {"cy"});
+    order(call, "ada", RequestKind::kUnban, "pest");
+    call.restart("pest");
+    pest_says(call, "back");
+    order(call, "ada", RequestKind::kPromote, "pest");
+    call.run_for(1s);
+    EXPECT_EQ(pest_asks(call, {.kind = RequestKind::kKick, .target = "cy"}), Answer::kAcked);
+    call.restart("cy");
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up("cy"); }, 2s));
+  });
 }
 
 TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {

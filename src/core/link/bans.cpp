@@ -52,8 +52,9 @@ bool Bans::follow_table() {
 }
 
 void Bans::review() {
+  const GuestTable& guests = directory_.guests();
   if (!directory_.bans().empty())
-    directory_.lift_hearsay(directory_.guests().kicks_known_at - kClockMargin);
+    directory_.lift_hearsay(guests.doubts_hearsay ? kNever : guests.kicks_known_at - kClockMargin);
 }
 
 bool Bans::may_have_media(const Link& link) const {

@@ -78,7 +78,8 @@ struct GuestTable {
   Time kicks_known_at = kLongAgo;
   // The room of this peer's invite was the right one to be listed in, as of then.
   Time door_known_at = kNever;
-  bool is_behind = false;  // the keeper
+  bool is_behind = false;       // the keeper
+  bool doubts_hearsay = false;  // of bans, since others follow a branch that this peer disputes
 
   bool shuns(MemberId member) const { return std::ranges::count(shunned, member) > 0; }
 

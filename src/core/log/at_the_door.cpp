@@ -28,7 +28,10 @@ void ControlLog::on_rejected(const Rejection& rejection) {
     // A member whose log is behind may not know that the ban was lifted.
     const Position last_join =
         std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
-    if (last_join <= rejection.join) stop(Standing::kKicked, explain(Verdict::kKicked), false);
+    if (last_join > rejection.join) return;
+    if (!stopped() && keeper_election_.appeals(Verdict::kKicked))
+      return alarm_.no_later_than(replica_.now());
+    stop(Standing::kKicked, explain(Verdict::kKicked), false);
   } else if (!replica_.attendance.has_joined() && !leader() &&
              !guests_.was_welcomed_within(kMembersLagBy)) {
     rejection.why == Rejection::Why::kMustWait

@@ -138,6 +138,11 @@ bool ControlLog::heeds(HistoryId history, MessageType type) {
 
 bool ControlLog::handle(const Contact& from, const Append& append) {
   if (!well_formed(append.entries, append.previous.term, append.term)) return false;
+  // The host of another term compares their logs only as it lets this run in.
+  if (const auto end = keeper_election_.unchecked_end();
+      end && append.incarnation == 0 && end->tag != tag_of(append.term, from.boot)) {
+    return handle(from, Directions{append.term, from.id});
+  }
   adopt_term(append.term);
   if (append.term < replica_.store.term()) {
     follower_.rebuff(from.id);
@@ -292,6 +297,8 @@ void ControlLog::poll_roles() {
   if (!leader()) follow_keepers_door();
   if (!stopped() && !leaves_hosting_to_others() && !leader()) poll_elections();
   if (stopped()) return;
+  joiner_.join_only_after(keeper_election_.unchecked_end());
+  guests_.doubt_hearsay(keeper_election_.holds_out());
   if (!leader()) {
     joiner_.poll(alarm_);
     reentry_.poll(alarm_);

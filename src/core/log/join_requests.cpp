@@ -90,7 +90,9 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
     on_newer_run(from.id, refusal);
   } else if (refusal.why == Verdict::kMustWait) {
     on_told_to_wait();
-  } else {
+  } else if (refusal.why == Verdict::kForked) {
+    keeper_election_.appeals({});  // that host may only have been replaced
+  } else if (refusal.why != Verdict::kKicked || !keeper_election_.appeals(Verdict::kKicked)) {
     // Its own leave may be among the events that only wait for its disk.
     if (refusal.why == Verdict::kLeft && replica_.ledger().applied() < replica_.commit())
       return true;

@@ -60,6 +60,10 @@ void Leader::on_reply(const Contact& from, const AppendReply& reply) {
 }
 
 std::optional<TurnedAway> Leader::on_knock(const Contact& from, const Knock& knock) {
+  const LogStore& store = replica_.store;
+  if (const auto& mark = knock.only_after;
+      mark && (mark->position > store.last() || store.differs(mark->position, mark->tag)))
+    return TurnedAway{Verdict::kForked};
   return handing_over() ? std::nullopt : admission_.on_knock(from, knock);
 }
 

@@ -84,6 +84,7 @@ struct View {
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
   bool may_take_back = false;                 // whoever reopened the record had no right to
   MemberId founder = kNobody;                 // who that was, or else who created it
+  MemberId kicker = kNobody;                  // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
 };
 

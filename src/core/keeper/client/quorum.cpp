@@ -137,6 +137,7 @@ void Quorum::review_log() {
   view_.full = is_full();
   view_.may_take_back = newest->may_take_back;
   view_.founder = newest->founder;
+  view_.kicker = newest->kicker;
   // A server that has promised a later reign may have copied the log too late for it to count.
   const auto runs_of = [&](const Connection& member) {
     const std::optional<Report>& report = member.report();

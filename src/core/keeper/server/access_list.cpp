@@ -32,6 +32,15 @@ bool AccessList::has_moderator_in(const BanFilter& bans) const {
   });
 }
 
+MemberId AccessList::kicker_of(MemberId member) const {
+  using Kick = Additions::Kick;
+  const std::vector<Kick>& kicks = additions.kicks;
+  const auto last = std::ranges::find(kicks.rbegin(), kicks.rend(), member, &Kick::member);
+  const bool is_told =
+      last != kicks.rend() && std::ranges::count(last, kicks.rend(), last->by, &Kick::member) == 0;
+  return is_told ? last->by : kNobody;
+}
+
 Standing AccessList::standing_at_door(const PublicKey& secret,
                                       const std::optional<PublicKey>& code) const {
   if (secret != secret_) return Standing::kShutOut;
@@ -65,6 +74,10 @@ void AccessList::apply(const Change& change, Position position, const CipherSuit
         !is_endorsed(suite, record, change) || !use_up(by, suite)) {
       return;
     }
+  }
+  if (change.kind == Change::Kind::kBan && change.endorsement) {
+    push_within(additions.kicks, {change.member, suite.member_id(change.endorsement->moderator)},
+                kMostKicks);
   }
   Change placed = change;
   if (change.kind != Change::Kind::kRecall) placed.position = position;

@@ -11,8 +11,9 @@ class AccessList {
   static constexpr size_t kMostPeople = 2048;
   static constexpr size_t kMostSecrets = 1025;
   static constexpr size_t kMostEndorsements = 4096;
-  static constexpr size_t kMostBytes =
-      19 * kMostPeople + sizeof(WrappedKey) * kMostSecrets + 8 * kMostEndorsements + 160;
+  static constexpr size_t kMostKicks = 256;
+  static constexpr size_t kMostBytes = 19 * kMostPeople + sizeof(WrappedKey) * kMostSecrets +
+                                       8 * kMostEndorsements + 16 * kMostKicks + 180;
 
   Role role_of(MemberId member) const;
   // Of these keys' owner, if it is a stranger.
@@ -24,6 +25,8 @@ class AccessList {
   Position deleted_through() const { return deleted_through_; }
   const BanFilter& bans() const { return bans_; }
   bool has_moderator_in(const BanFilter& bans) const;
+  // Who signed that member's ban, unless this list knows of an earlier kick of the signer.
+  MemberId kicker_of(MemberId member) const;
 
   // Does nothing if it needs an endorsement, and has no good and unused one.
   void apply(const Change& change, Position position, const CipherSuite& suite,
@@ -43,6 +46,20 @@ class AccessList {
     list(codec, self.keys_, kMostSecrets);
     list(codec, self.used_, kMostEndorsements);
   }
+
+  // What store 2 lacked, which therefore comes last in a Head.
+  struct Additions {
+    struct Kick {
+      MemberId member = kNobody;
+      MemberId by = kNobody;
+
+      static void fields(auto& self, auto& codec) { codec(self.member, self.by); }
+    };
+    std::vector<Kick> kicks;
+
+    static void fields(auto& self, auto& codec) { list(codec, self.kicks, kMostKicks); }
+  };
+  Additions additions;
 
  private:
   struct Person {

@@ -36,7 +36,7 @@ struct Head {
     codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,
           self.to_erase);
     if (added(codec, self.last_item, self.charged, self.sweep, self.removed, self.to_spend,
-              self.hosting, self.spend_before))
+              self.hosting, self.spend_before, self.log.summary.access.additions))
       return;
     if constexpr (requires { self.charged = 0; }) {
       self.last_item = self.log.node.row;

@@ -224,6 +224,7 @@ struct Report {
   Reign certified;
   Holder host;
   MemberId founder = kNobody;  // of the history
+  MemberId kicker = kNobody;   // of one who is banned
   Duration host_silence{};
   Tip tip;
   LogEnd end;
@@ -242,6 +243,7 @@ struct Report {
           self.answer, self.uptime, self.chat_days, self.may_take_back);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
+    if (self.standing == Standing::kBanned) codec(self.kicker);
   }
 };
 

@@ -169,11 +169,12 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
     return Verdict::kCallRemoved;
   // By value, since a step may change the state.
   Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
+  if (appealed_at_ != kNever && std::holds_alternative<std::monostate>(outcome))
+    outcome = hear_appeal(alarm);
   const auto* verdict = std::get_if<Verdict>(&outcome);
-  if (!verdict || *verdict != Verdict::kForked) return outcome;
-  const bool may_take_back = replica_.keeper.open().view().may_take_back &&
-                             is_moderator(replica_.whole_ledger(), replica_.id());
-  if (!may_take_back && !is_usurped()) return outcome;
+  if (!verdict || (*verdict != Verdict::kForked && *verdict != Verdict::kKicked) ||
+      (!may_take_back() && !is_usurped()))
+    return outcome;
   wait(Obstacle::kForked, kLongestRead);
   return {};
 }
@@ -301,9 +302,10 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   // A shorter log may end in another branch.
   const bool is_shorter = purpose == Purpose::kReopen && view.end.position > store.base() + 1 &&
                           view.end.position < replica_.settled();
-  const Position after = purpose == Purpose::kElect ? resume_after() : read_after();
-  client.stand({purpose, reign, is_shorter ? view.end.position - 1 : after, supporters(),
-                solitude_.is_meeting(), bursts_last_});
+  const Position after = purpose == Purpose::kElect || shared_through_ != 0 ? resume_after()
+                         : is_shorter                                       ? view.end.position - 1
+                                                                            : read_after();
+  client.stand({purpose, reign, after, supporters(), solitude_.is_meeting(), bursts_last_});
   if (purpose != Purpose::kReopen) gathering_.reset();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   stood_at_ = replica_.now();
@@ -444,6 +446,10 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   if (!takes_back && !loses_events && !skip_what_the_keeper_lacks()) return {};
   const bool fits = !loses_events && take_reading();
   const bool is_fork = !fits || (base.position < replica_.settled() && !store.holds(base));
+  if (is_fork && !takes_back && !is_outdated && begins_to_seek_fork()) {
+    stand(standing.purpose, replica_.now() + kReopenWithin);
+    return {};
+  }
   if ((takes_back || is_outdated || (opens && is_fork && is_usurped())) &&
       !(fits && store.holds(base))) {
     client.disown_base();
@@ -602,6 +608,7 @@ bool KeeperElection::skip_to(const std::optional<keeper::Snapshot>& given) {
 
 // One short of where the last reading ended, so that a difference shows.
 Position KeeperElection::resume_after() const {
+  if (shared_through_ != 0) return shared_through_;
   return std::max(read_after() + 1, std::min(taken_through_, replica_.store.last())) - 1;
 }
 
@@ -685,8 +692,15 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
         start_of(view.history) > start_of(replica_.store.seating().history);
     const bool reaches_this_log = !read.entries.empty() && read.last() >= replica_.settled();
     const bool fits = take_reading();
-    has_checked_kicks_ = (fits && reaches_this_log) || !is_usurped();
-    if (was_reopened_short || (!fits && is_proof)) return Verdict::kForked;
+    const bool goes_on_from_this_log = fits && reaches_this_log;
+    if (!goes_on_from_this_log && view.standing >= keeper::Standing::kForgotten &&
+        !client.is_reading() && begins_to_seek_fork()) {
+      next_read_ = now;
+      catch_up();
+      return {};
+    }
+    has_checked_kicks_ = goes_on_from_this_log || !is_usurped();
+    if (was_reopened_short || (!fits && (is_proof || !has_checked_kicks_))) return Verdict::kForked;
     if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
       replica_.commit_through(std::min(view.kept, view.end.position));
   }
@@ -736,17 +750,13 @@ bool KeeperElection::take_reading() {
                                         [this](const auto& stretch) { return take(stretch); });
   const KeeperLink::Reading last = replica_.keeper.take_reading();
   joined_other_branch_.clear();
-  if (fits && take(last)) return true;
-  Position position = last.after;
-  for (const keeper::Entry& read : last.entries) {
-    const std::optional<Entry> entry = decode(read.body);
-    if (++position <= replica_.settled() || !entry || entry->kind == EntryKind::kLeave) continue;
-    // A moderator who has only knocked there has accepted nothing.
-    if (is_request(entry->kind) || (entry->kind == EntryKind::kJoin &&
-                                    !moderates(entry->author.member, replica_.whole_ledger())))
-      joined_other_branch_.push_back(entry->author.member);
+  has_read_whole_branch_ = false;
+  if (!fits || !take(last)) {
+    note_other_branch(last);
+    return false;
   }
-  return false;
+  if (!last.entries.empty()) shared_through_ = 0;
+  return true;
 }
 
 bool KeeperElection::take(const KeeperLink::Reading& reading) {

@@ -67,6 +67,13 @@ class KeeperElection {
   // This log has kicked that member, whose word counts only once the keeper's log has shown that
   // the kick was not lost. Asking has that log read.
   bool suspects(MemberId member);
+  // A member has turned this peer away, but may be of a branch that has lost one of this log's
+  // kicks. If this is true, the keeper is asked, and poll() gives the verdict should it stand.
+  bool appeals(std::optional<Verdict> verdict);
+  // Of a log that may hold such a kick.
+  std::optional<Knock::Mark> unchecked_end();
+  // It waits for a moderator to replace the keeper's branch.
+  bool holds_out() const { return obstacle_ == Obstacle::kForked; }
   void on_canvass(MemberId from, const Canvass& canvass);
   // Null unless this peer is about to reopen it.
   Gathering* gathering() { return gathering_ ? &*gathering_ : nullptr; }
@@ -163,10 +170,18 @@ class KeeperElection {
   bool waits_as_stranger();
   std::string why_members_wait() const;
 
-  // In reopening.cpp.
-  bool keeper_has_everything();
+  // In lost_kicks.cpp.
+  bool may_hold_lost_kick();
   // The keeper's branch rests on a kick that it has lost, and no moderator has accepted it.
   bool is_usurped() const;
+  bool may_take_back();
+  // True once, if the keeper's log must now be read from its start.
+  bool begins_to_seek_fork();
+  void note_other_branch(const KeeperLink::Reading& reading);
+  Outcome hear_appeal(Alarm& alarm);
+
+  // In reopening.cpp.
+  bool keeper_has_everything();
   bool is_next_to_try();
   // How far that member's log counted when it set about a reopening that has come to nothing.
   std::optional<LogEnd> left_off_at(MemberId member) const;
@@ -215,6 +230,10 @@ class KeeperElection {
   std::map<MemberId, Time> supporters_;
   std::vector<MemberId> shunned_;
   std::vector<MemberId> joined_other_branch_;
+  bool has_read_whole_branch_ = false;
+  Position shared_through_ = 0;  // with the keeper's log, at the least. 0 until a fork is sought
+  Time appealed_at_ = kNever;
+  std::optional<Verdict> appealed_;
   std::map<MemberId, LogEnd> canvassers_;  // see Canvass::acknowledged
   Position canvassed_at_ = 0;              // how far this log was settled then
   std::pair<Term, MemberId> followed_;

@@ -8,11 +8,6 @@ namespace {
 
 constexpr Duration kBetweenUnaskedTries = 1s;
 
-bool is_kicked(MemberId member, const Ledger& ledger) {
-  const Account* account = ledger.account(member);
-  return account && account->presence == Presence::kKicked;
-}
-
 }  // namespace
 
 bool KeeperElection::is_reopening() const {
@@ -35,36 +30,6 @@ bool KeeperElection::keeper_has_everything() {
          obstacle_ != Obstacle::kForked &&
          std::pair(view.history, view.end.position) >=
              std::pair(replica_.store.seating().history, replica_.settled());
-}
-
-bool KeeperElection::is_usurped() const {
-  const keeper::Client* client = replica_.keeper.client();
-  if (!client) return false;
-  const keeper::View& view = client->view();
-  const Ledger& ledger = replica_.whole_ledger();
-  // A keeper in good order has judged a moderator's receipt itself.
-  if (view.standing == keeper::Standing::kAdmitted && !view.may_take_back &&
-      moderates(replica_.id(), ledger))
-    return false;
-  std::vector<MemberId> there = joined_other_branch_;
-  there.push_back(view.host.member);
-  if (std::ranges::any_of(there, [&](MemberId one) { return moderates(one, ledger); }))
-    return false;
-  // After anyone else's reopening, the ban may have been lifted.
-  if (view.history > replica_.store.seating_at(replica_.settled()).history)
-    return is_kicked(view.founder, ledger);
-  return std::ranges::any_of(there, [&](MemberId one) { return is_kicked(one, ledger); });
-}
-
-bool KeeperElection::suspects(MemberId member) {
-  if (has_checked_kicks_ || replica_.attendance.has_joined() || !replica_.store.is_kept() ||
-      !is_kicked(member, replica_.whole_ledger()))
-    return false;
-  catch_up();
-  replica_.keeper.open().stay_connected(true);
-  return obstacle_ == Obstacle::kForked ||
-         replica_.keeper.open().view().standing != keeper::Standing::kUnknown ||
-         replica_.now() < replica_.started + kOwnKeeperWithin;
 }
 
 KeeperElection::Outcome KeeperElection::give_up_reopening(std::string_view why, Alarm& alarm) {

@@ -26,6 +26,7 @@ class GuestList {
   void publish(bool caught_up);
   const GuestTable& table() const { return table_; }
   void shun(std::vector<MemberId> members) { table_.shunned = std::move(members); }
+  void doubt_hearsay(bool doubts) { table_.doubts_hearsay = doubts; }
 
   // What this peer has been told at the door, before it has caught up.
   void on_told_to_wait();

@@ -47,6 +47,7 @@ Knock Joiner::knock() const {
   // Only this shows that it has sat in a meeting, and must not pass into the next unawares.
   if (!rejoin_ && replica_.attendance.has_reentered() && !replica_.attendance.has_joined())
     knock.rejoin = {.ended = replica_.ledger().meeting_ended()};
+  knock.only_after = only_after_;
   return knock;
 }
 
