@@ -6,8 +6,8 @@
 
 **Cause.** Only the last host tried unasked, and only if every member answered, itself included.
 
-**Fix.** A canvass says how far its sender can have acknowledged. After 5 s of silence that stands for its answer, and one other member tries, a moderator first. A restored server lets a listed guest finish a reopening that it has voted for, and a silent connection's receipt outranks nobody.
+**Fix.** A canvass says how far its sender can have acknowledged. After 5 s of silence that stands for its answer, and one other member tries, a moderator first. The rest pass the canvass on to that one, who may have been frozen when it came. A restored server lets a listed guest finish a reopening that it has voted for, and a silent connection's receipt outranks nobody.
 
-**Test.** `ReopeningUnasked.IsFinishedByAnotherIfTheReopenerVanishesHalfway`.
+**Test.** `ReopeningUnasked.IsFinishedByAnotherIfTheReopenerVanishesHalfway` and `AnAbandonedReopening.*`.
 
 **Cost.** None. A host that dies before it has canvassed may hold events that nobody else has, so a moderator must still decide.

@@ -84,6 +84,7 @@ void ControlLog::reopen(RequestId request) {
 
 bool ControlLog::handle(const Contact& from, const Canvass& canvass) {
   keeper_election_.on_canvass(from.id, canvass);
+  if (canvass.of != kNobody) return true;
   Holdings holdings = fetch_server_.answer(from.id, canvass);
   holdings.stamp = canvass.stamp;
   holdings.term = replica_.store.term();

@@ -1,5 +1,8 @@
 #include "core/log/raft/access_list.h"
 
+#include <set>
+#include <utility>
+
 #include "core/log/raft/keeper_link.h"
 
 namespace lanternhall::control {
@@ -127,11 +130,18 @@ Change recall(const Account& guest, const PeerConfig& config) {
 
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite) {
   Promotions promotions;
-  const std::span all = ledger.warrants();
-  for (auto warrant = all.rbegin(); warrant != all.rend() && !promotions.full(); ++warrant) {
-    if (warrant->kind != EntryKind::kPromote || warrant->target != member) continue;
-    promotions.push_back(*warrant);
-    member = suite.member_id(warrant->author);
+  std::set<MemberId> promoted;
+  const std::vector newest_first(ledger.warrants().rbegin(), ledger.warrants().rend());
+  for (const Warrant& warrant : newest_first) {
+    if (warrant.kind != EntryKind::kPromote || warrant.target != member || promotions.full())
+      continue;
+    promotions.push_back(warrant);
+    promoted.insert(std::exchange(member, suite.member_id(warrant.author)));
+  }
+  for (const Warrant& warrant : newest_first) {
+    if (warrant.kind == EntryKind::kUnban && promoted.erase(warrant.target) > 0 &&
+        !promotions.full())
+      promotions.push_back(warrant);
   }
   return promotions;
 }
@@ -139,22 +149,30 @@ Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuit
 bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,
                  const PeerConfig& config) {
   const CipherSuite& suite = *config.suite;
-  for (const Warrant& promotion : promotions) {
-    const Account* promoted = ledger.account(member);
+  std::vector<Warrant> missed;
+  for (const Warrant& order : promotions) {
     // The ledger knows better what has become of one that it has applied.
     const auto is_same = [&](const Warrant& known) {
-      return known.consent.signature == promotion.consent.signature;
+      return known.consent.signature == order.consent.signature;
     };
-    const std::optional<Change> change = change_by(promotion, ledger, suite);
-    if (promotion.kind != EntryKind::kPromote || promotion.target != member ||
-        (promoted && promoted->presence == Presence::kKicked) ||
-        std::ranges::any_of(ledger.warrants(), is_same) || !change ||
-        !keeper::is_endorsed(suite, record_of(config), *change))
-      return false;
-    member = suite.member_id(promotion.author);
-    if (moderates(member, ledger)) return true;
+    const std::optional<Change> change = change_by(order, ledger, suite);
+    if (std::ranges::none_of(ledger.warrants(), is_same) && change &&
+        keeper::is_endorsed(suite, record_of(config), *change))
+      missed.push_back(order);
   }
-  return false;
+  std::set<std::pair<EntryKind, MemberId>> proved;
+  const auto has_right = [&](MemberId one) {
+    const Account* account = ledger.account(one);
+    const bool is_banned = account && account->presence == Presence::kKicked &&
+                           !proved.contains({EntryKind::kUnban, one});
+    return moderates(one, ledger) || (proved.contains({EntryKind::kPromote, one}) && !is_banned);
+  };
+  for (size_t round = 0; round < missed.size(); ++round) {
+    for (const Warrant& order : missed) {
+      if (has_right(suite.member_id(order.author))) proved.insert({order.kind, order.target});
+    }
+  }
+  return has_right(member);
 }
 
 bool moderates(MemberId member, const Ledger& ledger) {

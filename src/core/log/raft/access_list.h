@@ -29,8 +29,7 @@ std::vector<keeper::Change> warrants_for_keeper(const Ledger& ledger, const Ciph
 
 bool moderates(MemberId member, const Ledger& ledger);
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite);
-// Whether those lead from a moderator whom the ledger knows to that member, by nobody it has
-// kicked.
+// Whether that member moderates by the ledger, or would if it had not missed those orders.
 bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,
                  const PeerConfig& config);
 

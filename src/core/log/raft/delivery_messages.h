@@ -208,7 +208,7 @@ struct SnapshotPart {
   }
 };
 
-// From a moderator's own, back through those of whoever gave it.
+// From a moderator's own, back through those of whoever gave it, and then their unbans.
 using Promotions = ShortList<Warrant, 8>;
 
 // To everyone, from one who means to reopen the call.
@@ -217,9 +217,10 @@ struct Canvass {
   Duration stamp{};
   LogEnd acknowledged;  // no later entry of the sender's log can have been
   Promotions promotions;
+  MemberId of = kNobody;  // who sent it and has vanished, if it is only passed on
 
   static void fields(auto& self, auto& codec) {
-    codec(self.stamp, self.acknowledged, self.promotions);
+    codec(self.stamp, self.acknowledged, self.promotions, self.of);
   }
 };
 

@@ -295,7 +295,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
     Random& random = replica_.context.random;
     reign = {began << kLowBitsInHistory | random.below(1 << (kLowBitsInHistory - 1)),
              reign.term + kTermsSkipped + random.below(kTermsSkipped)};
-    if (hears_only_others(view)) client.set_keeper({});
+    if (hears_only_others(view)) replica_.keeper.accept_any_keeper();
   }
   replica_.keeper.take_reading();
   if (reads_whole_log_) client.read_whole_log();
@@ -634,7 +634,7 @@ void KeeperElection::catch_up(bool may_skip) {
 
 void KeeperElection::read_abroad() {
   keeper::Client& client = replica_.keeper.open();
-  client.set_keeper({});
+  replica_.keeper.accept_any_keeper();
   client.read_whole_log();  // a snapshot would hide who has vouched for that keeper
   client.read(read_after());
   state_ = Reading{replica_.now() + kLongestRead, true, true};
@@ -723,10 +723,8 @@ bool KeeperElection::is_vouched_for() {
     if (++position == later.applied() + 1 && entry) later.apply(*entry);
     if (!entry || entry->kind != EntryKind::kVouch) continue;
     const MemberId signer = config.suite->member_id(entry->key);
-    is_vouched |=
-        (moderates(signer, known) ||
-         is_promoted(signer, promotions_of(signer, later, *config.suite), known, config)) &&
-        config.suite->verify(entry->key, vouched, entry->signature);
+    is_vouched |= is_promoted(signer, promotions_of(signer, later, *config.suite), known, config) &&
+                  config.suite->verify(entry->key, vouched, entry->signature);
   }
   return is_vouched;
 }

@@ -182,7 +182,7 @@ class KeeperElection {
 
   // In reopening.cpp.
   bool keeper_has_everything();
-  bool is_next_to_try();
+  bool takes_turn_to_try();
   // How far that member's log counted when it set about a reopening that has come to nothing.
   std::optional<LogEnd> left_off_at(MemberId member) const;
   bool tries_unasked(Alarm& alarm);

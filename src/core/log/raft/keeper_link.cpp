@@ -48,6 +48,11 @@ void KeeperLink::close() {
   take_reading();
 }
 
+void KeeperLink::accept_any_keeper() {
+  open().set_keeper({});
+  told_.keeper = own_keeper();
+}
+
 bool KeeperLink::is_about_to_vote() const {
   return client_ && client_->in_touch() && client_->view().servers == 1 &&
          client_->view().uptime < keeper::kReceiptsWithin + 1s;

@@ -52,6 +52,9 @@ class KeeperLink final : private keeper::Client::Listener {
   keeper::Client* client() { return client_.get(); }
   const keeper::Client* client() const { return client_.get(); }
 
+  // Until it is closed, or the log comes to name yet another.
+  void accept_any_keeper();
+
   // A lone server votes for no host just after its start, and so cannot yet take the seats over.
   bool is_about_to_vote() const;
 

@@ -77,7 +77,13 @@ KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& al
 
 void KeeperElection::on_canvass(MemberId from, const Canvass& canvass) {
   if (std::exchange(canvassed_at_, replica_.settled()) != replica_.settled()) canvassers_.clear();
-  if (replica_.ledger().roster().find(from)) canvassers_[from] = canvass.acknowledged;
+  const Roster& roster = replica_.ledger().roster();
+  if (!roster.find(from)) return;
+  if (canvass.of == kNobody) {
+    canvassers_[from] = canvass.acknowledged;
+  } else if (roster.find(canvass.of) && canvass.acknowledged.position >= replica_.settled()) {
+    canvassers_.try_emplace(canvass.of, canvass.acknowledged);
+  }
 }
 
 std::optional<LogEnd> KeeperElection::left_off_at(MemberId member) const {
@@ -89,31 +95,37 @@ std::optional<LogEnd> KeeperElection::left_off_at(MemberId member) const {
   return found->second;
 }
 
-// The last host is, in any of its runs. If that has vanished halfway, one other member takes over.
-bool KeeperElection::is_next_to_try() {
+// The last host does, in any of its runs. If that has vanished halfway, one other member takes
+// over, whom the rest tell so.
+bool KeeperElection::takes_turn_to_try() {
   const LogStore& store = replica_.store;
   if (!store.is_kept() || store.seating().keeper == kAnyKeeper || creates()) return false;
   if (store.voted_for() == replica_.id() && store.end().term == store.term()) return true;
-  bool has_vanished = false;
+  std::vector<Canvass> abandoned;
   std::optional<std::pair<bool, MemberId>> first;
   for (const Member& member : replica_.ledger().roster().members()) {
     const std::pair rank(!member.appointed(), member.id);
-    if (left_off_at(member.id)) {
-      has_vanished = true;
+    if (const std::optional<LogEnd> end = left_off_at(member.id)) {
+      abandoned.push_back({.acknowledged = *end, .of = member.id});
     } else if (!first || rank < *first) {
       first = rank;
     }
   }
-  return has_vanished && first && first->second == replica_.id();
+  if (abandoned.empty() || !first) return false;
+  if (first->second == replica_.id()) return true;
+  for (const Canvass& canvass : abandoned) replica_.post.send(first->second, canvass);
+  next_unasked_try_ = replica_.now() + kBetweenUnaskedTries;
+  return false;
 }
 
 bool KeeperElection::tries_unasked(Alarm& alarm) {
   keeper::Client* client = replica_.keeper.client();
-  if (!client || !may_be_reopened(client->view()) || !is_next_to_try()) return false;
+  if (!client || !may_be_reopened(client->view())) return false;
   if (replica_.now() < next_unasked_try_) {
     alarm.no_later_than(next_unasked_try_);
     return false;
   }
+  if (!takes_turn_to_try()) return false;
   client->stay_connected(true);
   obstacle_ = client->view().may_take_back ? Obstacle::kForked : Obstacle::kMustReopen;
   gathering_.emplace(replica_);

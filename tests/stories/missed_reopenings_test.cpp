@@ -1,19 +1,21 @@
 #include "stories/lost_calls.h"
 
-// Expected failures of reopening. Each first shows that its story ends well without the trigger.
+// A reopening needs someone who has missed an earlier step.
 namespace lanternhall::story {
 namespace {
 
 // Ada dies while her canvass waits for Cy, who then thaws. The deputy is next in rank.
-Answer chat_after_an_abandoned_canvass(const std::string& deputy) {
+Answer chat_after_an_abandoned_canvass(Loss loss, const std::string& deputy) {
   Answer answer = Answer::kNone;
   play_unchecked(with_a_lone_server(), [&](Story& call) {
     call.join_all({"ada", "bo", "cy"});
     call.run_for(3s);
-    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, deputy)), Answer::kAcked);
-    call.run_for(1s);
+    if (!deputy.empty()) {
+      EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, deputy)), Answer::kAcked);
+    }
+    call.run_for(12s);
     call.pause("cy");
-    suffer(call, Loss::kLogs);
+    suffer(call, loss);
     call.run_for(6s);
     call.kill("ada");
     call.wake("cy");
@@ -23,9 +25,17 @@ Answer chat_after_an_abandoned_canvass(const std::string& deputy) {
   return answer;
 }
 
-TEST(KnownIssue, AReopeningIsFinishedThoughTheNextInRankMissedTheCanvass) {
-  EXPECT_EQ(chat_after_an_abandoned_canvass("bo"), Answer::kAcked);
-  const Answer answer = chat_after_an_abandoned_canvass("cy");
+TEST(AnAbandonedReopening, IsFinishedThoughTheNextInRankMissedTheCanvass) {
+  for (const Loss loss : {Loss::kLogs, Loss::kRestored}) {
+    for (const char* deputy : {"bo", "cy"})
+      EXPECT_EQ(chat_after_an_abandoned_canvass(loss, deputy), Answer::kAcked) << deputy;
+  }
+}
+
+// A restored server lets no other guest than the last host begin a reopening.
+TEST(KnownIssue, GuestsReopenABackupWhoseHostDiedBeforeItsBallot) {
+  EXPECT_EQ(chat_after_an_abandoned_canvass(Loss::kLogs, ""), Answer::kAcked);
+  const Answer answer = chat_after_an_abandoned_canvass(Loss::kRestored, "");
 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "kAcked");
 }
@@ -53,11 +63,9 @@ std::string refusals_of_a_second_reopening(Loss missed) {
   return refusals;
 }
 
-TEST(KnownIssue, AModeratorWhoMissedAChangeOfKeyReopensAtTheFirstTry) {
+TEST(AModeratorWhoMissedAChangeOfKey, ReopensAtTheFirstTry) {
   EXPECT_EQ(refusals_of_a_second_reopening(Loss::kLogs), "");
-  const std::string refusals = refusals_of_a_second_reopening(Loss::kLogsAndKey);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusals, ""), "the rendezvous does not answer");
+  EXPECT_EQ(refusals_of_a_second_reopening(Loss::kLogsAndKey), "");
 }
 
 // Cy leaves before Bo is promoted, and Bo later vouches for the server's new key.
@@ -89,11 +97,9 @@ bool cy_follows_a_new_key(bool saw_bo_kicked) {
   return follows;
 }
 
-TEST(KnownIssue, AGuestFollowsTheNewKeyOfAModeratorWhoseUnbanItMissed) {
+TEST(AServersNewKey, IsFollowedByAGuestWhoMissedItsSignersUnban) {
   EXPECT_TRUE(cy_follows_a_new_key(false));
-  const bool follows = cy_follows_a_new_key(true);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(follows), "follows");
+  EXPECT_TRUE(cy_follows_a_new_key(true));
 }
 
 }  // namespace
