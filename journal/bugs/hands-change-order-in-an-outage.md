@@ -6,8 +6,8 @@
 
 **Cause.** A new host logged them as their repeats arrived.
 
-**Fix.** A request says how long its hand has waited. The host gathers late hands for 600 ms, and logs the oldest first. A first version gathered anew for each raise of one author, so ten toggles held its chat for 7 s, as a test from outside found. Only the last raise waits now. So the events still give the order, for programs and the minutes. A hand whose member was cut off comes after those that were acknowledged meanwhile, since the host could not know of it.
+**Fix.** A request says how long its hand has waited. The host gathers late hands for 600 ms, and logs the oldest first. A first version gathered anew for each raise of one author, so ten toggles held its chat for 7 s, as a test from outside found. A second held only the last raise, so a hand that was raised twice jumped the queue. The author now names the raise that counts. A host that sits through the outage logs no hand until it ends, since a member who has restarted can offer none before. So the events still give the order, for programs and the minutes. A hand whose member was cut off comes after those that were acknowledged meanwhile, since the host could not know of it.
 
 **Cost.** Such hands show 600 ms later.
 
-**Tests.** `HandsThatWaited.ShowInTheOrderOfRaising`.
+**Tests.** `HandsThatWaited.ShowInTheOrderOfRaising` and `ServerDown.AHand*`.

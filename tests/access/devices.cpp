@@ -164,6 +164,12 @@ void World::empty_the_keepers_disk() {
   keeper_.start(now_);
 }
 
+void World::keep_chat_for_days(uint32_t days) {
+  keeper_.stop();
+  keeper_.config().limits.chat_days = days;
+  keeper_.start(now_);
+}
+
 void World::restart_rendezvous() {
   RendezvousServer::Output& output = *this;
   server_ =

@@ -129,6 +129,7 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   Device& host();
 
   void empty_the_keepers_disk();
+  void keep_chat_for_days(uint32_t days);
   RendezvousCounters server_counters() const { return server_->counters(); }
   // It forgets every room. The keeper runs on.
   void restart_rendezvous();

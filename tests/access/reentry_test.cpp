@@ -20,5 +20,25 @@ TEST(Reentry, TakesHigherGenerationsThoughTheClockWentBack) {
   }
 }
 
+TEST(Reentry, GetsPastALineThatItsHostDatedDaysAgo) {
+  World call;
+  call.keep_chat_for_days(1);
+  Device& host = call.join("ada");
+  Device& bo = call.join("bo");
+  Device& cy = call.add("cy");
+  cy.clock_behind = -72h;
+  cy.start();
+  ASSERT_TRUE(cy.connects());
+  call.run_for(3s);
+  bo.kill();
+  ASSERT_TRUE(host.is_acked(host.chat("minutes")));
+  call.run_for(1s);
+  call.tap = [](const World::Datagram& datagram) { return datagram.to != World::rendezvous(); };
+  host.kill();
+  call.run_for(6s);
+  bo.start();
+  EXPECT_TRUE(call.run_until([&] { return !bo.applied(EventKind::kChat).empty(); }));
+}
+
 }  // namespace
 }  // namespace lanternhall::access

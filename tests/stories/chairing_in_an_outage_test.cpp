@@ -126,6 +126,144 @@ TEST_F(ServerDown, ANewcomerDoesNotWaitForAKickWhoseAuthorHasGone) {
   EXPECT_TRUE(call.run_until([&] { return !call.diary("di").arrivals.empty(); }, 2s));
 }
 
+TEST_F(ServerDown, OneWhoRestartsAfterAnotherHasLeftIsHeard) {
+  leave_in_turn(call, {"cy"});
+  reload("bo");
+  EXPECT_TRUE(call.peer("bo").may_send());
+}
+
+TEST_F(ServerDown, ARootThatRestartsAfterAnotherHasDiedIsHeardAndVouchesInTurn) {
+  call.kill("cy");
+  for (const char* name : {"ada", "bo"}) {
+    reload(name);
+    EXPECT_TRUE(call.peer(name).may_send()) << name;
+  }
+}
+
+TEST_F(ServerDown, TwoWhoRestartTogetherAreHeard) {
+  call.kill("cy");
+  call.restart("cy");
+  reload("bo");
+  EXPECT_TRUE(call.peer("bo").may_send() && call.peer("cy").may_send());
+}
+
+TEST_F(ServerDown, AWaitingMuteWhoseAuthorHasDiedOutlastsARestart) {
+  call.order("ada", kMute, "bo");
+  call.run_for(1s);
+  call.kill("ada");
+  reload("bo");
+  call.give_floor("bo");
+  const size_t before = call.diary("cy").arrivals.size();
+  call.run_for(5s);
+  EXPECT_EQ(call.diary("cy").arrivals.size(), before);
+}
+
+TEST_F(ServerDown, AMuteThatWaitsStrikesOnlyOnce) {
+  const auto strikes = [&] {
+    return std::ranges::count(call.diary("bo").all<MicrophoneMuted>(), false,
+                              &MicrophoneMuted::came_ahead);
+  };
+  const Ticket mute = call.order("ada", kMuteAll, {});
+  call.run_for(2s);
+  ASSERT_EQ(strikes(), 1);
+  reload("bo");
+  EXPECT_EQ(strikes(), 1);
+  call.kill("bo");
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(mute), Answer::kAcked);
+  call.restart("bo");
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(strikes(), 1);
+}
+
+TEST_F(ServerDown, EachOfManyMutesStrikesAsItIsGivenAndNotAgainAsItIsSaved) {
+  Ticket last;
+  for (size_t mutes = 1; mutes <= 30; ++mutes) {
+    for (const RequestKind kind : {kMute, kUnmute, kMuteMicrophone}) {
+      last = call.order("ada", kind, "bo");
+      call.run_for(700ms);
+    }
+    ASSERT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), mutes);
+  }
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(last), Answer::kAcked);
+  ASSERT_TRUE(call.settle());
+  for (const Applied& event : call.diary("bo").all<Applied>())
+    EXPECT_EQ(event.was_foretold, event.kind == EventKind::kMute) << event.index;
+}
+
+TEST_F(ServerDown, OneWhoseKickIsTakenBackGetsChatAgain) {
+  for (const RequestKind kind : {kKick, kUnban, kKick}) {
+    call.order("ada", kind, "cy");
+    call.run_for(4s);
+    call.chat("bo", kind == kKick ? "good riddance" : "welcome back");
+    call.run_for(4s);
+  }
+  const std::vector<UnsavedLine> lines = call.diary("cy").all<UnsavedLine>();
+  ASSERT_FALSE(lines.empty());
+  EXPECT_EQ(lines.back().text, "welcome back");
+}
+
+TEST_F(ServerDown, AHandThatIsRaisedTwiceKeepsItsFirstPlace) {
+  reload("ada");
+  for (const char* name : {"bo", "cy", "bo"}) {
+    call.order(name, kRaiseHand, {});
+    call.run_for(2s);
+  }
+  call.order("cy", kLowerHand, {});
+  call.order("ada", kRaiseHand, {});
+  call.run_for(2s);
+  for (int raises = 0; raises < 2; ++raises) call.order("cy", kRaiseHand, {});
+  call.set_rendezvous_up(true);
+  call.run_for(10s);
+  EXPECT_EQ(call.peer("cy").meeting().hands, (Names{"bo", "ada", "cy"}));
+}
+
+TEST_F(ServerDown, AHandThatIsRaisedAfterARestartKeepsItsPlace) {
+  reload("cy");
+  for (const char* name : {"cy", "bo", "ada"}) {
+    call.order(name, kRaiseHand, {});
+    call.run_for(2s);
+  }
+  call.set_rendezvous_up(true);
+  call.run_for(10s);
+  EXPECT_EQ(call.peer("cy").meeting().hands, (Names{"cy", "bo", "ada"}));
+}
+
+TEST(RestartInAnOutage, OneWhoMissedANewInviteHearsTheCall) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.kill("bo");
+  ASSERT_EQ(call.await(call.order("ada", kReplaceInvite, {})), Answer::kAcked);
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  const size_t before = call.diary("bo").arrivals.size();
+  call.restart("bo");
+  call.run_for(10s);
+  EXPECT_GT(call.diary("bo").arrivals.size(), before);
+  EXPECT_TRUE(call.peer("bo").may_send());
+  call.set_rendezvous_up(true);
+  EXPECT_TRUE(call.settle());
+}
+
+// The queue is the order of the events, so Bo's hand could only keep behind by waiting for Cy.
+TEST(HandsThatWaited, NobodyCanTellWhetherOneWhoIsCutOffHasRaisedAHand) {
+  const auto acknowledged_at = [](bool is_raised) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo", "cy"});
+    call.partition({"cy"}, 4s);
+    if (is_raised) call.order("cy", kRaiseHand, {});
+    call.run_for(2s);
+    EXPECT_EQ(call.await(call.order("bo", kRaiseHand, {}), 500ms), Answer::kAcked);
+    const uint64_t index = call.diary("bo").all<Applied>().back().index;
+    call.run_for(8s);
+    EXPECT_EQ(call.peer("cy").meeting().hands, (is_raised ? Names{"bo", "cy"} : Names{"bo"}));
+    return index;
+  };
+  EXPECT_EQ(acknowledged_at(true), acknowledged_at(false));
+}
+
 TEST(NapInAnOutage, StrandsNobodyBehindAMissedLine) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo"});

@@ -37,6 +37,7 @@ void OtherInvites::take(OtherSecrets secrets) {
   for (size_t left = secrets_.retired.size(); left > 0; --left)
     add(secrets_.retired[left - 1], true);
   identity_.also_accept(secrets_.likely);
+  identity_.set_retired(secrets_.retired);
   due_ = since_ = context_.now;
 }
 

@@ -52,6 +52,24 @@ void Identity::also_accept(const std::optional<Secret>& call_secret) {
   if (call_secret) also_accepted_ = key_for(*call_secret);
 }
 
+void Identity::set_retired(std::span<const Secret> call_secrets) {
+  retired_.clear();
+  for (const Secret& secret : call_secrets) retired_.push_back(key_for(secret));
+}
+
+const InviteKey& Identity::invite_of(const Card& card) const {
+  if (retired_.empty() || is_invited(card)) return invite_;
+  const auto held = std::ranges::find_if(retired_, [&](auto& key) { return is_under(key, card); });
+  return held == retired_.end() ? invite_ : *held;
+}
+
+std::optional<Identity::Note> Identity::read_retired_note(ByteView note) const {
+  for (const InviteKey& invite : retired_) {
+    if (const std::optional<Note> read = read_note(note, invite)) return read;
+  }
+  return std::nullopt;
+}
+
 bool Identity::is_invited(const Card& card) const {
   return is_under(invite_, card) || (also_accepted_ && is_under(*also_accepted_, card));
 }

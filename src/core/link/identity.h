@@ -36,6 +36,10 @@ class Identity {
   void replace_secret(const Secret& call_secret) { invite_ = key_for(call_secret); }
   // Cards and notes under that secret count as well.
   void also_accept(const std::optional<Secret>& call_secret);
+  // Members who have missed a change of invite still hold one of these.
+  void set_retired(std::span<const Secret> call_secrets);
+  const InviteKey& invite_of(const Card& card) const;
+  std::optional<Note> read_retired_note(ByteView note) const;
   bool is_invited(const Card& card) const;
   // A note is a card that only holders of the invite can write or read.
   void write_note(Writer& out);
@@ -71,6 +75,7 @@ class Identity {
   bool is_set_aside_;
   InviteKey invite_;
   std::optional<InviteKey> also_accepted_;
+  std::vector<InviteKey> retired_;
   uint64_t notes_written_ = 0;
   Card card_;
   Contact contact_;

@@ -129,7 +129,8 @@ void Sender::send_whole(Link& link, const Route& route, const Message& message,
   if (manner.wrapping == Wrapping::kHello) {
     std::array<uint8_t, Identity::kMaxNoteBytes> storage;
     Writer note(storage);
-    identity_.write_note(note);
+    const bool is_member = directory_.guests().of(link.id).is_present;
+    identity_.write_note(note, is_member ? identity_.invite_of(link.card) : identity_.invite());
     out.fixed(DatagramKind::kHello);
     out.blob(note.written());
   }

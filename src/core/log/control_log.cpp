@@ -305,6 +305,7 @@ void ControlLog::poll_roles() {
     follower_.poll(alarm_);
     distances_.poll(alarm_);
   }
+  if (caught_up_) reentry_.tell_neighbours(alarm_);
   write_owed_transfer();
   offer_requests();
   farewells_.poll(leader());

@@ -136,7 +136,7 @@ void ControlLog::spread_unsaved() {
   const bool spreads = replica_.store.is_kept();
   unsaved_orders_.spread(
       spreads ? requests_.waiting_orders() : std::vector<Unsaved::Order>{},
-      spreads ? requests_.waiting_microphone_mutes() : Unsaved::MicrophoneMutes{},
+      spreads ? requests_.waiting_microphone_mutes() : std::vector<Unsaved::MicrophoneMute>{},
       requests_.last_number(), requests_.unanswered_since(), alarm_);
   unsaved_orders_.poll(alarm_);
   if (!is_current()) return;
@@ -177,7 +177,7 @@ void ControlLog::offer_requests() {
   std::array<uint8_t, kEntriesBudget> buffer;
   for (ByteView requests = requests_.poll(buffer, alarm_); !requests.empty();
        requests = requests_.rest_of_offer(buffer)) {
-    offer({replica_.commit(), requests, requests_.order_waits(), requests_.hand_age()});
+    offer({replica_.commit(), requests, requests_.order_waits(), requests_.raised_hand()});
   }
 }
 

@@ -108,6 +108,13 @@ void Links::on_hello(const Route& route, std::span<uint8_t> datagram) {
   const auto read = identity_.read_note(note);
   Link* link = read && read->version == kWireVersion ? directory_.enter(read->card) : nullptr;
   if (read && link != nullptr) directory_.update(*link, read->card.details);
+  if (const auto stale = read ? std::nullopt : identity_.read_retired_note(note);
+      stale && stale->version == kWireVersion &&
+      directory_.guests()
+          .of(context_.config.suite->member_id(stale->card.credentials.key))
+          .may_be_back) {
+    link = directory_.enter(stale->card);
+  }
   const bool opened = on_sealed(route, datagram.last(in.remaining()));
   if (opened && link != nullptr && link->stage == Stage::kCurrent) paths_.on_sought(*link);
   // It was calling this member's previous run.

@@ -168,6 +168,10 @@ bool RequestQueue::has_caught_up() const {
   return has_applied_own_join() || replica_.attendance.is_vouched_for();
 }
 
+bool RequestQueue::is_in_outage() const {
+  return replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter;
+}
+
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (!tokens_.empty() && !has_caught_up()) return false;
   if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
@@ -178,6 +182,8 @@ bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (passes &&
       (&queue == &chats_ || kind == RequestKind::kDeleteChat || kind == RequestKind::kEnd))
     return false;
+  // An order that is obeyed while it waits needs a number, by which its target knows it in the log.
+  if (&queue == &orders_ && is_in_outage()) return true;
   size_t bytes = 0;
   for (const Waiting& request : waiting_) {
     if (request.order || &queue == &chats_) bytes += request.body.size() + kLengthBytes;
@@ -341,7 +347,7 @@ bool RequestQueue::asks_again(RequestId id, Verdict verdict) {
 // No verdict can come while there is no host, and the neighbours know all that has been applied.
 void RequestQueue::on_level_with_neighbour() {
   kicks_someone_unseen_ = false;
-  if (!replica_.store.is_kept() || replica_.host.age() <= kHostIsGoneAfter) return;
+  if (!is_in_outage()) return;
   if (const auto order = std::exchange(by_name_, std::nullopt)) give_up_enquiry(*order);
   number_more();
 }
@@ -406,8 +412,10 @@ void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry, Time made_a
   endorse_order(entry, replica_.context.config);
   if (is_order(entry.kind)) entry.signature = replica_.transport.sign(signed_part(entry));
   if (waiting_.empty()) unanswered_since_ = replica_.now();
-  waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind), made_at,
-                      entry.kind == EntryKind::kLeave, entry.raises_hand()});
+  waiting_.push_back(
+      {id, entry.number, encode(entry), is_order(entry.kind), made_at,
+       entry.kind == EntryKind::kLeave,
+       entry.kind == EntryKind::kHand ? std::optional(entry.raises_hand()) : std::nullopt});
 }
 
 Secret RequestQueue::fresh_secret() const {
@@ -515,16 +523,16 @@ std::vector<Unsaved::Order> RequestQueue::waiting_orders() const {
   return orders;
 }
 
-Unsaved::MicrophoneMutes RequestQueue::waiting_microphone_mutes() const {
-  Unsaved::MicrophoneMutes mutes;
+std::vector<Unsaved::MicrophoneMute> RequestQueue::waiting_microphone_mutes() const {
+  std::vector<Unsaved::MicrophoneMute> mutes;
   for (const Waiting& request : waiting_) {
-    if (!request.order || mutes.full()) continue;
+    if (!request.order) continue;
     const Entry order = decode_trusted(request.body);
-    const auto number = static_cast<uint32_t>(order.number);
-    if (order.kind == EntryKind::kMuteAll) mutes.push_back({kNobody, number});
-    if (order.kind == EntryKind::kMuteMicrophone && !order.targets.empty() &&
-        order.targets[0] != kNobody)
-      mutes.push_back({order.targets[0], number});
+    const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
+    if (order.kind != (target == kNobody ? EntryKind::kMuteAll : EntryKind::kMuteMicrophone))
+      continue;
+    std::erase_if(mutes, [&](const auto& earlier) { return earlier.target == target; });
+    mutes.push_back({target, static_cast<uint32_t>(order.number)});
   }
   return mutes;
 }
@@ -559,14 +567,25 @@ void RequestQueue::hold_chat(bool held) {
   if (std::exchange(chat_is_held_, held) && !held) number_more();
 }
 
-Duration RequestQueue::hand_age() const {
-  const auto hand = std::ranges::find_if(waiting_.rbegin(), waiting_.rend(), &Waiting::raises_hand);
-  return hand == waiting_.rend() ? Duration{} : replica_.now() - hand->made_at;
+Submit::Hand RequestQueue::raised_hand() const {
+  Submit::Hand hand;
+  for (const Waiting& request : waiting_) {
+    if (request.raises_hand == false) hand = {};
+    if (request.raises_hand == true && hand.number == 0)
+      hand = {request.number, replica_.now() - request.made_at};
+  }
+  return hand;
 }
 
 uint64_t RequestQueue::last_order() const {
-  const auto last = std::ranges::find_if(waiting_.rbegin(), waiting_.rend(), &Waiting::order);
-  return last == waiting_.rend() ? 0 : last->number;
+  uint64_t last = 0;
+  size_t bytes = 0;
+  for (auto next = waiting_.begin(); next != waiting_.end() && bytes < kEntriesBudget; ++next) {
+    if (!next->order) continue;
+    last = next->number;
+    bytes += next->body.size() + kLengthBytes;
+  }
+  return last;
 }
 
 bool RequestQueue::wants_another_way() const {

@@ -40,21 +40,21 @@ class RequestQueue {
 
   // What to offer the leader now, written to `buffer`. Empty if nothing.
   ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);
-  // An offer goes on for as many datagrams as it takes to include every order, and the lines that
-  // are due. Empty at its end.
+  // An offer goes on for as many datagrams as it takes to include the next orders, and the lines
+  // that are due. Empty at its end.
   ByteView rest_of_offer(std::span<uint8_t> buffer);
   // Or the leave does, which is as pressing.
   bool order_waits() const {
     return last_order() != 0 || (!waiting_.empty() && waiting_.back().leaves);
   }
-  // For how long the last raised hand that has a number has waited, or 0.
-  Duration hand_age() const;
+  // The numbered request that will give this member its place in the queue of hands.
+  Submit::Hand raised_hand() const;
   uint64_t last_number() const { return last_number_; }
   const AppliedRequests& applied() const { return applied_; }
   // For each target, the last mute or unmute and the last kick or unban.
   std::vector<Unsaved::Order> waiting_orders() const;
   // Only those that have a number, by which their targets know them again in the log.
-  Unsaved::MicrophoneMutes waiting_microphone_mutes() const;
+  std::vector<Unsaved::MicrophoneMute> waiting_microphone_mutes() const;
   // This peer has applied all that a neighbour has, and so knows whom its lines could reach.
   void on_level_with_neighbour();
   // The text of the unanswered line that has so many others ahead of it, if it may be shown.
@@ -81,7 +81,7 @@ class RequestQueue {
     bool order = false;
     Time made_at;
     bool leaves = false;
-    bool raises_hand = false;
+    std::optional<bool> raises_hand;  // or lowers it
   };
 
   struct Unnumbered {
@@ -94,12 +94,14 @@ class RequestQueue {
   };
 
   bool chat_waits() const;
+  // Of the first datagram's worth of them.
   uint64_t last_order() const;
   // Gives the number of the last that fitted.
   uint64_t pack(uint64_t after, Writer& out) const;
   void number_more();
   bool has_applied_own_join() const;
   bool has_caught_up() const;
+  bool is_in_outage() const;
   bool has_room_for_window() const;
   bool may_number(const std::list<Unnumbered>& queue) const;
   void number(const Unnumbered& next);

@@ -91,6 +91,9 @@ void UnsavedLines::keep(const PresentRun& run, const SignedLine& line) {
   const Author fresh{run.account->member.name, run.lines};
   Author& author = authors_.try_emplace(line.author, fresh).first->second;
   author.had_applied = line.after;
+  std::erase_if(author.withheld_from,
+                [&](const auto& each) { return !line.kicked.contains(each.first); });
+  for (const MemberId member : line.kicked) author.withheld_from.try_emplace(member, line.ordinal);
   author.lines.push_back({++last_id_, encoded(line)});
   author.bytes += author.lines.back().message.size();
   tell(author, author.lines.back(), Fate::kWaiting);
@@ -215,10 +218,15 @@ void UnsavedLines::pass_on(Author& author, MemberId to, Alarm& alarm) {
   Neighbour& neighbour = neighbour_of(author, to);
   const uint64_t holds = std::max(neighbour.holds, author.saved);
   if (holds >= author.through()) return;
+  const auto withheld = author.withheld_from.find(to);
   neighbour.sent = now >= neighbour.again ? holds : std::max(neighbour.sent, holds);
   for (; neighbour.sent < std::min(author.through(), holds + kLinesInFlight); ++neighbour.sent) {
     const SignedLine line = decoded(author.lines[neighbour.sent - author.saved].message);
-    if (line.after > replica_.ledger().applied() || line.kicked.contains(to)) return;
+    // A kick that its author's later lines no longer name was lifted, or else applied by then.
+    const Position needed = line.kicked.contains(to) ? author.had_applied : line.after;
+    if (needed > replica_.ledger().applied() ||
+        (withheld != author.withheld_from.end() && line.ordinal >= withheld->second))
+      return;
     if (const Time clear = replica_.transport.clear_at(to, Priority::kBulk); clear > now)
       return alarm.no_later_than(clear);
     replica_.post.send(to, line, 1, Priority::kBulk);

@@ -55,6 +55,7 @@ class UnsavedLines {
     Position had_applied = 0;  // at its latest line
     bool was_listed = false;   // the ledger has had this very run
     std::map<MemberId, Neighbour> neighbours;
+    std::map<MemberId, uint64_t> withheld_from;  // every line from that one on names its kick
 
     uint64_t through() const { return saved + lines.size(); }
   };

@@ -134,8 +134,7 @@ void UnsavedOrders::tell(MemberId member) {
 }
 
 bool UnsavedOrders::has_muted_microphone(const Seat& author, uint64_t number) const {
-  const auto last = microphone_mutes_.find(author);
-  return last != microphone_mutes_.end() && last->second >= number;
+  return replica_.store.last_mute_ahead(author.boot) >= number;
 }
 
 void UnsavedOrders::obey_microphone_mutes() {
@@ -147,15 +146,15 @@ void UnsavedOrders::obey_microphone_mutes() {
     for (const auto& [target, number] : list.latest.microphones) {
       const bool is_meant = target == kNobody ? !own->member.moderator : target == replica_.id();
       if (!is_meant || number <= by->last_request || has_muted_microphone(run, number)) continue;
-      microphone_mutes_[run] = number;
+      replica_.store.note_mute_ahead(run.boot, number);
       replica_.context.driver.notify(MicrophoneMuted{.by = by->account->member.name});
     }
   }
 }
 
 void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
-                           const Unsaved::MicrophoneMutes& microphones, uint64_t last_number,
-                           Time since, Alarm& alarm) {
+                           std::span<const Unsaved::MicrophoneMute> microphones,
+                           uint64_t last_number, Time since, Alarm& alarm) {
   const Time now = replica_.now();
   // Rounds with no order withdraw the earlier ones.
   const bool is_spreading = now < spread_at_ + kWithdrawFor;
@@ -183,7 +182,10 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
   }
   spread_ = weight;
   alarm.no_later_than(next_round_ = now + kRepeatEvery);
-  if (moderator_of(unsaved)) unsaved.microphones = microphones;
+  // Each needs to be heard only once, so those that do not fit one round take turns.
+  while (moderator_of(unsaved) && unsaved.microphones.size() < microphones.size() &&
+         !unsaved.microphones.full())
+    unsaved.microphones.push_back(microphones[microphones_listed_++ % microphones.size()]);
   const bool is_empty = unsaved.orders.empty() && unsaved.microphones.empty();
   if (is_empty && !is_spreading) return;
   if (!is_empty) spread_at_ = now;
@@ -211,7 +213,6 @@ void UnsavedOrders::poll(Alarm& alarm) {
     }
     alarm.no_later_than(std::min(list.hand_on_at, list.lapses_at));
   }
-  std::erase_if(microphone_mutes_, [&](const auto& each) { return !lists_.contains(each.first); });
 }
 
 }  // namespace lanternhall::control

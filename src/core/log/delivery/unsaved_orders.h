@@ -20,8 +20,9 @@ class UnsavedOrders {
   // Passes on what is news. False if it is forged.
   bool on_message(MemberId from, const Unsaved& unsaved);
   // Both are this peer's orders, which have been waiting since then.
-  void spread(std::span<const Unsaved::Order> own, const Unsaved::MicrophoneMutes& microphones,
-              uint64_t last_number, Time since, Alarm& alarm);
+  void spread(std::span<const Unsaved::Order> own,
+              std::span<const Unsaved::MicrophoneMute> microphones, uint64_t last_number,
+              Time since, Alarm& alarm);
   void poll(Alarm& alarm);
   // The meeting that has just ended goes on among this peer and others.
   void on_split() { split_at_ = replica_.ledger().meeting_ended(); }
@@ -55,11 +56,11 @@ class UnsavedOrders {
 
   Replica& replica_;
   std::map<Seat, List> lists_;
-  std::map<Seat, uint64_t> microphone_mutes_;  // the latest of this peer, by each run
   size_t spread_ = 0;  // this peer's orders at its latest round, all but lifts counting twice
   Time spread_at_ = kLongAgo;  // of the latest round that had any
   Time next_round_ = kLongAgo;
   uint64_t rounds_ = 0;
+  size_t microphones_listed_ = 0;
   Position split_at_ = 0;
 };
 

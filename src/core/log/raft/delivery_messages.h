@@ -82,12 +82,17 @@ struct Deferral {
 };
 
 // To a restarted member that knocks while no host works: it is on the roster as of that entry.
+// Neighbours in the tree send it to each other too, for its last part.
 struct Witness {
   static constexpr MessageType kType = MessageType::kWitness;
   LogEnd commit;
   bool mute_waits = false;  // so it may only listen
+  // These have been without a host too, and had committed no more.
+  ShortList<MemberId, 128> hostless;
 
-  static void fields(auto& self, auto& codec) { codec(self.commit, self.mute_waits); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.commit, self.mute_waits, self.hostless);
+  }
 };
 
 // One moderator's mutes and kicks that are yet to be committed. It passes through the tree.
@@ -111,7 +116,6 @@ struct Unsaved {
 
     static void fields(auto& self, auto& codec) { codec(self.target, self.number); }
   };
-  using MicrophoneMutes = ShortList<MicrophoneMute, 12>;
 
   Seat author;
   Generation rank;           // higher in each later run of that member
@@ -120,7 +124,7 @@ struct Unsaved {
   uint64_t last_number = 0;  // of the requests that it takes into account
   ShortList<Order, 64> orders;
   Signature signature{};
-  MicrophoneMutes microphones;
+  ShortList<MicrophoneMute, 12> microphones;
 
   static void fields(auto& self, auto& codec) {
     codec(self.author, self.rank, self.round, self.after, self.last_number, self.orders,

@@ -170,16 +170,21 @@ struct TurnedAway {
 // Member to leader: its oldest unanswered requests.
 struct Submit {
   static constexpr MessageType kType = MessageType::kSubmit;
+  struct Hand {
+    uint64_t number = 0;  // 0 if none waits
+    Duration age{};
+  };
+
   Position commit = 0;
   ByteView requests;         // a blob for each
   bool order_waits = false;  // among them, or just behind
-  Duration hand_age{};       // of the first raised hand that waits, or 0
+  Hand hand;
 
   static void fields(auto& self, auto& codec) {
     codec(self.commit, self.requests);
-    bool hand_waits = self.hand_age > Duration{};
+    bool hand_waits = self.hand.number != 0;
     codec.flags(self.order_waits, hand_waits);
-    if (hand_waits) codec(self.hand_age);
+    if (hand_waits) codec(self.hand.number, self.hand.age);
   }
 };
 

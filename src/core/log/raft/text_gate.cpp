@@ -22,25 +22,34 @@ bool knows_of_deletions(const Replica& replica, MemberId to, bool is_stranded) {
   return is_stranded && (is_witness || replica.now() - currency.complete_at() < kIdlePatience);
 }
 
+// While no keeper can say what has expired, a member is owed all that was said in its presence.
+Position fresh_after(const Replica& replica, MemberId to) {
+  const bool is_owed = replica.ledger().roster().find(to) && replica.host.age() > kHostIsGoneAfter;
+  return is_owed ? replica.ledger().account(to)->incarnation : UINT64_MAX;
+}
+
 }  // namespace
 
 TextGate::TextGate(const Replica& replica, MemberId to, bool is_stranded)
-    : replica_(replica), is_open_(knows_of_deletions(replica, to, is_stranded)) {}
+    : replica_(replica),
+      is_open_(knows_of_deletions(replica, to, is_stranded)),
+      fresh_after_(fresh_after(replica, to)) {}
 
 // A line that seems to have expired is left to the keeper, so that no wrong clock can erase one.
-bool TextGate::withholds(const Entry& entry) const {
+bool TextGate::withholds(const Entry& entry, Position position) const {
   if (!has_text(entry.kind) || entry.is_blank) return false;
   constexpr uint64_t kDayMs = 24h / 1ms;
   const uint64_t days = replica_.ledger().chat_days();
   const auto now_ms = [this] { return static_cast<uint64_t>(replica_.wall_clock() / 1ms); };
-  return !is_open_ || (days > 0 && now_ms() >= entry.time_ms + days * kDayMs);
+  return !is_open_ ||
+         (days > 0 && position <= fresh_after_ && now_ms() >= entry.time_ms + days * kDayMs);
 }
 
 bool TextGate::passes_all(Position after) const {
   if (is_open_ && replica_.ledger().chat_days() == 0) return true;
   const LogStore& store = replica_.store;
   for (Position at = std::max(after, store.base()) + 1; at <= replica_.commit(); ++at) {
-    if (withholds(store.entry_at(at))) return false;
+    if (withholds(store.entry_at(at), at)) return false;
   }
   return true;
 }
@@ -52,7 +61,7 @@ Position TextGate::sift(Position after, ByteView entries, Writer& out) const {
     ByteView body = in.blob();
     if (after < replica_.ledger().deleted_through()) {
       body = body.first(body.size() - entry_for_keeper(term, body).text_bytes);
-    } else if (!is_free && withholds(decode_trusted(body))) {
+    } else if (!is_free && withholds(decode_trusted(body), after + 1)) {
       break;
     }
     out.varint(term);

@@ -18,10 +18,11 @@ class TextGate {
   Position sift(Position after, ByteView entries, Writer& out) const;
 
  private:
-  bool withholds(const Entry& entry) const;
+  bool withholds(const Entry& entry, Position position) const;
 
   const Replica& replica_;
   bool is_open_;
+  Position fresh_after_;
 };
 
 }  // namespace lanternhall::control

@@ -84,16 +84,21 @@ std::optional<OldHeader> LogStore::load_header(ByteView header) {
     const ByteView receipt = in.blob();
     receipt_.assign(receipt.begin(), receipt.end());
     if (in.remaining() > 0) Decoder{in}(reentry_);
+    while (in.ok() && in.remaining() > 0) {
+      auto& [author, number] = mutes_ahead_.emplace_back();
+      Decoder{in}(author, number);
+    }
   }
   if (!in.ok()) note_damage("its header cannot be read");
   return old;
 }
 
 Bytes LogStore::encode_header() const {
-  Bytes header((13 + Tenants::kMost) * kLongestVarint + receipt_.size());
+  Bytes header((13 + Tenants::kMost + 2 * mutes_ahead_.size()) * kLongestVarint + receipt_.size());
   Writer out(header);
   Encoder{out}(kFormatVersion, term_, voted_for_, join_offset_, tenants_, imported_, kept_,
                ByteView(receipt_), reentry_);
+  for (const auto& [author, number] : mutes_ahead_) Encoder{out}(author, number);
   header.resize(out.size());
   return header;
 }
@@ -147,6 +152,20 @@ void LogStore::raise_join_offset(uint64_t offset) {
 void LogStore::set_reentry(uint64_t number) {
   reentry_ = number;
   vote_header_ = ++header_;
+  note_change();
+}
+
+uint64_t LogStore::last_mute_ahead(BootId author) const {
+  const auto last = std::ranges::find(mutes_ahead_, author, &std::pair<BootId, uint64_t>::first);
+  return last == mutes_ahead_.end() ? 0 : last->second;
+}
+
+void LogStore::note_mute_ahead(BootId author, uint64_t number) {
+  constexpr size_t kMostAuthors = 64;
+  std::erase_if(mutes_ahead_, [&](const auto& mute) { return mute.first == author; });
+  if (mutes_ahead_.size() >= kMostAuthors) mutes_ahead_.erase(mutes_ahead_.begin());
+  mutes_ahead_.emplace_back(author, number);
+  ++header_;
   note_change();
 }
 

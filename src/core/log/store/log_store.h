@@ -44,6 +44,10 @@ class LogStore {
   // Rises with each run that comes back while no host can admit it.
   uint64_t reentry() const { return reentry_; }
   void set_reentry(uint64_t number);
+  // The last of that run's orders that muted this member's microphone before it was saved, or 0.
+  uint64_t last_mute_ahead(BootId author) const;
+  // Is stored at leisure, and so after the switch that it has turned off.
+  void note_mute_ahead(BootId author, uint64_t number);
 
   // The disk holds the entries after oldest() as far as durable(), and perhaps some earlier ones.
   // Memory holds those after base().
@@ -159,6 +163,7 @@ class LogStore {
   HistoryId followed_ = 0;
   uint64_t join_offset_ = 0;
   uint64_t reentry_ = 0;
+  std::vector<std::pair<BootId, uint64_t>> mutes_ahead_;  // oldest first
   Tenants tenants_;
 
   Summary base_;

@@ -26,13 +26,6 @@ constexpr size_t kShortRequestBytes = 160 + kBytesAroundAnEntry;
 // before it.
 constexpr double kCreditForOrders = 32 * kEntriesBudget;
 
-bool raises_hand_again(Reader rest) {
-  while (rest.remaining() > 0) {
-    if (const auto request = decode(rest.blob()); request && request->raises_hand()) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 uint64_t Admission::next_request(const Account& author) const {
@@ -82,8 +75,8 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     if (!join_policy_.has_room() || !clear_the_way(*request) ||
         !charge(from.id, body.size() + kBytesAroundAnEntry, credit))
       break;
-    if (request->raises_hand() && !raises_hand_again(in) &&
-        late_hands_.holds(*request, submit.hand_age))
+    if (request->raises_hand() && next == submit.hand.number &&
+        late_hands_.holds(*request, submit.hand.age))
       break;
     if (request->kind == EntryKind::kKick &&
         replica_.ledger().judge(*request) == Verdict::kAccepted) {

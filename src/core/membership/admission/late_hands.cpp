@@ -11,6 +11,8 @@ constexpr Duration kGatherFor = 600ms;
 }  // namespace
 
 bool LateHands::holds(const Entry& hand, Duration age) {
+  // A member who restarts in an outage can offer nothing until its join is stored.
+  if (replica_.host.age() > kHostIsGoneAfter) return true;
   if (hands_.empty() && (age < kGatherFor || replica_.now() - age < gathered_at_)) return false;
   const auto is_same = [&](const Hand& held) { return held.entry.author == hand.author; };
   if (std::ranges::none_of(hands_, is_same)) hands_.push_back({replica_.now() - age, hand});

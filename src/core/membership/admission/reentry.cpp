@@ -11,32 +11,77 @@ constexpr size_t kAskedPerRound = 16;
 
 }  // namespace
 
+bool Reentry::may_bear_witness() const {
+  return replica_.host.age() >= kStalledAfter && !replica_.currency.has_slept();
+}
+
+Witness Reentry::testimony(bool mute_waits) const {
+  Witness witness{replica_.news().commit, mute_waits};
+  for (const MemberId member : witnesses_) {
+    if (!witness.hostless.full()) witness.hostless.push_back(member);
+  }
+  return witness;
+}
+
 void Reentry::on_knock(const Contact& from, bool mute_waits) {
   const Ledger& ledger = replica_.ledger();
-  if (replica_.host.age() < kStalledAfter || replica_.currency.has_slept() ||
-      !ledger.roster().find(from.id) || ledger.present({from.id, from.boot})) {
+  if (may_bear_witness() && ledger.roster().find(from.id) && !ledger.present({from.id, from.boot}))
+    replica_.post.send(from.id, testimony(mute_waits));
+}
+
+void Reentry::tell_neighbours(Alarm& alarm) {
+  if (!may_bear_witness()) {
+    witnesses_.clear();
     return;
   }
-  replica_.post.send(from.id, Witness{replica_.news().commit, mute_waits});
+  if (witnesses_.insert(replica_.id()).second) next_round_ = grew_at_ = replica_.now();
+  if (replica_.now() >= next_round_) {
+    std::vector<MemberId> neighbours = replica_.tree.children();
+    neighbours.push_back(replica_.tree.parent());
+    for (const MemberId to : neighbours) {
+      const Contact* contact = replica_.transport.find(to);
+      if (contact && replica_.ledger().present({to, contact->boot}))
+        replica_.post.send(to, testimony(false));
+    }
+    next_round_ = replica_.now() + std::max(kBetweenRounds, replica_.now() - grew_at_);
+  }
+  alarm.no_later_than(next_round_);
 }
 
 void Reentry::on_witness(MemberId from, const Witness& witness) {
-  if (replica_.attendance.has_joined()) return;
+  if (replica_.attendance.has_joined()) {
+    if (!may_bear_witness() || witness.commit != replica_.news().commit) return;
+    for (const MemberId member : witness.hostless) {
+      if (!replica_.ledger().account(member) || !witnesses_.insert(member).second) continue;
+      grew_at_ = replica_.now();
+      next_round_ = std::min(next_round_, grew_at_ + kBetweenRounds);
+    }
+    return;
+  }
   // The folder orders two runs that come back to the same log, or the clock if that is an old copy.
   if (LogStore& store = replica_.store; !witnessed_)
     store.set_reentry(std::max<uint64_t>(store.reentry() + 1, replica_.wall_clock() / 1s));
   witnessed_ = std::max(witnessed_.value_or(witness.commit), witness.commit);
-  if (!witness.mute_waits) witnesses_.insert(from);
+  // Everyone must then be asked again, as any of them may be the one to outlast the mute.
+  if (witness.mute_waits) {
+    if (!has_every_witness_) witnesses_.clear();
+    return;
+  }
+  witnesses_.insert(from);
+  if (witnesses_.size() < kMaxMembers)
+    witnesses_.insert(witness.hostless.begin(), witness.hostless.end());
 }
 
-// Any member may have hosted or stood in meanwhile, and a moderator may have come back.
+// Any member may have hosted or stood in meanwhile. A moderator may have come back too, but one who
+// did so unknown to this member's own earlier run would not have silenced that either.
 void Reentry::ask_missing_witnesses(Alarm& alarm) {
   if (replica_.now() < next_round_) return alarm.no_later_than(next_round_);
   const Ledger& ledger = replica_.ledger();
   size_t missing = 0;
   for (const auto& [id, account] : ledger.accounts()) {
     const bool could_know = ledger.roster().find(id) ||
-                            (account.member.appointed() && account.presence != Presence::kKicked);
+                            (account.member.appointed() && account.presence != Presence::kKicked &&
+                             !witnesses_.contains(replica_.id()));
     if (!could_know || id == replica_.id() || witnesses_.contains(id)) continue;
     if (++missing <= kAskedPerRound) replica_.post.send(id, joiner_.knock());
   }

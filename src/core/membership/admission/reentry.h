@@ -12,21 +12,26 @@ namespace lanternhall::control {
 // Gives a restarted member its media back while no host can admit its new run. It listens once
 // another member bears witness that it is on the roster. It sends only once everyone who could know
 // of an order against it has done so, since any one witness may have been cut off from that order.
+// Members bear that witness to each other as an outage begins, so that it outlasts those who go.
 class Reentry {
  public:
   Reentry(Replica& replica, const Joiner& joiner) : replica_(replica), joiner_(joiner) {}
 
   // For a member that knows every order, and of no waiting kick of the one who knocks.
   void on_knock(const Contact& from, bool mute_waits);
+  // For a run that has joined.
+  void tell_neighbours(Alarm& alarm);
+  void on_witness(MemberId from, const Witness& witness);
 
   // These are for a run that is yet to join.
-  void on_witness(MemberId from, const Witness& witness);
   void poll(Alarm& alarm);
   bool may_speak() const { return grant_ == Grant::kSpeaking && has_every_witness_; }
 
  private:
   enum class Grant : uint8_t { kNothing, kListening, kSpeaking };
 
+  bool may_bear_witness() const;
+  Witness testimony(bool mute_waits) const;
   bool is_listed_in(const Ledger& ledger) const;
   // Nothing while they are being read.
   std::optional<Grant> judge_later_entries(keeper::Client& client);
@@ -35,7 +40,8 @@ class Reentry {
   Replica& replica_;
   const Joiner& joiner_;
   std::optional<LogEnd> witnessed_;  // the furthest that any witness has committed
-  std::set<MemberId> witnesses_;
+  std::set<MemberId> witnesses_;     // in this outage, at first or second hand
+  Time grew_at_ = kLongAgo;
   bool has_every_witness_ = false;
   Time next_round_ = kLongAgo;
   Time asked_servers_at_ = kNever;
