@@ -8,6 +8,10 @@
 
 **Fix.** After 2 s of silence, one of three voters gives its seat to a keeper that answers. It gets it back when it returns.
 
-**Test.** `ARestartedHost.DoesNotWaitForACompanionWhoDiedAsANewcomerJoined`.
+**A second fix.** In the first story found, a pair gave the keeper's seat to a newcomer though the companion had just died. The companion must now have answered since the newcomer was chosen. A restart is then harmless from 1 s after the death, where it was 2.4.
 
-**Cost.** Four council entries for each such absence. The call still waits if the restart comes within those 2 s, or while the servers are down.
+**Tests.** `ARestartedHost.DoesNotWaitForACompanionWhoDiedAsANewcomerJoined` and `SilentVoters.*`.
+
+**Cost.** Four council entries for each such absence. The call still waits if the restart comes within those 2 s, or while the servers are down, [and must](../two-disks-of-three.md).
+
+A nap looks like a death, so it costs the seat too. We played 768 naps of up to 5 s, each with a second fault. The call waited only if the servers went down and another voter died, both before the napper had its seat back, and then only until the servers returned. Release 0.5.0 went on there. But it waited for good after just two faults, so the rule stays.

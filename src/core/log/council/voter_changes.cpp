@@ -367,13 +367,23 @@ bool VoterChanges::move_one_seat(const MemberList& plan) {
     const Progress* recruit = replication_.find(id);
     if (seat_of(council, id) || !fit(*recruit) || recruit->is_tab || council.full()) continue;
     vacancy = true;
-    if (!ready_to_vote(*recruit)) continue;
+    if (!ready_to_vote(*recruit) || !may_displace_keeper(*recruit)) continue;
     if (!departure_is_pending()) change_to({with(council, recruit->run)});
     return true;
   }
   // The rest would be no majority without the voter that must go, so a silent one goes first.
   if (stuck && !vacancy && silent != kNobody) remove(silent);
   return stuck || vacancy;
+}
+
+// Beside a companion that has just died, the keeper is worth more than a third member.
+bool VoterChanges::may_displace_keeper(const Progress& recruit) const {
+  const Seating& seating = replica_.store.seating();
+  if (!seating.seats_keeper() || !replication_.keeper_seat().is_responsive()) return true;
+  return seating.members() > 2 || std::ranges::all_of(seating.council, [&](const Seat& seat) {
+           const Progress* voter = replication_.find(seat.member);
+           return !voter || voter->answered_through >= recruit.close_since;
+         });
 }
 
 // Without the keeper, two members need both their disks, and one that is idle may have hung

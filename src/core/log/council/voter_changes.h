@@ -75,6 +75,7 @@ class VoterChanges {
   bool has_lost_companion() const;
   bool move_one_seat(const MemberList& plan);
   bool must_go(const Seat& seat) const;
+  bool may_displace_keeper(const Progress& recruit) const;
   bool holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const;
   bool responsive(const Seating& seating) const;
   Position stored_by(const Seating& seating) const;
