@@ -48,7 +48,7 @@ A pledge allows the first story, and without one the second is allowed. So the o
 - A machine loses power while all three are up, or within a minute of another's failure, and only two come back.
 - A server is away for over a minute, a second fails, and only the first returns.
 
-A server that is stopped in good order pledges at once, since it may be about to reboot. It then waits if that very partner dies before its return. Every such wait ends when the missing server returns, or when an empty one replaces it. None needs a reopening.
+A server that is stopped in good order pledges at once, since it may be about to reboot. It then waits if that very partner dies before its return. Every such wait ends when the missing server returns, or when an empty one replaces it. None needs a reopening. `tests/keeper/two_stories_test.cpp` plays each beside the story that it cannot be told from.
 
 One bad link gives no pledge, since the server in the middle would become a single point of failure. That server passes on what the far one has instead.
 

@@ -10,6 +10,6 @@
 
 **What is left.** Across a full split both sides go on. The lone server sees two dead partners, and has the operator's word. The pair sees one dead partner, and must go on too. Members with the pair's later events are told of the fork, and keep them.
 
-**Test.** `Vouching.TwoThatReturnStopForOneThatWentOnAlone`.
+**Test.** `Vouching.TwoThatReturnStopForOneThatWentOnAlone`. `ASplit.*` shows what is left.
 
 **Cost.** To shrink three servers to one, stop the other two first.

@@ -20,6 +20,6 @@ These are single runs of 1,500 calls with two deputies each, at three real serve
 
 In the last row the network drops, so no server says that it is behind, and members rightly repeat as on any lossy path. With servers that say so, the simulated load falls from 2.6 to 1.3.
 
-**Tests.** `Fleet.SendsLittleMoreWhenAServerDies` and `Fleet.SendsLittleMoreToServersThatAreBehind`.
+**Tests.** `Fleet.SendsLittleMoreWhenAServerDies` and `Fleet.SendsLittleMoreToServersThatAreBehind`. The `KnownIssue` beside them holds the last row.
 
 **Cost.** A report has one more byte. A member may notice 2 s later that the third server is back.

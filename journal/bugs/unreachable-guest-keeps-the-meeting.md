@@ -18,4 +18,4 @@ got back in eight runs of eight, after 3 to 40 s away.
 who holds the invite, and stands once it has support. Standing without would make every slow joiner read the log in vain. One guest alone still loses the tie,
 and must, or two who cannot meet would take turns for ever.
 
-**Tests.** `AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers` and `TwoNewcomersOutnumberAGuestWhomNobodyReaches`.
+**Tests.** `AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers` and `TwoNewcomersOutnumberAGuestWhomNobodyReaches`. `CannotTellWhoseNetworkIsAtFault` shows that no rule for the tie is right.

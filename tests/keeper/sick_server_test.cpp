@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/base/rate_limit.h"
 #include "core/keeper/wire/channel.h"
 #include "keeper/three_servers.h"
@@ -258,6 +260,12 @@ TEST_F(Fleet, SendsLittleMoreToServersThatAreBehind) {
   for (const size_t server : {0, 1, 2}) bed.server(server).set_pace(Pace::kBehind);
   EXPECT_LT(sent_in(24s), 1.4 * calm);
   EXPECT_TRUE(all_is_stored_within(500ms));
+}
+
+TEST_F(Fleet, KnownIssueSendsLittleMoreOverALinkThatIsFull) {
+  limit_to(0.9);
+  const double load = sent_in(24s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(load, 1.4 * calm), "load");
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <utility>
 
 #include "keeper/three_servers.h"
@@ -267,30 +265,13 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   EXPECT_TRUE(comes_to_serve(1) && comes_to_serve(2));
 }
 
-// Neither side can tell the other from dead servers.
-TEST_F(Vouching, KnownIssueARestoreBeyondASplitLeavesOneHistory) {
-  Member& bo = bed.add(1);
-  ASSERT_TRUE(bo.read());
-  cut_off(0);
-  cut(ada, 0);
-  cut(bo, 1);
-  cut(bo, 2);
-  bed.server(0).config().servers.clear();
-  bed.server(0).config().restore = true;
-  bed.restart(0);
-  bed.run_for(10s);
-  const bool both_go_on = bo.reopen({Change::promote(bo.id())}) && ada.say("elsewhere");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both_go_on), "both_go_on");
-}
-
-void crash_two_and_restart_one(size_t returns, Duration between, bool loses_power = false) {
+void crash_two_and_restart_one(size_t returns, Duration between) {
   Bed bed(3);
   Member& ada = bed.add(1);
   ASSERT_TRUE(ada.create());
   bed.server(0).stop();
   bed.run_for(between);
   bed.server(1).stop();
-  if (loses_power) bed.server(returns).lose_power();
   bed.restart(returns);
   EXPECT_TRUE(ada.say("on two sound servers")) << "it waits";
 }
@@ -301,15 +282,6 @@ TEST(TwoFailures, AServerThatCrashesJustAfterAnotherDiedAnswersAgain) {
 
 TEST(TwoFailures, AServerThatReturnsAfterAnotherDiedMakesAQuorum) {
   crash_two_and_restart_one(0, 5s);
-}
-
-// journal/pledges.md shows why these two wait.
-TEST(KnownIssueOfThree, AServerThatLosesPowerJustAfterAnotherDiedAnswersAgain) {
-  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(1, 50ms, true), "it waits");
-}
-
-TEST(KnownIssueOfThree, AServerThatWasLongGoneReturnsAfterAnotherDiedAndMakesAQuorum) {
-  EXPECT_NONFATAL_FAILURE(crash_two_and_restart_one(0, 2min), "it waits");
 }
 
 }  // namespace

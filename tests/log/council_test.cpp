@@ -266,7 +266,20 @@ TEST(Council, AHostWhoseOnlyCompanionCrashesAcknowledgesOnlyWithTheKeeper) {
   EXPECT_FALSE(call.run_until([&] { return call[0].acked(id); }, 1min));
   EXPECT_EQ(call[0].log().why_no_host(), control::why_silent({}));
   call.keeper.start();
-  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 6s));
+  // A lone server first waits to be shown whether its disk is old.
+  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 4500ms));
+}
+
+TEST(Council, SuchAHostGoesOnSoonerIfTheKeeperWasOnlyOutOfReach) {
+  Call call;
+  call.gather(2);
+  call[0].reaches_keeper = false;
+  call[1].kill();
+  const RequestId id = call[0].chat("anyone there?");
+
+  EXPECT_FALSE(call.run_until([&] { return call[0].acked(id); }, 1min));
+  call[0].reaches_keeper = true;
+  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 1500ms));
 }
 
 class PowerCut : public testing::TestWithParam<size_t> {};

@@ -96,6 +96,8 @@ TEST_F(Snapshots, AMemberWhoReturnsIsServedByVotersWhoCameLater) {
   EXPECT_EQ(call[1].chats().size(), lines);
 }
 
+// Until the holder returns, this is also the story in which it never does. A member that went on in
+// that one would have skipped acknowledged events in this.
 TEST_F(Snapshots, AMemberWhoseEventsNobodyHasIsToldSoAndWaitsForThem) {
   call.gather(2);
   leave(call[1]);

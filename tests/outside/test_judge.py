@@ -380,6 +380,21 @@ def test_one_of_three_voters_may_wait_only_while_the_third_is_listed() -> None:
     assert verdict(pair_record(), "outlives_its_fellow", late, third, dropped).broken
 
 
+def test_a_dead_third_voter_excuses_nothing_once_the_keeper_could_take_its_seat() -> None:
+    late = retime(14.1, event="acked", index=2)
+    long_dead = add(
+        entry("started", -3, run=6, name="cy", seat=CY, max_children=3, state="new"),
+        event(-3, 6, "stats", voter=True), entry("signal", -2, run=6, signal="KILL"),
+        entry("exited", -2, run=6, code=-9, stderr=""),
+        event(0, ADA, "applied", index=1, kind="join", **{"from": "cy"}))
+    together = retime(0.5, run=2, t=5)
+    outage = add(entry("fault", 2, until=4, kind="no_rendezvous", names=[]))
+    faults = late, long_dead
+    assert not verdict(pair_record(), "outlives_its_fellow", *faults).broken
+    assert verdict(pair_record(), "outlives_its_fellow", *faults, together).broken
+    assert not verdict(pair_record(), "outlives_its_fellow", *faults, together, outage).broken
+
+
 @pytest.mark.parametrize("kind, settled, broken", [
     ("divide_in", 8, False), ("divide_in", 10, True),
     ("divide_out", 8, True), ("divide", 8, True)])

@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "stories/kept_calls.h"
+#include "stories/lost_calls.h"
 #include "support/seeds.h"
 
 // Calls whose council is the rendezvous servers: events outlive every member, and anyone may host.
@@ -310,6 +310,27 @@ TEST(KeeperCouncil, TwoNewcomersOutnumberAGuestWhomNobodyReaches) {
   call.mark();
   call.run_for(30s);
   EXPECT_EQ(call.count("di", TraceKind::kElected), 0);
+}
+
+// Both reach the server and neither the other, whoever is at fault. A newcomer that took the call
+// in the one story would take it from a guest whom everyone can reach in the other.
+TEST(TwoWhoCannotMeet, CannotTellWhoseNetworkIsAtFault) {
+  for (const std::string blocked : {"bo", "cy"}) {
+    play_unchecked(with_a_lone_server(), [&](Story& call) {
+      call.join_all({"ada", "bo"});
+      call.run_for(3s);
+      call.kill("ada");
+      say(call, "bo", "alone", 20s);
+      call.arrive("cy");
+      call.partition({blocked}, kForever, false, true);
+      EXPECT_EQ(call.await(call.chat("cy", "hello"), 40s), Answer::kNone);
+      say(call, "bo", "still here", 1s);
+
+      call.arrive("di");
+      say(call, "di", "who is there?", 20s);
+      say(call, blocked == "bo" ? "cy" : "bo", "I am");
+    });
+  }
 }
 
 TEST(KeeperCouncil, APausedMemberKeepsItsPlaceThoughHostAndServersRestart) {

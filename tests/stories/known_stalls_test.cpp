@@ -5,22 +5,6 @@
 namespace lanternhall::story {
 namespace {
 
-TEST(KnownIssue, ANewcomerGetsInThoughAGuestWhomNobodyReachesIsTheHost) {
-  play_unchecked(with_a_lone_server(), [](Story& call) {
-    call.join_all({"ada", "bo"});
-    call.run_for(3s);
-    call.kill("ada");
-    call.partition({"bo"}, kForever, false, true);
-    say(call, "bo", "alone", 20s);
-    call.arrive("cy");
-
-    const Answer answer = call.await(call.chat("cy", "hello"), 40s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
-    call.restart("ada");
-    say(call, "cy", "at last", 30s);
-  });
-}
-
 TEST(KnownIssue, AMemberBehindANatWhoMovesWhileEveryServerIsDownHearsTheOthersAgain) {
   play_unchecked({.video_kbps = 0}, [](Story& call) {
     call.join_all({"ada", "bo", "cy"}, {.nat = NatKind::kCone});

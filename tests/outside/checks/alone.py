@@ -5,7 +5,7 @@ from math import inf
 
 from tests.outside.checks.media import RECOVERY_LIMIT_S
 from tests.outside.history import History, Run
-from tests.outside.silences import SILENCING
+from tests.outside.silences import AWAY, SILENCING
 from tests.outside.spans import Span, without
 from tests.outside.tally import Tally
 
@@ -25,13 +25,23 @@ def _left_behind(history: History, signal: str) -> Iterator[tuple[Run, Run, Span
             yield gone, rest[0], (gone.end, min(rest[0].stop, _next_start(history, gone.end)))
 
 
+def _could_seat_keeper(history: History, pair: tuple[Run, Run], span: Span) -> bool:
+    """Both were well, and reached the servers, for as long as a recovery may take."""
+    troubles = [(fault["t"], fault["until"]) for fault in history.entries["fault"]
+                if fault["kind"] == "no_rendezvous"]
+    for run in pair:
+        troubles += [(-inf, run.start), *run.in_state(*AWAY), *history.faults(run.name)]
+    return any(end - start >= RECOVERY_LIMIT_S for start, end in without(span, troubles))
+
+
 def _third_seat_is_held(history: History, gone: Run, survivor: Run) -> bool:
-    """A dead voter of three keeps its seat until the call drops it."""
+    """A dead voter of three keeps its seat until the keeper takes it, or the call drops it."""
     latest = {run.seat: run for run in history.runs if run.start <= gone.end}
     moves = {event.get("target", event["from"]): event["kind"]
              for _, event in sorted(history.log.items())
              if event["kind"] in ("join", "leave", "kick") and event["t"] <= gone.end}
     return any(run.signal == "KILL" and run.had_seat(gone.end) and moves.get(run.name) == "join"
+               and not _could_seat_keeper(history, (gone, survivor), (run.end, gone.end))
                for run in latest.values() if run not in (gone, survivor))
 
 
