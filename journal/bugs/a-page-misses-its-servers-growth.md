@@ -6,8 +6,10 @@
 
 **Cause.** The page's security policy named one server, and its peer had room for one.
 
-**Fix.** A lone server's policy allows WebSockets to names under the page's own, where the manual puts the three. A page connects to the new servers when it is next welcomed. If their names lie elsewhere, it is still told to reload.
+**Fix.** A page connects to the new servers when it is next welcomed. A lone server therefore lets the member's Worker, which has a policy of its own, connect to any name. The three also accept a page that came from one of their `--urls`.
 
-**Tests.** `TabsOfALoneServer.FollowItsGrowthToThreeAndOutliveIt` and `test_a_lone_servers_page_may_reach_partners_under_its_name`.
+A first fix allowed only names under the page's own, but to the whole page. With other names it still had to reload.
 
-**Cost.** That page may connect to any port of those names. It still runs no script from them.
+**Tests.** `TabsOfALoneServer.FollowItsGrowthToThreeAndOutliveIt` and `test_an_open_page_follows_its_server_to_partners_of_any_name`.
+
+**Cost.** The policy no longer limits where that Worker connects. It could already reach anyone through WebRTC, and it still runs no script from elsewhere.

@@ -47,7 +47,7 @@ std::optional<gateway::Message> Servers::on_message(Time now, size_t server, Byt
   const std::optional<gateway::Message> message = clients_.at(server).on_message(bytes);
   const auto* welcome = message ? std::get_if<gateway::Welcome>(&*message) : nullptr;
   if (welcome != nullptr && welcome->version == gateway::kVersion) {
-    if (listed_.empty() || has_grown_within_reach(*welcome)) meet_others(now, *welcome);
+    if (listed_.empty() || welcome->servers.size() > size()) meet_others(now, *welcome);
     take_ice_servers(server, *welcome);
   }
   return message;
@@ -59,14 +59,6 @@ void Servers::on_timer(Time now) {
 
 Time Servers::deadline() const {
   return std::ranges::min_element(clients_, {}, &GatewayClient::deadline)->deadline();
-}
-
-// The policy of a lone server's page lets it reach only names under its own.
-bool Servers::has_grown_within_reach(const gateway::Welcome& welcome) const {
-  return welcome.servers.size() > size() &&
-         std::ranges::all_of(welcome.servers, [this](const gateway::Server& one) {
-           return gateway::may_serve_page_of(host_name_, gateway::host_in(one.url).value_or(""));
-         });
 }
 
 void Servers::meet_others(Time now, const gateway::Welcome& welcome) {

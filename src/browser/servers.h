@@ -57,7 +57,6 @@ class Servers {
     size_t server = 0;
   };
 
-  bool has_grown_within_reach(const gateway::Welcome& welcome) const;
   void meet_others(Time now, const gateway::Welcome& welcome);
   void take_ice_servers(size_t server, const gateway::Welcome& welcome);
 

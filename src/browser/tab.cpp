@@ -103,8 +103,6 @@ void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
     const std::vector<Address> addresses = servers_.addresses_for(invite_);
     for (size_t place = 0; place < addresses.size() && servers_.has_grown(); ++place)
       session().peer(now).move_rendezvous(now, place, addresses[place]);
-    if (welcome.servers.size() > servers_.size())
-      session().warn("the meeting has more servers now, so reload this page to reach them");
   }
   if (welcome.wants_token) browser_.page.report(line_of({{"event", "wants_token"}}));
   // During an upgrade, the other servers may differ for a while.

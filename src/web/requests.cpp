@@ -3,8 +3,6 @@
 #include <boost/asio/ip/address.hpp>
 #include <boost/beast/http/rfc7230.hpp>
 
-#include "core/gateway/protocol.h"
-
 namespace lanternhall::web {
 namespace {
 
@@ -100,19 +98,15 @@ Response plain_response(status code, std::string_view text) {
   return response_of(code, "text/plain; charset=utf-8", text);
 }
 
-std::string security_policy(std::vector<std::string> urls, const std::string& page_url) {
-  // A lone server may grow to three while the page is open.
-  if (const auto host = gateway::host_in(page_url);
-      host && urls.size() <= 1 && page_url.find('[') == std::string::npos) {
-    const std::string scheme = page_url.substr(0, page_url.find("//") + 2);
-    for (const char* under : {"", "*."}) urls.push_back(scheme + under + std::string(*host) + ":*");
-  }
-  std::string policy(kPolicy);
-  for (const std::string& url : urls) {
-    policy.insert(policy.find("; style-src"),
-                  " ws" + url.substr(std::strlen("http")) + " " + url + "/ws");
-  }
-  return policy;
+std::string security_policy(const Request& request, const std::vector<std::string>& urls) {
+  std::string sources;
+  for (const std::string& url : urls)
+    sources.append(" ws").append(url, std::strlen("http")).append(" ").append(url).append("/ws");
+  // A lone server may grow to three of any name while the page is open. A Worker has its own
+  // policy, and this one shows nobody's text.
+  if (urls.size() <= 1 && request.target() == "/peer/worker/worker.js")
+    sources = " ws: wss: http: https:";
+  return std::string(kPolicy).insert(kPolicy.find("; style-src"), sources);
 }
 
 Response respond(const Request& request, const Site& site, std::string_view policy,
@@ -132,11 +126,13 @@ Response respond(const Request& request, const Site& site, std::string_view poli
   return response;
 }
 
-bool is_own_origin(const Request& request, std::string_view page_url) {
+bool is_own_origin(const Request& request, std::string_view page_url,
+                   const std::vector<std::string>& urls) {
   if (request.count(field::origin) == 0) return true;
   const std::string_view origin = request[field::origin];
   if (!page_url.empty() && origin == page_url) return true;
-  return is_addressed_to(request, origin);
+  // It may have been opened while that server was alone.
+  return std::ranges::count(urls, origin) > 0 || is_addressed_to(request, origin);
 }
 
 std::optional<Address> forwarded_for(const Request& request) {

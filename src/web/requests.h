@@ -18,7 +18,7 @@ using Request = http::request<http::empty_body>;
 using Response = http::response<http::span_body<const char>>;
 
 // Of a page that may connect to the servers at those addresses.
-std::string security_policy(std::vector<std::string> urls, const std::string& page_url);
+std::string security_policy(const Request& request, const std::vector<std::string>& urls);
 // For anything but a WebSocket.
 Response respond(const Request& request, const Site& site, std::string_view policy,
                  const std::function<std::string_view()>& trouble);
@@ -29,7 +29,8 @@ std::optional<Response> redirect_to(std::string_view page_url, const Request& re
 Response plain_response(http::status status, std::string_view text);
 
 // False if a page of another site makes the request. Only browsers say where they come from.
-bool is_own_origin(const Request& request, std::string_view page_url);
+bool is_own_origin(const Request& request, std::string_view page_url,
+                   const std::vector<std::string>& urls);
 // The client behind a reverse proxy, if the request names one.
 std::optional<Address> forwarded_for(const Request& request);
 

@@ -61,7 +61,6 @@ struct Shared {
   std::vector<std::string> urls;
   std::string page_url;
   std::function<std::string_view()> trouble;
-  std::string policy = security_policy(urls, page_url);
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused_full = 0;
   std::atomic<uint64_t> refused_origin = 0;
@@ -101,9 +100,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const bool keeps_alive = request.keep_alive() && request.version() >= 11;
     if (auto redirect = redirect_to(shared_.page_url, request, shared_.urls))
       return write(std::move(*redirect), keeps_alive);
-    if (request.target() != "/ws" || !beast::websocket::is_upgrade(request))
-      return write(respond(request, shared_.site, shared_.policy, shared_.trouble), keeps_alive);
-    if (!is_own_origin(request, shared_.page_url)) {
+    if (request.target() != "/ws" || !beast::websocket::is_upgrade(request)) {
+      const std::string policy = security_policy(request, shared_.urls);
+      return write(respond(request, shared_.site, policy, shared_.trouble), keeps_alive);
+    }
+    if (!is_own_origin(request, shared_.page_url, shared_.urls)) {
       ++shared_.refused_origin;
       return write(
           plain_response(http::status::forbidden,

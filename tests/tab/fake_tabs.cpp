@@ -151,7 +151,7 @@ FakeSite::Server::Server(FakeSite& its_site, const keeper::ServerConfig& config)
     : site(its_site),
       place(config.server),
       name(fmt::format("s{}.example.org:7100", place)),
-      url(fmt::format("https://s{}.example.org", place)),
+      url(fmt::format("https://s{}.elsewhere.example", place)),
       keeper(config, *this) {}
 
 void FakeSite::Server::send(const Address& to, ByteView datagram) {
@@ -239,8 +239,6 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
     for (const Server& one : servers_) {
       if (servers_.size() > 1) welcome.servers.push_back({one.name, one.url});
     }
-    while (has_grown && welcome.servers.size() < 3)
-      welcome.servers.push_back({server.name, "https://elsewhere.example"});
     if (has_turn) welcome.turn.emplace().urls.push_back("turn:example.org");
     pass(from.place, from.greeted_as, welcome);
   }

@@ -121,7 +121,6 @@ class FakeSite {
   size_t serves_page = 0;  // where the page's name leads first
   uint8_t version = gateway::kVersion;
   bool has_turn = false;
-  bool has_grown = false;  // a lone server's welcome names three that its page may not reach
   FakeInternet internet;
   std::string transcript;  // every tab's events
 

@@ -172,16 +172,6 @@ TEST_F(Meeting, TellsEachTabOnceToReloadAfterAnUpgradeThatItCannotFollow) {
     EXPECT_THAT(tab->warnings, Contains(HasSubstr("reload")).Times(1));
 }
 
-TEST_F(Meeting, TellsATabToReloadOnceItsServerHasGrownToThree) {
-  const Tabs tabs = gather(1);
-  site.set_up(false);
-  time.run_for(20s);
-  site.has_grown = true;
-  site.set_up(true);
-  time.run_for(1min);
-  EXPECT_THAT(tabs[0]->warnings, Contains(HasSubstr("reload")).Times(1));
-}
-
 TEST_F(Meeting, WarnsATabThatCannotStore) {
   join("ada");
   profiles["bo"].has_storage = false;

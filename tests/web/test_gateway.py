@@ -114,10 +114,12 @@ def test_the_page_has_one_origin_whichever_name_is_asked(folder: Path) -> None:
         assert fetch(server, "/healthz", Host="a.meet.example").status == 200
 
 
-def test_a_lone_servers_page_may_reach_partners_under_its_name(folder: Path) -> None:
+def test_only_the_members_worker_may_reach_a_lone_servers_future_partners(folder: Path) -> None:
     with serving(folder, "--page-url", "https://meet.example") as server:
         policy = fetch(server, "/", Host="meet.example").headers["Content-Security-Policy"]
-        assert "wss://*.meet.example:*" in policy.split()
+        assert "connect-src 'self';" in policy
+        worker = fetch(server, "/peer/worker/worker.js").headers["Content-Security-Policy"]
+        assert worker.replace(" ws: wss: http: https:;", ";") == policy != worker
 
 
 def test_a_file_is_packed_if_wanted_and_sent_once(server: Server) -> None:
