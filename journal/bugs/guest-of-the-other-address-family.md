@@ -11,4 +11,4 @@ too. The same is said of a rendezvous that has only the other family.
 
 **Tests.** `test_a_guest_of_the_other_address_family_is_told_so` and `test_so_is_one_that_cannot_reach_the_rendezvous`.
 
-**Left.** A machine with only IPv6 and a container bridge, whose rendezvous has only IPv4, gets the general message.
+**With a bridge.** A machine with only IPv6 and a container bridge still got the general message, since its addresses look like those of a home with both families. The driver now also gives the sources of the default routes, and a family with none counts as lacking. The second test has that case. It replaces an expected failure that gave the core only addresses, which cannot tell.

@@ -349,7 +349,9 @@ bool Peer::ready_to_sleep() const {
   return parts_->stopped() || (parts_->tree.may_sleep() && parts_->log.released());
 }
 
-void Peer::set_local_addresses(std::vector<Address> addresses) {
+void Peer::set_local_addresses(std::vector<Address> addresses,
+                               const std::array<Address, 2>& default_sources) {
+  parts_->context.config.default_sources = default_sources;
   parts_->context.config.local_addresses = std::move(addresses);
 }
 

@@ -62,7 +62,8 @@ class Peer {
   // again.
   void prepare_to_sleep(Time now);
   bool ready_to_sleep() const;
-  void set_local_addresses(std::vector<Address> addresses);
+  void set_local_addresses(std::vector<Address> addresses,
+                           const std::array<Address, 2>& default_sources = {});
   // Unlike network_changed(), it ends no sleep: addresses also go as a machine suspends.
   void look_for_paths(Time now);
   void network_changed(Time now);

@@ -45,10 +45,16 @@ def test_a_guest_of_the_other_address_family_is_told_so(
     wait_to_be_told(add(call, machine), f"this peer has only {guest_has[:4]}")
 
 
-def test_so_is_one_that_cannot_reach_the_rendezvous(internet: Internet, call: Call) -> None:
+@pytest.mark.parametrize("bridges", [False, True])
+def test_so_is_one_that_cannot_reach_the_rendezvous(
+    internet: Internet, call: Call, bridges: bool
+) -> None:
     call.invite = start(call, internet.public_machine(), f"{PUBLIC_V4}.1:7100")
-    guest = add(call, internet.public_machine(ipv4=False, ipv6=True))
-    wait_to_be_told(guest, "the rendezvous has only IPv4")
+    machine = internet.public_machine(ipv4=False, ipv6=True)
+    if bridges:
+        machine.run("ip -6 route add default dev wan")
+        add_bridges(machine)
+    wait_to_be_told(add(call, machine), "the rendezvous has only IPv4")
 
 
 def test_a_talker_whose_vpn_comes_up_beside_her_wifi_is_heard_again(

@@ -33,8 +33,9 @@ struct PeerConfig {
   // So many at the end of those are further addresses of the servers' names, or unknown. Another
   // server may be behind each, so a peer that seeks its call in vain asks there too.
   size_t spare_rendezvous = 0;
-  std::vector<Address> local_addresses;  // where its socket can be reached without crossing a NAT
-  bool creates_call = false;             // ignored if the stored state already holds a log
+  std::vector<Address> local_addresses;    // where its socket can be reached without crossing a NAT
+  std::array<Address, 2> default_sources;  // of the machine's default routes, as far as known
+  bool creates_call = false;               // ignored if the stored state already holds a log
   bool is_linked_device = false;  // has the identity from a link, so an empty log has lost nothing
   CouncilPolicy council = kDefaultCouncilPolicy;  // of a call that this peer creates
   std::string token;          // that the servers' operator may ask of whoever creates a call

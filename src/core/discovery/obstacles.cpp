@@ -32,11 +32,17 @@ bool Obstacles::all_listed(const auto& matches) const {
   return count > 0 && count == count_listed([](const Listed&) { return true; });
 }
 
+// An address with no default route, as a bridge for containers has, leads nowhere.
 bool Obstacles::lacks_addresses_of(bool ipv4) const {
-  const std::vector<Address>& locals = context_.config.local_addresses;
-  return !locals.empty() && std::ranges::none_of(locals, [ipv4](const Address& local) {
-    return is_ipv4(local) == ipv4;
-  });
+  const auto has_only_others = [ipv4](std::span<const Address> own) {
+    return std::ranges::any_of(own, is_known) &&
+           std::ranges::none_of(
+               own, [ipv4](const Address& one) { return is_known(one) && is_ipv4(one) == ipv4; });
+  };
+  const PeerConfig& config = context_.config;
+  return has_only_others(config.local_addresses) ||
+         (has_only_others(config.default_sources) &&
+          std::ranges::any_of(config.rendezvous, link::is_public));
 }
 
 // The card's outside address may be from a network that this peer has left.

@@ -22,7 +22,7 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
       network_watcher_(
           loop, address(), [this] { network_changed(); },
           [this](std::vector<Address> local) {
-            peer().set_local_addresses(std::move(local));
+            peer().set_local_addresses(std::move(local), default_sources());
             peer().look_for_paths(boot_time());
           }),
       rendezvous_(loop, address(),

@@ -226,6 +226,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   config.rendezvous = places_for(invite.rendezvous, servers);
   config.spare_rendezvous = config.rendezvous.size() - invite.rendezvous.size();
   config.local_addresses = local_addresses(bound);
+  config.default_sources = default_sources();
   config.is_set_aside = is_set_aside(fs::canonical(folder.path()));
   config.uplink_kbps = options.uplink_kbps;
   config.max_children = options.max_children;
