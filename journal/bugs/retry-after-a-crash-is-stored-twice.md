@@ -29,7 +29,18 @@ A refused request took no effect, so its retry in a later run is judged anew. No
 - A retried `set_council` was acknowledged before it held. Without a token it undid a later one, so it now waits as the first did.
 - After those, a line that was too long got `unknown`, which kept the ids for ever. It is refused first.
 
-`move` and `transfer_host` are in no entry of their author, so a later run carries them out again.
+A second check found six more:
+
+- A run that others had only vouched for refused a retry whose first entry was stored later. Until its own join it says `unknown`.
+- A retried `set_council` was acknowledged whenever its wait ended. Such a change now counts as done only once it holds, which removed three special cases.
+- A leave freed the ids although the reader never got the last answers.
+- A hand's raising was done again, and its lowering was not.
+- A line that both runs had spread in an outage was called `lost`. It is `saved`, with no second `applied`.
+- An old copy of a folder used a series again, so a new request 1 was refused. A series is now random.
+
+`move` and `transfer_host` are in no entry of their author, so a later run carries them out again. So it does with its own `hand` and `recording`, which end with a run.
+
+**Open.** If the disk refuses writes as a count begins, and the peer then crashes, a numbered retry is stored twice. Marking the count's start in the log instead was weighed: a crash that cut off the first entry would then swallow a request, which is worse.
 
 **Test.** `tests/console/test_retries.py`.
 

@@ -144,6 +144,12 @@ bool Output::drain(Duration patience) {
   return true;
 }
 
+bool Output::drain_within(Duration limit) {
+  std::unique_lock lock(backlog_->mutex);
+  return backlog_->changed.wait_for(lock, limit,
+                                    [&] { return backlog_->bytes == 0 || backlog_->failure != 0; });
+}
+
 void Output::write(std::string_view text) {
   const std::lock_guard lock(backlog_->mutex);
   if (backlog_->failure != 0) return;

@@ -30,6 +30,8 @@ class Output {
   bool overflowed() const { return overflowed_; }
   // Waits for the backlog. False if the reader takes nothing for that long.
   bool drain(Duration patience);
+  // False if a backlog is left after that long, however steadily the reader takes it.
+  bool drain_within(Duration limit);
   // The errno of a failure for good, or 0.
   int failure() const;
   // What is written from now on is not read.

@@ -19,6 +19,7 @@ constexpr size_t kMaxStderrBacklogBytes = 1 << 20;
 // After a leave, TimelyExit comes first.
 constexpr Duration kPatienceWithReader = 3s;
 constexpr Duration kLookAtReaderEvery = 10ms;
+constexpr Duration kLastAnswersTake = leave_budget::kLastWrite - leave_budget::kSignOff;
 
 enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
 
@@ -113,7 +114,9 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
 int PeerProgram::run() {
   loop_.run();
   const bool reader_crashed = leaving_ ? reader_went_first_ : out_.has_lost_reader();
-  if (exit_.code() != kFailed && !reader_crashed) session_.forget_requests();
+  // A reader that lacks an answer will retry.
+  if (exit_.code() != kFailed && !reader_crashed && out_.drain_within(kLastAnswersTake))
+    session_.forget_requests();
   if (!native_.close()) log_.write(log_line("ending without waiting any longer for a slow disk"));
   if (!out_.drain(kPatienceWithReader)) {
     log_.write(log_line("ending without waiting any longer for the reader of stdout"));

@@ -141,8 +141,9 @@ void CallSession::submit(Time now, Request request) {
   if (!request.target.empty() && falls_on_everyone(request.kind))
     return notify(Refused{request.id, "this request falls on everyone, and takes no target"});
   // These last no longer than their run, so a new run means them anew.
-  if (request.kind == RequestKind::kRecording || request.kind == RequestKind::kRaiseHand)
-    request.token = 0;
+  const bool sets_own_hand = request.kind == RequestKind::kRaiseHand ||
+                             (request.kind == RequestKind::kLowerHand && request.target.empty());
+  if (sets_own_hand || request.kind == RequestKind::kRecording) request.token = 0;
   peer_.submit(advance(now), request);
 }
 
@@ -164,7 +165,7 @@ void CallSession::forget_requests() {
 
 void CallSession::begin_series() {
   StoredProfile profile = saver_.profile();
-  if (profile.requests) ++profile.requests->series;
+  if (profile.requests) profile.requests->series = profile.requests->own_series;
   saver_.set_profile(std::move(profile));
 }
 

@@ -15,8 +15,9 @@ struct Switches {
 // What a run that does not end in good order hands on, so that the next knows its retries.
 struct OpenRequests {
   Secret key{};         // of their tokens
-  uint64_t series = 0;  // how often their caller has begun to count anew
+  uint64_t series = 0;  // names the run in which their caller last began to count anew
   Bytes applied;
+  uint64_t own_series = 0;  // not stored. Random, since an old copy would repeat a count
   friend bool operator==(const OpenRequests&, const OpenRequests&) = default;
 };
 

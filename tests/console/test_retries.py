@@ -1,6 +1,9 @@
 """A request that a program sends again, under its id, to the next run of its peer."""
 
 import json
+import resource
+import shutil
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +31,20 @@ def crash(call: Call, peer: Peer) -> None:
 def indexes(reader: Peer, author: Peer, **fields: object) -> list[int]:
     reader.wait_for("applied", index=author.chat().acked()["index"])
     return [event["index"] for event in reader.events("applied", 0, **fields)]
+
+
+def vote_unread(call: Call) -> tuple[Peer, Peer, int]:
+    """The host, a bot whose output the test must read by itself, and the index of its vote."""
+    (ada,) = call.gather(1)
+    bot = call.add("bot", read_output=False)
+    send(bot, VOTE)
+    return ada, bot, ada.wait_for("applied", kind="post")["index"]
+
+
+def index_of_next_runs_vote(call: Call, bot: Peer) -> int:
+    bot.run.process.wait(PATIENCE_S)
+    call.restart(bot)
+    return acked(bot, VOTE)["index"]
 
 
 @pytest.mark.parametrize("line", [VOTE, {"do": "chat", "request": 17, "text": "aye"}])
@@ -74,16 +91,11 @@ def test_a_request_that_the_crash_cut_off_takes_effect_at_its_retry(call: Call) 
 
 
 def test_a_retry_is_known_after_only_the_reader_crashed(call: Call) -> None:
-    (ada,) = call.gather(1)
-    bot = call.add("bot", read_output=False)
-    send(bot, VOTE)
-    index = ada.wait_for("applied", kind="post")["index"]
+    ada, bot, index = vote_unread(call)
     assert bot.run.process.stdout
     bot.run.process.stdout.close()
     ada.chat()
-    bot.run.process.wait(PATIENCE_S)
-    call.restart(bot)
-    assert acked(bot, VOTE)["index"] == index
+    assert index_of_next_runs_vote(call, bot) == index
 
 
 def test_a_program_that_counts_from_one_again_is_not_retrying(call: Call) -> None:
@@ -99,16 +111,11 @@ def test_ids_are_free_again_after_a_run_that_left_in_good_order(call: Call) -> N
     _, bot = call.gather(2)
     index = acked(bot, VOTE)["index"]
     bot.stop()
-    bot.run.process.wait(PATIENCE_S)
-    call.restart(bot)
-    assert acked(bot, VOTE)["index"] > index
+    assert index_of_next_runs_vote(call, bot) > index
 
 
 def test_ids_are_free_again_though_the_program_exits_as_it_sends_leave(call: Call) -> None:
-    (ada,) = call.gather(1)
-    bot = call.add("bot", read_output=False)
-    send(bot, VOTE)
-    index = ada.wait_for("applied", kind="post")["index"]
+    ada, bot, index = vote_unread(call)
     ada.pause()  # so that the leave takes a while
     send(bot, {"do": "leave"})
     send(bot, {"do": "stats"})
@@ -116,9 +123,7 @@ def test_ids_are_free_again_though_the_program_exits_as_it_sends_leave(call: Cal
     next(line for line in bot.run.process.stdout if b'"stats"' in line)
     bot.run.process.stdout.close()
     ada.resume()
-    bot.run.process.wait(PATIENCE_S)
-    call.restart(bot)
-    assert acked(bot, VOTE)["index"] > index
+    assert index_of_next_runs_vote(call, bot) > index
 
 
 def test_a_program_may_retry_first_and_then_count_from_one(call: Call) -> None:
@@ -165,17 +170,12 @@ def test_a_wrong_request_is_refused_though_the_run_has_not_caught_up(call: Call)
 
 
 def test_a_retry_is_known_though_the_crashed_readers_peer_was_then_stopped(call: Call) -> None:
-    (ada,) = call.gather(1)
-    bot = call.add("bot", read_output=False)
-    send(bot, VOTE)
-    index = ada.wait_for("applied", kind="post")["index"]
+    ada, bot, index = vote_unread(call)
     assert bot.run.process.stdout
     next(line for line in bot.run.process.stdout if b'"acked"' in line)
     bot.run.process.stdout.close()
     bot.stop()
-    bot.run.process.wait(PATIENCE_S)
-    call.restart(bot)
-    assert acked(bot, VOTE)["index"] == index
+    assert index_of_next_runs_vote(call, bot) == index
 
 
 def test_a_retried_change_of_council_does_not_undo_a_later_one(call: Call) -> None:
@@ -186,3 +186,93 @@ def test_a_retried_change_of_council_does_not_undo_a_later_one(call: Call) -> No
     crash(call, chair)
     acked(chair, change)
     assert chair.stats()["council"] == "servers"
+
+
+def test_a_retry_is_not_refused_while_its_first_entry_may_yet_be_stored(call: Call) -> None:
+    ada, _, bot = call.gather(3)
+    bot.chat().acked()
+    call.rendezvous.kill()
+    send(bot, VOTE)
+    ada.wait_for("unsaved", text=bot.chat().line["text"])
+    crash(call, bot)
+    since = send(bot, VOTE)
+    ada.wait_for("unsaved", text=bot.chat().line["text"])  # the others have vouched for it
+    bot.stop()
+    bot.wait_for("unknown", since, request=VOTE["request"])
+
+
+def test_a_retried_change_of_council_is_not_acknowledged_before_it_holds(call: Call) -> None:
+    chair, bo, *_ = call.gather(4)
+    chair.request("promote", target="bo").acked()
+    chair.request("set_council", council="members").acked()
+    call.wait_for_voters(3)
+    call.rendezvous.kill()
+    change = {"do": "set_council", "request": "c", "council": "servers"}
+    send(chair, change)
+    chair.chat().acked()
+    crash(call, chair)
+    since = send(chair, change)
+    chair.chat().acked()
+    bo.request("set_council", council="members").acked()
+    chair.wait_for("refused", since, request="c")
+
+
+def test_a_retry_is_known_after_a_leave_that_could_not_print_the_answer(call: Call) -> None:
+    (ada,) = call.gather(1)
+    bot = call.add("bot", read_output=False)
+    ada.wait_for("applied", kind="join", **{"from": "bot"})
+    [ada.request("chat", text="x" * 900) for _ in range(100)][-1].acked(60)
+    send(bot, VOTE)
+    index = ada.wait_for("applied", kind="post")["index"]
+    bot.stop()
+    assert index_of_next_runs_vote(call, bot) == index
+
+
+def test_a_hand_stays_down_when_its_raising_and_lowering_are_both_retried(call: Call) -> None:
+    ada, bot = call.gather(2)
+    lines = [{"do": "hand", "request": str(up), "raised": up} for up in (True, False)]
+    for line in lines:
+        acked(bot, line)
+    crash(call, bot)
+    raised, lowered = (acked(bot, line)["index"] for line in lines)
+    assert raised < lowered == indexes(ada, bot, kind="hand_lowered")[-1]
+
+
+def test_a_line_that_both_runs_sent_in_an_outage_is_not_called_lost(call: Call) -> None:
+    ada, bo, bot = call.gather(3)
+    bot.chat().acked()
+    call.rendezvous.kill()
+    line = {"do": "chat", "request": "aye", "text": "aye"}
+    ada.wait_for("unsaved", send(bot, line), text="aye")
+    crash(call, bot)
+    since = send(bot, line)
+    bo.wait_for("unsaved", since, text="aye", fate="waiting")
+    call.rendezvous.launch()
+    index = bot.wait_for("acked", since, request="aye")["index"]
+    assert indexes(bo, bot, text="aye") == [index]
+    assert not bo.events("unsaved", fate="lost")
+
+
+def test_a_count_from_one_is_new_in_an_old_copy_of_the_folder(call: Call, tmp_path: Path) -> None:
+    _, bot = call.gather(2)
+    bot.chat().acked()
+    bot.kill()
+    copy = shutil.copytree(bot.state_dir, tmp_path / "copy")
+    call.restart(bot)
+    index = acked(bot, VOTE | {"request": 1})["index"]
+    bot.kill()
+    shutil.rmtree(bot.state_dir)
+    shutil.copytree(copy, bot.state_dir)
+    call.restart(bot)
+    acked(bot, VOTE)  # so it has caught up
+    assert acked(bot, VOTE | {"request": 1})["index"] > index
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count's start was never stored")
+def test_a_retry_is_known_though_the_disk_failed_as_its_count_began(call: Call) -> None:
+    _, bot = call.gather(2)
+    bot.chat().acked()
+    resource.prlimit(bot.run.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    index = [acked(bot, VOTE | {"request": number})["index"] for number in (1, 2)][-1]
+    crash(call, bot)
+    assert acked(bot, VOTE | {"request": 2})["index"] == index

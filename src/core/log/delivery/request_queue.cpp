@@ -111,7 +111,7 @@ Targets subject_of_enquiry(const Entry& order) {
 
 void RequestQueue::refuse(RequestId id, std::string_view why, bool may_have_applied) {
   if (answer_if_retry(id)) return;
-  may_have_applied |= tokens_.erase(id) > 0 && !has_caught_up();
+  may_have_applied |= tokens_.erase(id) > 0 && !has_applied_own_join();
   replica_.context.driver.notify(Refused{id, std::string(why), may_have_applied});
 }
 
@@ -141,7 +141,7 @@ void RequestQueue::submit(const Request& request) {
   }
   if (request.may_be_retry && replica_.context.config.may_retry && request.token != 0)
     tokens_[request.id] = request.token;
-  if (kind != EntryKind::kSetCouncil && answer_if_retry(request.id)) return;
+  if (answer_if_retry(request.id)) return;
   if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
     return refuse(request.id, "too many requests are waiting for an answer");
   }
@@ -223,10 +223,6 @@ void RequestQueue::number_more() {
 void RequestQueue::number(const Unnumbered& next) {
   const Request& request = next.request;
   Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat), .token = request.token};
-  const Seating& seating = replica_.ledger().seating();
-  if (entry.kind == EntryKind::kSetCouncil && applied_.find(request.token) &&
-      seating.policy == CouncilPolicy::kServers && !seating.is_kept())
-    return awaiting_keeper_.push_back(request.id);
   // Others count a run's lines of chat, and may have been shown this one.
   if (entry.kind != EntryKind::kChat && answer_if_retry(request.id)) return;
   const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
@@ -258,14 +254,12 @@ void RequestQueue::void_if_retry(Waiting& request) const {
   request.body = encode(entry);
 }
 
-void RequestQueue::note_effect(const Entry& entry, const Outcome& outcome) {
-  const bool is_of_this_run = entry.author == replica_.seat();
-  applied_.note({entry.token, outcome.event ? outcome.event->index : 0, is_of_this_run});
-  if (is_of_this_run) return;
+void RequestQueue::note_effect(const AppliedRequests::Effect& effect) {
+  applied_.note(effect);
+  if (effect.is_of_this_run) return;
   for (Waiting& request : waiting_) void_if_retry(request);
   const auto is_answered = [&](const Unnumbered& each) {
-    return each.request.token == entry.token && entry.kind != EntryKind::kSetCouncil &&
-           answer_if_retry(each.request.id);
+    return each.request.token == effect.token && answer_if_retry(each.request.id);
   };
   orders_.remove_if(is_answered);
   if (!has_caught_up()) chats_.remove_if(is_answered);
@@ -425,9 +419,15 @@ Secret RequestQueue::fresh_secret() const {
 
 void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   log_moved_at_ = replica_.now();
+  const bool is_under_way =
+      entry.kind == EntryKind::kSetCouncil && outcome.verdict == Verdict::kAccepted &&
+      entry.seating.policy == CouncilPolicy::kServers && !replica_.ledger().seating().is_kept();
   if (entry.token != 0 && entry.author.member == replica_.id() &&
-      outcome.verdict == Verdict::kAccepted)
-    note_effect(entry, outcome);
+      outcome.verdict == Verdict::kAccepted) {
+    const AppliedRequests::Effect effect{entry.token, outcome.event ? outcome.event->index : 0,
+                                         entry.author == replica_.seat()};
+    is_under_way ? effects_under_way_.push_back(effect) : note_effect(effect);
+  }
   if (entry.kind == EntryKind::kCouncil || entry.kind == EntryKind::kSetCouncil)
     answer_changes_of_council();
   if (entry.kind == EntryKind::kJoin && entry.author == replica_.seat()) return number_more();
@@ -440,9 +440,6 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   waiting_.pop_front();
   answered_at_ = unanswered_since_ = replica_.now();
   if (!is_order(entry.kind)) chat_moved_at_ = replica_.now();
-  const bool is_under_way =
-      entry.kind == EntryKind::kSetCouncil && outcome.verdict == Verdict::kAccepted &&
-      entry.seating.policy == CouncilPolicy::kServers && !replica_.ledger().seating().is_kept();
   if (id && is_under_way) awaiting_keeper_.push_back(*id);
   number_more();
   if (!id || again || is_under_way) return;
@@ -455,7 +452,11 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
 void RequestQueue::answer_changes_of_council() {
   const Seating& seating = replica_.ledger().seating();
   const bool is_undone = seating.policy != CouncilPolicy::kServers;
-  if (awaiting_keeper_.empty() || !(is_undone || seating.is_kept())) return;
+  if (!is_undone && !seating.is_kept()) return;
+  for (const AppliedRequests::Effect& effect : std::exchange(effects_under_way_, {})) {
+    if (!is_undone) note_effect(effect);
+  }
+  if (awaiting_keeper_.empty()) return;
   for (const RequestId id : std::exchange(awaiting_keeper_, {})) {
     is_undone ? refuse(id, "a later order changed the council before the servers took over")
               : acknowledge(id, 0);

@@ -111,7 +111,7 @@ class RequestQueue {
   void give_up_enquiry(const Request& order);
   bool asks_again(RequestId id, Verdict verdict);
   void enqueue(std::optional<RequestId> id, Entry entry, Time made_at = {});
-  void note_effect(const Entry& entry, const Outcome& outcome);
+  void note_effect(const AppliedRequests::Effect& effect);
   bool answer_if_retry(RequestId id);
   void acknowledge(RequestId id, uint64_t index);
   void void_if_retry(Waiting& request) const;
@@ -127,6 +127,8 @@ class RequestQueue {
   std::list<Unnumbered> chats_;
   std::optional<Request> by_name_;          // a numbered order whose target this peer has not seen
   std::vector<RequestId> awaiting_keeper_;  // applied, and done once it is the whole council
+  // Of such changes, by any run. Until then a retry is a request like the first.
+  std::vector<AppliedRequests::Effect> effects_under_way_;
   bool leave_waits_ = false;
   bool chat_is_held_ = false;
   bool kicks_someone_unseen_ = false;

@@ -127,7 +127,7 @@ void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
       // A snapshot has passed over the earlier ones.
       if (author.saved + 1 < ordinal || entry.is_blank) {
         end_first(author, Fate::kLost, Loss::kForgotten);
-      } else if (verdict != Verdict::kAccepted) {
+      } else if (verdict != Verdict::kAccepted && verdict != Verdict::kRepeated) {
         end_first(author, Fate::kLost, Loss::kRefused);
       } else {
         end_first(author, Fate::kSaved);
