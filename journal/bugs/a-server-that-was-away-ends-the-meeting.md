@@ -8,8 +8,8 @@
 
 **Fix.** Partners tell that silence with each record that has changed, and a server takes the shorter. It adds the time since it asked, so a notice that lay in a paused server's socket revives no meeting.
 
-**What is left.** A server that is up, but that the host cannot reach, still counts alone. Taking a partner's word there too spread a leak: a server that thaws takes old heartbeats for new ones, for up to 30 s. A date that was behind at a boot did the same, so such a stop now counts as a minute.
+**Since replaced** by [one rule for every sign of a host](../how-long-without-a-host.md).
 
-**Test.** `WithholdingAtThree.AServerThatWasAwayLearnsThatTheMeetingWentOn`, `.ServersThatWereListeningKeepTheirOwnCountOfTheSilence` and `Withholding.AServerThatBootsWithAnOldDateRevivesNoMeeting`.
+**Test.** `WithholdingAtThree.AServerThatWasAwayLearnsThatTheMeetingWentOn` and `Withholding.AServerThatBootsWithAnOldDateRevivesNoMeeting`.
 
 **Cost.** A few bytes for each notice.

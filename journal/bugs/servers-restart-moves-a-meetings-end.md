@@ -10,8 +10,6 @@
 
 **Not taken.** A list of live calls beside the calendar would be written with every commit. Saving each live record's head would cost up to 40 KB a call.
 
-**What is left.** A server that stops during a meeting and boots much later with its old date takes the stop for a short one, for 30 s. One of three that was itself away for 30 s can hide the chat from a stranger who is elected just as it returns.
-
 **Tests.** `BetweenMeetings.ServersThatRestartWithTheHostEndNoMeeting` and `ServersThatWereDownForLongProlongNoMeeting`, which failed before.
 
 **Cost.** Two small rows for each meeting, and a sync every 2 s on a server whose live calls are all idle.

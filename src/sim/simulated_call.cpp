@@ -95,13 +95,13 @@ void SimulatedCall::happen(const Happening& happening) {
     case Happening::Kind::kServerTimer:
       if (world_.now < servers_armed_for_) return;
       servers_armed_for_ = kNever;
-      servers_.run(world_.now);
+      if (world_.now >= servers_wake_) servers_.run(world_.now);
       return arm_servers();
   }
 }
 
 void SimulatedCall::arm_servers() {
-  const Time due = std::max(servers_.deadline(), world_.now);
+  const Time due = std::max({servers_.deadline(), servers_wake_, world_.now});
   if (due >= servers_armed_for_) return;
   servers_armed_for_ = due;
   world_.queue.push(due, {Happening::Kind::kServerTimer});
@@ -126,6 +126,7 @@ bool SimulatedCall::is_measuring() const {
 }
 
 void SimulatedCall::serve(const scenario::Route& route, const Address& from, ByteView datagram) {
+  if (world_.now < servers_wake_) return;
   if (servers_.receive(world_.now, route.receiver, from, datagram) && is_measuring() &&
       !scenario::is_rendezvous(route.sender)) {
     results_.rendezvous_requests.add((world_.now - truth_.measured_from) / 1s);

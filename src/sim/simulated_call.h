@@ -41,6 +41,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   const Machine& machine(Seat seat) const { return *machines_[seat]; }
   Machine& machine(Seat seat) { return *machines_[seat]; }
   scenario::Servers& servers() { return servers_; }
+  void pause_servers(Duration length) { servers_wake_ = world_.now + length; }
   uint64_t datagrams_sent() const { return world_.datagrams_sent; }
   // What went wrong that the checker has no name for.
   const std::vector<std::string>& faults() const { return faults_; }
@@ -102,6 +103,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   scenario::Director director_;
   scenario::Servers servers_;
   Time servers_armed_for_ = kNever;
+  Time servers_wake_ = kLongAgo;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time next_tick_;
   std::map<std::pair<scenario::Station, Seat>, Time> served_at_;  // by UDP

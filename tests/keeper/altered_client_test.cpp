@@ -54,6 +54,7 @@ class Pest final : Client::Listener {
   void send(const Address& to, ByteView datagram) override { bed_.send(kAddress, to, datagram); }
   void on_snapshot(const Snapshot& /*snapshot*/) override {}
   void on_entry(Position /*position*/, Term /*term*/, ByteView /*body*/) override {}
+  Duration date() const override { return {}; }
   bool objects_to(const Holder& /*candidate*/, uint32_t /*hears*/) override { return false; }
 
   Bed& bed_;

@@ -15,6 +15,8 @@ Texts Member::texts() const {
 
 void Member::send(const Address& to, ByteView datagram) { bed_.send(address, to, datagram); }
 
+Duration Member::date() const { return bed_.now.time_since_epoch() + date_ahead; }
+
 void Member::on_snapshot(const Snapshot& given) {
   snapshot = given;
   start = given.covers.position;

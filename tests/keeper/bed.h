@@ -47,10 +47,12 @@ class Member final : public Client::Listener {
   void on_snapshot(const Snapshot& given) override;
   void on_entry(Position position, Term term, ByteView body) override;
   bool objects_to(const Holder& /*candidate*/, uint32_t /*hears*/) override { return objects; }
+  Duration date() const override;
 
   Address address;
   bool is_up = true;
   bool objects = true;
+  Duration date_ahead{};
   Client client;
   Reign reign;
   std::optional<Snapshot> snapshot;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -27,6 +26,16 @@ class Withholding : public ::testing::TestWithParam<size_t> {
     Texts lines = reader.texts();
     std::erase_if(lines, [](const std::string& text) { return !text.starts_with('>'); });
     return lines;
+  }
+
+  void cut_power(Duration length, Duration date_lost) {
+    for (size_t server = 0; server < GetParam(); ++server) bed.server(server).lose_power();
+    bed.run_for(length);
+    for (size_t server = 0; server < GetParam(); ++server) {
+      bed.server(server).shift_date(bed.now, -date_lost);
+      bed.restart(server);
+    }
+    bed.run_for(6s);
   }
 
   Bed bed{GetParam(), 1, {.record_bytes = 200'000, .chat_days = 1}};
@@ -173,6 +182,46 @@ TEST_P(Withholding, AServerThatBootsWithAnOldDateRevivesNoMeeting) {
   EXPECT_THAT(lines_for(2), ElementsAre(">"));
 }
 
+TEST_P(Withholding, NorDoesOneThatBootsWithTheDateAtWhichItStopped) {
+  chat(ada, "secret");
+  ada.is_up = false;
+  cut_power(1h, 1h);
+  EXPECT_THAT(lines_for(2), ElementsAre(">"));
+}
+
+TEST_P(Withholding, MembersDatesTellHowLongServersWithAnOldDateWereDown) {
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(ada.say("join", {Change::admit(bo.id())}));
+  bed.run_for(10min);
+  ada.is_up = false;
+  cut_power(5s, 20min);
+  ASSERT_TRUE(bo.look());
+  EXPECT_LT(bo.client.view().host_silence, 15s);
+  cut_power(40s, 20min);
+  Member& later = bed.add(2);
+  ASSERT_TRUE(later.look());
+  EXPECT_GE(later.client.view().host_silence, kMeetingEndsAfter);
+}
+
+TEST_P(Withholding, AHostWhoseDateIsBehindKeepsItsMeetingThroughAPowerCut) {
+  ada.date_ahead = -30min;
+  chat(ada, "decision");
+  bed.run_for(5s);
+  ada.is_up = false;
+  cut_power(5s, {});
+  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
+}
+
+TEST_P(Withholding, AServerThatWasFrozenRevivesNoMeeting) {
+  chat(ada, "secret");
+  bed.run_for(1s);
+  bed.freeze(0, 26s);
+  bed.run_for(1500ms);
+  ada.is_up = false;
+  bed.run_for(50s);
+  EXPECT_THAT(lines_for(2), ElementsAre(">"));
+}
+
 TEST_P(Withholding, MeetingsAloneFillNoRecord) {
   Member& early = bed.add(1);
   for (uint8_t meeting = 0; meeting < 30; ++meeting) {
@@ -287,34 +336,35 @@ TEST_P(WithholdingAtThree, AServerThatWasAwayLearnsThatTheMeetingWentOn) {
   EXPECT_THAT(lines_for(3), ElementsAre(">"));
 }
 
-// The first takes old heartbeats for new ones, as when it has been frozen.
-TEST_P(WithholdingAtThree, ServersThatWereListeningKeepTheirOwnCountOfTheSilence) {
+TEST_P(WithholdingAtThree, AServerThatWasFrozenRevivesNoMeetingAtItsPartners) {
   chat(ada, "secret");
-  for (const size_t server : {1, 2}) bed.set_cut(ada.address, Bed::address_of(server));
-  bed.run_for(25s);
+  bed.freeze(0, 25s);
+  bed.run_for(1500ms);
   ada.is_up = false;
-  bed.run_for(8s);
+  bed.run_for(31500ms);
   bed.server(0).stop();
   EXPECT_THAT(lines_for(2), ElementsAre(">"));
 }
 
-// The first server takes the heartbeats that waited for it as new.
-TEST_P(WithholdingAtThree, KnownIssueAServerThatWasFrozenRevivesNoMeeting) {
-  chat(ada, "secret");
-  bed.run_for(1s);
-  bed.freeze(0, 26s);
-  bed.run_for(1500ms);
-  ada.is_up = false;
-  bed.run_for(50s);
-  const Texts lines = lines_for(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre(">")), ">secret");
-}
-
-TEST_P(WithholdingAtThree, KnownIssueAServerThatAQuietHostCannotReachHidesNoChat) {
+TEST_P(WithholdingAtThree, AServerThatAQuietHostCannotReachHidesNoChat) {
   chat(ada, "decision");
   bed.set_cut(ada.address, Bed::address_of(0));
   bed.run_for(36s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines_for(2), ElementsAre(">decision")), "decision");
+  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
+  bed.run_for(5min);
+  EXPECT_THAT(lines_for(3), ElementsAre(">decision"));
+  ada.is_up = false;
+  bed.run_for(kMeetingEndsAfter + 100ms);
+  EXPECT_THAT(lines_for(4), ElementsAre(">"));
+}
+
+TEST_P(WithholdingAtThree, NorDoesOneThatWasCutOffFromEveryone) {
+  chat(ada, "decision");
+  for (const Address& other : {ada.address, Bed::address_of(1), Bed::address_of(2)})
+    bed.set_cut(Bed::address_of(0), other);
+  bed.run_for(3min);
+  bed.heal();
+  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
 }
 
 // One server alone has the second snapshot, and the beginning of a third from the next host.

@@ -261,6 +261,37 @@ TEST_P(BetweenMeetings, ServersThatWereDownForLongProlongNoMeeting) {
   EXPECT_FALSE(is_muted("bo", "bo"));
 }
 
+TEST_P(BetweenMeetings, ALeapOfEveryClockEndsNoMeetingAndChangesNoHost) {
+  const Names all{"ada", "bo", "cy"};
+  meet(all);
+  ask("ada", kMute, "cy");
+  call.run_for(1s);
+  const size_t events = applied("bo").size();
+  const Term term = call.stats("bo").term;
+  for (int leaps = 0; leaps < 3; ++leaps) {
+    for (const std::string& name : all) call.pause(name, 10min);
+    call.pause_servers(10min);
+    call.run_for(10min + 2s);
+  }
+  EXPECT_EQ(applied("bo").size(), events);
+  EXPECT_EQ(call.stats("bo").term, term);
+  call.join("di");
+  EXPECT_THAT(call.chats("di"), ElementsAre("in confidence"));
+  EXPECT_TRUE(is_muted("cy", "di"));
+}
+
+TEST_P(BetweenMeetings, AHostWhoSleepsWithItsServersIsNotVouchedForByOneWhoSleptLess) {
+  meet({"ada", "bo"});
+  call.pause("ada", 2min);
+  call.pause_servers(2min);
+  call.pause("bo", 1min);
+  call.run_for(61s);
+  call.pause("bo", 59s);
+  call.run_for(67s);
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(, BetweenMeetings,
                          testing::Combine(testing::Values(CouncilPolicy::kServers,
                                                           CouncilPolicy::kMembers),

@@ -116,6 +116,7 @@ class Story final : private sim::Tap {
   void set_server_up(size_t server, bool up, DiskFate disk = DiskFate::kIntact) {
     call_.set_server_up(server, up, disk);
   }
+  void pause_servers(Duration length) { call_.pause_servers(length); }
   // From each server's next start.
   void set_keeper_limits(const keeper::Limits& limits) { call_.servers().set_limits(limits); }
   keeper::ServerConfig& keeper_config(size_t server = 0) {

@@ -26,6 +26,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
       election_(replica_, solitude_),
       joiner_(replica_, guests_),
       requests_(replica_) {
+  replica_.keeper.wall_clock = [this] { return replica_.wall_clock(); };
   if (!failure().empty()) return;
   if (stored.snapshot.covers > 0 && !restore(stored.snapshot)) {
     replica_.store.note_damage("its snapshot cannot be read");
@@ -103,6 +104,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Holdings>(from, body);
     case MessageType::kSalvage:
       return receive<Salvage>(from, body);
+    case MessageType::kWoken:
+      return receive<Woken>(from, body);
     case MessageType::kLinesHeld:
       return receive<LinesHeld>(from, body);
   }
@@ -123,6 +126,7 @@ void ControlLog::receive(const Contact& from, Reader& in) {
 // Votes pass only within a history, and entries never come from an earlier one.
 bool ControlLog::heeds(HistoryId history, MessageType type) {
   using enum MessageType;
+  if (waking_.is_asking() && type != kWoken && type != kAppend) return false;
   LogStore& store = replica_.store;
   if (store.last() == 0) store.follow_history(history);
   if (start_of(history) == start_of(store.history())) return true;
@@ -166,6 +170,11 @@ bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   adopt_term(reply.term);
   event_push_.note_commit(from.id, reply.commit);
   if (leader() && reply.term == leader()->term()) leader()->on_reply(from, reply);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Woken& woken) {
+  if (replica_.ledger().present({from.id, from.boot})) waking_.on_members_leap(woken.seconds * 1s);
   return true;
 }
 
@@ -256,6 +265,34 @@ void ControlLog::settle() {
   report_unsaved_mutes();
 }
 
+bool ControlLog::review_absence() {
+  const bool has_vouched = solitude_.is_meeting();
+  const bool has_led = leader() || waking_.is_asking();
+  const bool outlasts = solitude_.outlasts_meeting();
+  const bool has_leapt = solitude_.leap() >= keeper::kMeetingEndsAfter;
+  if (has_leapt && leader()) {
+    waking_.ask(solitude_.leap());
+  } else if (has_leapt && replica_.attendance.has_joined()) {
+    waking_.tell(solitude_.leap());
+  }
+  if (waking_.is_asking()) {
+    using enum Waking::Finding;
+    const Waking::Finding finding = leader() ? waking_.poll(alarm_) : kWasAway;
+    if (finding == kNoneYet) return false;
+    waking_.cancel();
+    if (finding == kWentOn) return solitude_.on_going_on(), true;
+  } else if (!outlasts) {
+    return true;
+  }
+  if (leader()) step_down();
+  // One that has only been busy with a long read must not lose it.
+  const keeper::Client* client = replica_.keeper.client();
+  const bool was_away = has_leapt || (client && !client->in_touch());
+  if (has_led || (has_vouched && was_away)) replica_.keeper.close();
+  on_left_over();
+  return true;
+}
+
 void ControlLog::run_roles() {
   if (role_.is_starting()) start();
   if (alarm_.due() < replica_.now() - kOverslept) {
@@ -265,16 +302,7 @@ void ControlLog::run_roles() {
   }
   alarm_.clear();
   // Before any heartbeat or ballot, which would make the keeper take the last meeting to go on.
-  const bool has_vouched = solitude_.is_meeting();
-  if (solitude_.outlasts_meeting()) {
-    const bool has_led = leader() != nullptr;
-    if (has_led) step_down();
-    // One that has only been busy with a long read must not lose it.
-    const keeper::Client* client = replica_.keeper.client();
-    const bool was_away = solitude_.woke_at() == replica_.now() || (client && !client->in_touch());
-    if (has_led || (has_vouched && was_away)) replica_.keeper.close();
-    on_left_over();
-  }
+  if (!review_absence()) return;
   poll_departure();
   Alarm unused;
   replica_.keeper.poll(unused);
@@ -295,7 +323,8 @@ void ControlLog::run_roles() {
 void ControlLog::poll_roles() {
   if (leader()) follow_keeper();
   if (!leader()) follow_keepers_door();
-  if (!stopped() && !leaves_hosting_to_others() && !leader()) poll_elections();
+  if (!stopped() && !leaves_hosting_to_others() && !leader() && !waking_.awaits_host(alarm_))
+    poll_elections();
   if (stopped()) return;
   joiner_.join_only_after(keeper_election_.unchecked_end());
   guests_.doubt_hearsay(keeper_election_.holds_out());

@@ -15,6 +15,7 @@
 #include "core/log/raft/election.h"
 #include "core/log/raft/keeper_election.h"
 #include "core/log/raft/transfer_record.h"
+#include "core/log/raft/waking.h"
 #include "core/log/role.h"
 #include "core/membership/admission/guest_list.h"
 #include "core/membership/admission/joiner.h"
@@ -149,6 +150,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::Canvass& canvass);
   bool handle(const Contact& from, const control::Holdings& holdings);
   bool handle(const Contact& from, const control::Salvage& salvage);
+  bool handle(const Contact& from, const control::Woken& woken);
 
   void knock_at_own_door();
   void on_told_to_wait();
@@ -181,6 +183,8 @@ class ControlLog final : public HostRole, public HostTrouble {
 
   // Runs every role after an input, and works out the next deadline.
   void settle();
+  // False while a host that has woken must wait.
+  bool review_absence();
   void run_roles();
   // Follows each input, and whatever else changes what the view shows.
   void publish() {
@@ -221,6 +225,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::TransferRecord transfers_{replica_};
   control::Follower follower_;
   control::Solitude solitude_{replica_};
+  control::Waking waking_{replica_};
   control::Election election_;
   control::KeeperElection keeper_election_{replica_, solitude_};
   control::DistanceReporter distances_{replica_};

@@ -267,7 +267,7 @@ std::optional<uint64_t> Appender::held_by(const Following& server) const {
 }
 
 void Appender::serve(Connection& server, Alarm& alarm) {
-  if (!server.can_send()) return;
+  if (!server.can_send() || context_.doubts_meeting) return;
   Following& following = server.following;
   const bool follows = following.state == kFollows;
   const std::optional<uint64_t> served_from = held_by(following);
@@ -277,9 +277,10 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   // A server that is ahead of the quorum may be naming a run that has ended.
   const bool is_ahead = following.stored > stored_index_ && !is_mute_;
   const bool is_idle = follows && served_from == last_index() && !server.awaits_answer();
-  const Time due =
-      !is_idle ? following.retry.due
-               : server.last_sent() + (is_ahead ? 2 * server.round_trip() + 50ms : kHeartbeat);
+  const Duration rest = is_ahead ? 2 * server.round_trip() + 50ms : kHeartbeat;
+  const Time due = !is_idle                  ? following.retry.due
+                   : server.owes_heartbeat() ? kLongAgo
+                                             : server.last_sent() + rest;
   const Time gathered = following.sent > held ? server.last_sent() + kBurstGathersFor : kLongAgo;
   const bool has_news =
       held < last_index() && following.told_of < last_index() && last_index() - held <= kWindow;

@@ -320,6 +320,12 @@ Time Client::deadline() const { return parts_->alarm.due(); }
 
 void Client::stay_connected(bool wanted) { parts_->stays_connected = wanted; }
 
+void Client::doubt_meeting(bool doubts) {
+  parts_->context.doubts_meeting = doubts;
+  if (!doubts) return;
+  for (Connection& server : parts_->quorum.all()) server.close();
+}
+
 void Client::refresh() { parts_->refresh(); }
 
 void Client::set_servers(const std::vector<Address>& servers) {

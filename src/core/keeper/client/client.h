@@ -86,6 +86,7 @@ struct View {
   MemberId founder = kNobody;                 // who that was, or else who created it
   MemberId kicker = kNobody;                  // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
+  bool has_missed_host = false;               // see Report. Of any server
 };
 
 enum class Office : uint8_t {
@@ -114,6 +115,7 @@ class Client {
     virtual void on_entry(Position position, Term term, ByteView body) = 0;
     // Asked of a host that a quorum backs. `hears` is what the candidate gave to stand().
     virtual bool objects_to(const Holder& candidate, uint32_t hears) = 0;
+    virtual Duration date() const = 0;  // Unix time
   };
 
   struct Candidacy {
@@ -181,6 +183,8 @@ class Client {
   void open(Opening opening);
   // A server has voted in a later term, or cannot follow this one. The host should stand again.
   bool is_outbid() const;
+  // For a host that has slept: it forgets view(), and meanwhile sends no heartbeat or entry.
+  void doubt_meeting(bool doubts);
 
   // The next entry. Its term may be an earlier one than the reign's.
   void append(Entry entry);

@@ -122,6 +122,7 @@ Credentials Connection::credentials(const PublicKey& server_exchange) const {
       context_.receipt};
   for (const Secret& secret : context_.secrets())
     shown.secret_tags.push_back(Credentials::Tag{tag_of_secret(suite, secret)});
+  shown.date = context_.date();
   shown.signature = suite.sign(config.identity, shown.signed_part(exchange_, server_exchange));
   return shown;
 }
@@ -162,6 +163,7 @@ void Connection::on_report(const Report& report) {
   ping = {};
   const Time sent = sent_at(report.serial);
   reported_at_ = std::max({reported_at_, began_, sent});
+  server_started_ = (sent == kLongAgo ? context_.now : sent) - report.uptime;
   if (sent == kLongAgo) return;
   if (report.is_behind) behind_until_ = context_.now + kBehindFor;
   if (report.serial > answered_ + 1) lossy_until_ = context_.now + kLossyFor;
@@ -202,7 +204,11 @@ std::optional<Reply> Connection::on_datagram(const Header& header, ByteView data
 void Connection::send(decltype(Request::body) body) {
   if (!session_) return;
   const bool is_answer = std::holds_alternative<Stance>(body);
-  const Request request{is_answer ? 0 : ++serial_, round_trip_, std::move(body)};
+  Request request{is_answer ? 0 : ++serial_, round_trip_, std::move(body), context_.date()};
+  if (std::holds_alternative<Append>(request.body)) {
+    was_undated_ = !report_;
+    if (report_) request.sent = context_.now - server_started_;
+  }
   const Bytes datagram =
       session_->sealer.seal(encode(Header{Type::kRequest, id()}), encode(request));
   if (is_answer) return context_.listener.send(address_, datagram);

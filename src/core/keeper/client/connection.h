@@ -35,6 +35,8 @@ class Connection {
   // Of the protocol in which the server answers, or this one's if it does not.
   uint8_t version() const;
   bool can_send() const { return session_.has_value(); }
+  // The last one did not count, and another would. See Request::sent.
+  bool owes_heartbeat() const { return was_undated_ && report_; }
   // Since the handshake.
   const std::optional<Report>& report() const { return report_; }
   // The server wrote that report no earlier. It may have lain long in a sleeper's socket since.
@@ -100,6 +102,7 @@ class Connection {
   std::optional<Report> report_;
   Retry handshake_;
   Time began_;
+  Time server_started_;  // by its last report
   Time reported_at_ = kLongAgo;
   Time last_sent_ = kLongAgo;
   Time unanswered_since_ = kNever;
@@ -107,6 +110,7 @@ class Connection {
   Time behind_until_ = kLongAgo;  // so it is the server that drops requests, and not the path
   Duration round_trip_ = 100ms;
   bool has_timed_ = false;
+  bool was_undated_ = false;
   uint64_t serial_ = 0;
   uint64_t answered_ = 0;
   std::array<Time, 32> sent_at_{};

@@ -13,6 +13,7 @@ struct ClientContext {
 
   Secret fresh_secret() { return suite.hash(config.entropy, encode(uint64_t{++draws})); }
   uint64_t fresh_number() { return Reader(fresh_secret()).fixed<uint64_t>(); }
+  uint32_t date() const { return static_cast<uint32_t>(listener.date() / 1s); }
 
   // Those that a server is told of, newest first.
   std::vector<Secret> secrets() const {
@@ -23,6 +24,7 @@ struct ClientContext {
   }
 
   ClientConfig config;
+  bool doubts_meeting = false;  // see Client
   const CipherSuite& suite = *config.suite;
   Client::Listener& listener;
   Time now = kLongAgo;

@@ -115,6 +115,7 @@ void Quorum::review_log() {
   view_.host = {};
   view_.host_silence = 24h;
   view_.uptime = {};
+  view_.has_missed_host = false;
   for (const Connection* member : members_) {
     if (!member->report()) continue;
     const Report& report = *member->report();
@@ -126,6 +127,7 @@ void Quorum::review_log() {
       view_.host = report.host;
       view_.host_silence = std::min(view_.host_silence, report.host_silence);
     }
+    view_.has_missed_host |= report.has_missed_host;
     view_.uptime = std::max(view_.uptime, report.uptime);
     view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;

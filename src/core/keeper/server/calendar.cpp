@@ -35,8 +35,7 @@ void Calendar::start(Duration date) {
   if (ends_.size() == kMostEnds) ends_.erase(ends_.begin());
   ends_.push_back(now_);
   Duration length = date - std::exchange(date_, date).value_or(date);
-  // Its length is unknown, and must not pass for a pause within a meeting.
-  if (length <= -kLeastStep) now_ += kLeastStep;
+  if (length <= -kLeastStep) undated_ = now_;
   if (length < Duration{}) return go_back(-length);
   // A date that is nearer to the one from before it was set back has been put right.
   if (2 * length >= set_back_) {
@@ -62,17 +61,17 @@ void Calendar::share_doubt(Duration length) {
   doubted_ = length;
 }
 
-void Calendar::advance(Duration time) {
+void Calendar::advance(Duration time, Duration asleep) {
   now_ += time;
+  slept_ += asleep;
   undisputed_ += time;
   if (undisputed_ >= kDateIsSetWithin) doubted_ = {};
   if (date_) *date_ += time;
 }
 
 bool Calendar::set_date(Duration date) {
-  const Duration step = date - date_.value_or(date);
+  const Duration step = date - std::exchange(date_, date).value_or(date);
   if (std::chrono::abs(step) < kLeastStep) return false;
-  date_ = date;
   if (step < Duration{}) {
     go_back(-step);
   } else {

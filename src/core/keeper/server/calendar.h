@@ -22,6 +22,10 @@ class Calendar {
   Duration ago(Duration age) const;
   // Nothing for a stamp of this run, or of many runs ago.
   std::optional<Duration> end_of_run_at(Duration stamp) const;
+  // False if the server has since started with its date behind, after a stop of unknown length.
+  bool has_dated(Duration stamp) const { return stamp > undated_; }
+  // How much of this run has passed while the server was frozen or its machine slept.
+  Duration slept() const { return slept_; }
 
   // A machine may boot with any date. This much of every age may yet be disproved, since NTP has
   // not had time to set the clock after a long stop.
@@ -33,12 +37,12 @@ class Calendar {
   Duration date() const { return date_.value_or(Duration{}); }
 
   void start(Duration date);
-  void advance(Duration time);
+  void advance(Duration time, Duration asleep);
   // False if the date is as expected.
   bool set_date(Duration date);
 
   static void fields(auto& self, auto& codec) {
-    codec(self.now_, self.date_, self.set_back_, self.doubted_);
+    codec(self.now_, self.date_, self.set_back_, self.doubted_, self.undated_);
     list(codec, self.stops_, kMostStops);
     list(codec, self.ends_, kMostEnds);
   }
@@ -63,6 +67,8 @@ class Calendar {
   Duration set_back_{};  // how far the date is behind where it has been
   Duration doubted_{};
   Duration undisputed_{};
+  Duration undated_{};
+  Duration slept_{};
   std::vector<Stop> stops_;     // the longest, in their order
   std::vector<Duration> ends_;  // of the latest runs, as far as they were written
 };

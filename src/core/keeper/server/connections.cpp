@@ -115,7 +115,13 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   ++context_.counters.handshakes;
   by_record_.emplace(shown->record, id);
   // A replayed Enter gives the same secrets again, so numbers go on from all that were ever used.
-  const Connection connection{{id, from, source, *shown, holder},
+  const Connection connection{{.id = id,
+                               .address = from,
+                               .source = source,
+                               .shown = *shown,
+                               .holder = holder,
+                               .arrived = context_.now,
+                               .date = shown->date * 1s},
                               {suite, secrets.to_client, sealed_},
                               opener,
                               context_.now,
@@ -140,6 +146,7 @@ std::optional<Connections::Heard> Connections::on_request(const Address& from, c
   if (!request) return ++context_.counters.malformed, std::nullopt;
   connection.heard = context_.now;
   connection.visitor.round_trip = request->round_trip;
+  connection.visitor.date = request->date * 1s;
   Order& order = order_of(connection);
   order.splice(order.end(), order, connection.place);
   return Heard{connection.visitor, request_ = std::move(*request)};

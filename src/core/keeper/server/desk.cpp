@@ -115,7 +115,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   Report report{serial, context_.runs, standing_of(visitor, record)};
   report.answer = answer;
   report.is_behind = context_.is_behind;
-  report.uptime = std::min<Duration>(context_.now - context_.started, 24h);
+  report.uptime = context_.now - context_.started;
   const bool admitted = report.standing >= Standing::kForgotten;
   const bool hosts = record && record->promises().host.holder == visitor.holder &&
                      record->promises().host.reign == record->certified();
@@ -127,7 +127,8 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
       report.host = record->promises().host.holder;
     }
     report.founder = record->log().summary.founding.by;
-    report.host_silence = record->host_silence();
+    report.host_silence = record->host_silence(visitor.asker());
+    report.has_missed_host = record->has_missed_host();
     report.tip = record->tip();
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);
@@ -173,7 +174,7 @@ void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, 
     page.start = start.tip.link;
   }
   page.previous = page.start;
-  const Position withheld = record->withheld_from(visitor.holder.member);
+  const Position withheld = record->withheld_from(visitor.asker());
   for (std::vector<Stamped>& items : chain.pages(last, page.start.index, read.pages, withheld)) {
     page.items = std::move(items);
     connections_.send_after(record->batch(), visitor.id, page);

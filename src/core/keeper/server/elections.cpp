@@ -108,7 +108,7 @@ Verdict Elections::verdict_on(const Bid& bid, Visitor& visitor, const Record* re
       vote.proof = std::max(vote.proof, std::optional(visitor.shown.receipt->tip));
     }
   }
-  vote.ends_meeting = record->comes_after_meeting(bid.holder.member);
+  vote.ends_meeting = record->comes_after_meeting(visitor.asker());
   vote.tag = context_.notary.tag_of(vote, record->id(), bid.holder, ballot.purpose, ballot.reign);
   verdict.vote = vote;
   return verdict;

@@ -11,6 +11,7 @@ constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up or pledges
 // By then the host's own copy has usually arrived, and nothing need be fetched.
 constexpr Duration kTellAfter = 50ms;
 constexpr Duration kSaveCursorsWithin = 1s;
+constexpr Duration kTellHostsEvery = 2s;
 constexpr size_t kMostNoticesAtOnce = 32;
 constexpr RowId kMostRowsAtOnce = 2048;
 
@@ -70,7 +71,7 @@ void Partner::on_datagram(const Header& header, ByteView datagram) {
     taken_ = stored().copied;
     catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
     unanswered_.reset();
-    uptime_ = {};
+    tell_hosts_at_ = kLongAgo;
     vouches_ = false;
     era_ = 0;
     hurry();
@@ -106,12 +107,37 @@ void Partner::on(const Follow& follow) {
   known_custody_ = follow.your_custody;
   if (!follow.is_resuming) note_custody(follow.custody);
   hour_ = follow.hour;
-  uptime_ = follow.uptime;
   Calendar& calendar = journal.edit_meta().calendar;
   if (calendar.date() / 1h + kHoursApart >= hour_) calendar.share_doubt(follow.doubted);
   if (follow.third != 0) third().end_runs_other_than(follow.third);
   unanswered_ = journal.meta_is_durable() ? std::nullopt : std::optional(follow);
-  if (!unanswered_) tell(follow.after, follow.third);
+  if (!unanswered_) answer(follow);
+}
+
+void Partner::answer(const Follow& follow) {
+  tell(follow.after, follow.third);
+  if (hosts_to_tell_.empty() && context_.now >= tell_hosts_at_) {
+    tell_hosts_at_ = context_.now + kTellHostsEvery;
+    hosts_to_tell_ = context_.records.meetings();
+  }
+  for (size_t sent = 0; sent < kMostNoticesAtOnce && !hosts_to_tell_.empty(); ++sent) {
+    Hosts hosts{follow.uptime};
+    for (; hosts.heard.size() < Hosts::kMost && !hosts_to_tell_.empty();
+         hosts_to_tell_.pop_back()) {
+      const Record* record = context_.records.find(hosts_to_tell_.back(), context_.now);
+      if (const auto word = record ? record->host_heard() : std::nullopt)
+        hosts.heard.push_back(*word);
+    }
+    link_.send(hosts);
+  }
+}
+
+void Partner::on(const Hosts& hosts) {
+  for (HostHeard word : hosts.heard) {
+    word.silence += std::max(context_.now - context_.started - hosts.your_uptime, {});
+    if (Record* record = context_.records.find(word.record, context_.now))
+      record->hear_of_host(word);
+  }
 }
 
 void Partner::tell(const Cursor& asked, Run third) {
@@ -122,7 +148,7 @@ void Partner::tell(const Cursor& asked, Run third) {
   // If each holds the other's pledge, then one of the two disks is right.
   const bool is_sound = context_.is_trusted || pledge().is_held();
   const bool vouches = vouches_ || (holds_pledge() && is_sound);
-  Notices notices{asked, after, after, synced, journal.meta().last, true, vouches, third, uptime_};
+  Notices notices{asked, after, after, synced, journal.meta().last, true, vouches, third};
   std::set<RecordId> named;
   for (size_t sent = 1; notices.through < through;) {
     const std::optional<RecordId> known = journal.record_of(notices.through + 1);
@@ -137,8 +163,8 @@ void Partner::tell(const Cursor& asked, Run third) {
     }
     if (record) {
       const Promises& promises = record->promises();
-      notices.records.push_back({id, std::max(promises.promised, promises.heard),
-                                 record->own_copy(), record->host_silence()});
+      notices.records.push_back(
+          {id, std::max(promises.promised, promises.heard), record->own_copy()});
     }
     named.insert(id);
     ++notices.through;
@@ -149,7 +175,10 @@ void Partner::tell(const Cursor& asked, Run third) {
   tell_at_ = kNever;
 }
 
+bool Partner::has_told_of_hosts() const { return answered_at_ > context_.now - kTellHostsEvery; }
+
 void Partner::on(const Notices& notices) {
+  answered_at_ = context_.now;
   const Run run = this->run();
   // Later rows will never be confirmed in the name of an earlier run. See Connections::poll().
   if (!catch_up_through_) catch_up_through_ = notices.synced;
@@ -162,21 +191,16 @@ void Partner::on(const Notices& notices) {
   }
   if (notices.asked == taken_ && !copier_.is_busy()) {
     taken_ = {run, notices.after};
-    for (const Notices::Notice& notice : notices.records)
-      take(notice, context_.now - context_.started - notices.your_uptime);
+    for (const Notices::Notice& notice : notices.records) take(notice);
     taken_.row = notices.through;
   }
   if (notices.more_follow || taken_.row >= notices.synced) return;
   follow_at_ = std::min(follow_at_, taken_ != asked_ ? kLongAgo : context_.now + kFollowAgainAfter);
 }
 
-void Partner::take(const Notices::Notice& notice, Duration age) {
+void Partner::take(const Notices::Notice& notice) {
   Record& record = context_.records.find_or_make(notice.record, context_.now);
   record.hear(link_.partner(), notice.copy);
-  // Its word only fills the time in which this server could not listen.
-  const Duration silence = notice.host_silence + age;
-  if (!caught_up_ || context_.now - silence < context_.started + kHostsReturnWithin)
-    record.hear_of_host(silence);
   Promises promises = record.promises();
   // A server that took up every term at once would pass one server's vote on to the others, and so
   // past the host's objection.
@@ -222,7 +246,7 @@ void Partner::poll(Alarm& alarm) {
   copier_.poll(alarm);
   move_cursor();
   if (!journal.meta_is_durable()) return;
-  if (const auto follow = std::exchange(unanswered_, {})) tell(follow->after, follow->third);
+  if (const auto follow = std::exchange(unanswered_, {})) answer(*follow);
   if (told_ && *told_ < journal.durable_row()) {
     tell_at_ = std::min(tell_at_, now + kTellAfter);
     if (tell_at_ <= now) tell({journal.run(), *told_});

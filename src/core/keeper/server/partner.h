@@ -56,6 +56,9 @@ class Partner {
   // Frees the partner of its pledge to this server.
   void release();
 
+  // Lately. See Hosts.
+  bool has_told_of_hosts() const;
+
   // See Follow::third.
   void ask_on_behalf_of(Run third);
   bool has_answered_for_third() const { return has_copied(third_through_); }
@@ -70,9 +73,11 @@ class Partner {
   void on(const Greeting& /*greeting*/) {}
   void on(const Follow& follow);
   void on(const Notices& notices);
+  void on(const Hosts& hosts);
   void on(const Fetch& fetch) { copier_.on(fetch, is_relayed_, !disputes_date()); }
   void on(const auto& message) { copier_.on(message); }
-  void take(const Notices::Notice& notice, Duration age);
+  void take(const Notices::Notice& notice);
+  void answer(const Follow& follow);
   void tell(const Cursor& asked, Run third = 0);
   void end_runs_other_than(Run present);
   bool holds_pledge() const { return context_.journal.meta().pledges[index()]; }
@@ -86,7 +91,6 @@ class Partner {
   Run era_ = 0;
   uint64_t known_custody_ = 0;
   int64_t hour_ = 0;
-  Duration uptime_{};
   bool is_relayed_ = false;  // the last message
   Pledge::Number told_pledge_ = 0;
 
@@ -102,6 +106,7 @@ class Partner {
   Run third_ = 0;
   bool caught_up_ = false;
   Time follow_at_ = kLongAgo;
+  Time answered_at_ = kLongAgo;
   Time save_at_ = kNever;
 
   // Of this server's.
@@ -110,6 +115,8 @@ class Partner {
   std::optional<Follow> unanswered_;  // while nothing may be sent
   std::optional<RowId> told_;  // while the partner is at its end, and is told of new rows unasked
   Time tell_at_ = kNever;
+  std::vector<RecordId> hosts_to_tell_;
+  Time tell_hosts_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::keeper

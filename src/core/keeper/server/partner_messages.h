@@ -37,11 +37,8 @@ struct Notices {
     RecordId record{};
     Reign promised;
     Copy copy;
-    Duration host_silence{};
 
-    static void fields(auto& self, auto& codec) {
-      codec(self.record, self.promised, self.copy, self.host_silence);
-    }
+    static void fields(auto& self, auto& codec) { codec(self.record, self.promised, self.copy); }
   };
   static constexpr size_t kMost = 12;
 
@@ -51,16 +48,27 @@ struct Notices {
   RowId synced = 0;  // the journal's end on disk
   RowId last = 0;    // and in memory
   bool more_follow = false;
-  bool vouches = false;    // the rows up to `last` have all that the asker confirmed with the third
-  Run third = 0;           // see Follow
-  Duration your_uptime{};  // from the last Follow, so they are no older than that
+  bool vouches = false;  // the rows up to `last` have all that the asker confirmed with the third
+  Run third = 0;         // see Follow
   std::vector<Notice> records;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.asked, self.after, self.through, self.synced, self.last, self.third,
-          self.your_uptime);
+    codec(self.asked, self.after, self.through, self.synced, self.last, self.third);
     codec.flags(self.more_follow, self.vouches);
     list(codec, self.records, kMost);
+  }
+};
+
+// The meetings that go on. A quiet one adds no row, and its host may not reach every server.
+struct Hosts {
+  static constexpr size_t kMost = 20;
+
+  Duration your_uptime{};  // from the last Follow, so this is no older than that
+  std::vector<HostHeard> heard;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.your_uptime);
+    list(codec, self.heard, kMost);
   }
 };
 
@@ -114,7 +122,7 @@ struct Posture {
 };
 
 struct PartnerMessage {
-  using Body = std::variant<Greeting, Follow, Notices, Fetch, Fetched, Unfetched>;
+  using Body = std::variant<Greeting, Follow, Notices, Fetch, Fetched, Unfetched, Hosts>;
 
   Run run = 0;
   Run your_run = 0;

@@ -143,17 +143,17 @@ void Record::write(const Link& previous, std::span<const Stamped> items, Latitud
   }
 }
 
-bool Record::comes_after_meeting(MemberId member) const {
+bool Record::comes_after_meeting(const Asker& asker) const {
   const Promises::Host& host = promises().host;
-  if (access().reads_after(member)) return false;
+  if (access().reads_after(asker.member)) return false;
   // A server that lacks the host's base may lack the mark of a new meeting.
-  return host_silence() >= kMeetingEndsAfter ||
+  return host_silence(asker) >= kMeetingEndsAfter ||
          (tip().reign < host.reign && (host.ends_meeting || !holds(host.base.link)));
 }
 
-Position Record::withheld_from(MemberId member) const {
-  if (comes_after_meeting(member)) return log().node.end.position;
-  return std::max(access().reads_after(member).value_or(access().meeting_began()),
+Position Record::withheld_from(const Asker& asker) const {
+  if (comes_after_meeting(asker)) return log().node.end.position;
+  return std::max(access().reads_after(asker.member).value_or(access().meeting_began()),
                   access().deleted_through());
 }
 

@@ -59,6 +59,20 @@ struct Copy {
   }
 };
 
+// How long ago a server last knew a call to have a host, at the most.
+struct HostHeard {
+  RecordId record{};
+  Reign reign;
+  Duration silence{};
+
+  static void fields(auto& self, auto& codec) { codec(self.record, self.reign, self.silence); }
+};
+
+struct Asker {
+  MemberId member = kNobody;
+  Duration date{};  // by its own clock
+};
+
 // What an opening may replace of a record that has a log.
 enum class Latitude : uint8_t {
   kNothing,  // it appends, and shows a warrant for whatever only a moderator may do
@@ -101,18 +115,21 @@ class Record {
   // Where the host's next item must follow. Nothing if the server lacks the base.
   std::optional<Link> reached() const;
 
-  void hear_host();
-  // A partner has heard the host so long ago, at the most.
-  void hear_of_host(Duration silence);
+  void hear_host(Duration age, Duration hosts_date);
+  void hear_of_host(const HostHeard& word);
+  // For partners. Nothing if the meeting is over, or if only a date says that it is not.
+  std::optional<HostHeard> host_heard() const;
   // A day, if it is unknown or the meeting was over before the server last stopped.
-  Duration host_silence() const;
+  Duration host_silence(const Asker& asker) const;
+  // See Report.
+  bool has_missed_host() const;
   // Notes a silence. True while the host is heard.
   bool review_hosting();
 
   // It was never admitted, and the last meeting is over though the log does not say so yet.
-  bool comes_after_meeting(MemberId member) const;
+  bool comes_after_meeting(const Asker& asker) const;
   // It gets the entries up to here without their text.
-  Position withheld_from(MemberId member) const;
+  Position withheld_from(const Asker& asker) const;
 
   Copy own_copy() const;
   // Follows that server's removal, or takes back one that its log disproves.
@@ -161,6 +178,7 @@ class Record {
   void spend_snapshots();
   void shorten(const ItemRow& row, const ItemRow& left);
   void count_row(RowId id, size_t bytes);
+  Duration silence_through_stop(const Asker& asker) const;
   void set_hosting(const Hosting& hosting);
   void append_row(const Row& row);
 
@@ -172,7 +190,9 @@ class Record {
   std::unique_ptr<AccessList> warranted_;  // the list, as the warrants in that draft change it
   MemberId refused_ = kNobody;
   std::pair<Reign, std::weak_ptr<Draft>> copied_draft_;
-  std::optional<Duration> host_heard_;  // since it was loaded
+  std::optional<Hosting> host_heard_;     // since it was loaded
+  Duration slept_before_host_{};          // see Calendar::slept()
+  std::pair<Reign, Duration> host_told_;  // by a partner, with the stamp
   BatchId batch_ = 0;
   BatchId fate_batch_ = 0;
   std::array<Copy, kMaxServers> copies_;  // as the others last told

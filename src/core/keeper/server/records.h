@@ -32,6 +32,8 @@ class Records {
   void tidy(Record& record);
   // While any host is heard the calendar is written often, so that a crash can be dated.
   void review_hosting(Time now, Alarm& alarm);
+  // Those that are known to go on.
+  std::vector<RecordId> meetings() const;
   // Of one that is loaded, with the next batch.
   void save(const RecordId& id);
   void expire(Time now, Alarm& alarm);

@@ -14,6 +14,7 @@ namespace {
 // A member takes withheld text for erased, so after a doubted stop reads wait for NTP's first
 // answer.
 constexpr Duration kReadsAwaitDateFor = 12s;
+constexpr Duration kReadsAwaitPartnersFor = 1s;
 // An idle server's time would otherwise count as a stop.
 constexpr Duration kSaveCalendarEvery = 1h;
 constexpr RowId kRowsUnderWay = 512;
@@ -63,7 +64,8 @@ class Server::Parts {
     Meta& meta = journal.edit_meta();
     const bool had_doubt = doubts_date();
     if (is_date_disputed()) meta.calendar.dispute();
-    meta.calendar.advance(now - std::exchange(context.now, now));
+    const Time before = std::exchange(context.now, now);
+    meta.calendar.advance(now - before, now - std::min(now, std::max(before, alarm.due())));
     if (had_doubt && !doubts_date()) journal.hurry();
     meta.minute = meta.calendar.now() / 1min;
   }
@@ -181,6 +183,13 @@ class Server::Parts {
       journal.commit_meta().distrusted = true;
   }
 
+  // A server that has been cut off may be reached by a newcomer just before its partners reach it.
+  bool awaits_word_of_host(const Visitor& visitor) const {
+    return !partners_.empty() && context.now < visitor.arrived + kReadsAwaitPartnersFor &&
+           std::ranges::none_of(partners_, &Partner::has_told_of_hosts) && visitor.record &&
+           visitor.record->comes_after_meeting(visitor.asker());
+  }
+
   // A call that is under way needs neither to be created nor to be read from its start.
   bool must_wait(const Visitor& visitor, const Request& request) {
     if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
@@ -190,6 +199,7 @@ class Server::Parts {
       if (doubts_date() && journal.chat_days > 0 &&
           (context.now < context.started + kReadsAwaitDateFor || is_date_disputed()))
         return true;
+      if (awaits_word_of_host(visitor)) return true;
       return (context.is_behind && read->after == 0 && !read->from) ||
              !quotas.take_read(visitor.source);
     }
@@ -243,7 +253,7 @@ class Server::Parts {
     if (const auto* ballot = std::get_if<Ballot>(&request.body)) {
       answer = elections_.on_ballot(visitor, *ballot);
     } else if (const auto* append = std::get_if<Append>(&request.body)) {
-      answer = on_append(visitor, *append);
+      answer = on_append(visitor, *append, request.sent);
     }
     const Record* record = record_of(visitor);
     if (const auto* read = std::get_if<Read>(&request.body)) {
@@ -274,7 +284,7 @@ class Server::Parts {
     return true;
   }
 
-  Progress on_append(Visitor& visitor, const Append& append) {
+  Progress on_append(Visitor& visitor, const Append& append, std::optional<Duration> sent) {
     using enum Progress::State;
     const Reign& reign = append.reign;
     if (const Record* known = record_of(visitor); known && known->is_removed())
@@ -294,7 +304,8 @@ class Server::Parts {
       return {reign, kUnseated};
     const bool is_outbid = record->promises().promised > reign;
     // A host that cannot mark a new meeting must not revive the last.
-    if (!is_outbid || record->host_silence() < kMeetingEndsAfter) record->hear_host();
+    if (sent && (!is_outbid || record->host_silence(visitor.asker()) < kMeetingEndsAfter))
+      record->hear_host(std::max(context.now - context.started - *sent, {}), visitor.date);
     if (is_outbid) return {reign, kOutbid};
     // A host that a quorum tells so gives way, or no moderator could get in to make room.
     const bool has_room = quotas.has_room(*record, visitor.holder.member);

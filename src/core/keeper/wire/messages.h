@@ -98,11 +98,12 @@ struct Credentials {
   std::optional<Pass> code;
   std::optional<Receipt> receipt;
   Signature signature{};
+  uint32_t date = 0;  // see Request
 
   Bytes signed_part(const PublicKey& client_exchange, const PublicKey& server_exchange) const;
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.identity, self.boot, self.record);
-    codec(self.secret_tags, self.secret, self.code, self.receipt, self.signature);
+    codec(self.secret_tags, self.secret, self.code, self.receipt, self.signature, self.date);
   }
 };
 
@@ -168,8 +169,14 @@ struct Request {
   uint64_t serial = 0;
   Duration round_trip{};  // as the client measures it
   std::variant<Ping, Ballot, Append, Read, Stance> body;
+  uint32_t date = 0;  // the client's, in seconds
+  // The server's uptime as it was sent, since it may lie long in the socket of one that is frozen.
+  // Without this it is no sign of a host.
+  std::optional<Duration> sent;
 
-  static void fields(auto& self, auto& codec) { codec(self.serial, self.round_trip, self.body); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.serial, self.round_trip, self.date, self.sent, self.body);
+  }
 };
 
 // With neither a vote nor a refusal, the server has yet to decide.
@@ -236,11 +243,13 @@ struct Report {
   Duration uptime{};
   uint32_t chat_days = 0;      // see Limits
   bool may_take_back = false;  // the record, from whoever reopened it
+  // Since it last heard the host, the server has itself been awake for as long as ends a meeting.
+  bool has_missed_host = false;
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
-          self.answer, self.uptime, self.chat_days, self.may_take_back);
+          self.answer, self.uptime, self.chat_days, self.may_take_back, self.has_missed_host);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
     if (self.standing == Standing::kBanned) codec(self.kicker);

@@ -41,6 +41,14 @@ struct Vote {
   }
 };
 
+// Member to leader: its clock has just leapt by as much as ends a meeting.
+struct Woken {
+  static constexpr MessageType kType = MessageType::kWoken;
+  uint32_t seconds = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.seconds); }
+};
+
 // Member to leader: its least round trips, from which failure domains are inferred.
 struct Distances {
   static constexpr MessageType kType = MessageType::kDistances;

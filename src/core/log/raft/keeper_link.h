@@ -76,6 +76,7 @@ class KeeperLink final : private keeper::Client::Listener {
 
   // Whether this peer, as the host, objects to a candidate that so many members support.
   std::function<bool(const Seat& candidate, uint32_t supporters)> objects;
+  std::function<Duration()> wall_clock;
 
  private:
   std::optional<PublicKey> own_keeper() const;
@@ -84,6 +85,7 @@ class KeeperLink final : private keeper::Client::Listener {
   void on_snapshot(const keeper::Snapshot& snapshot) override;
   void on_entry(Position position, Term term, ByteView body) override;
   bool objects_to(const keeper::Holder& candidate, uint32_t hears) override;
+  Duration date() const override { return wall_clock(); }
 
   Context& context_;
   Transport& transport_;

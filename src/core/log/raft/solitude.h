@@ -15,7 +15,8 @@ class Solitude {
   // True each time that so long has passed. What a sleeper hears as it wakes comes too late.
   bool outlasts_meeting() {
     const Time now = replica_.now();
-    if (now - std::exchange(polled_at_, now) >= keeper::kMeetingEndsAfter) woke_at_ = now;
+    leap_ = now - std::exchange(polled_at_, now);
+    if (leap_ >= keeper::kMeetingEndsAfter) woke_at_ = now;
     if (const keeper::Client* client = replica_.keeper.client();
         client && !replica_.attendance.has_joined() &&
         client->view().standing == keeper::Standing::kAdmitted &&
@@ -40,6 +41,11 @@ class Solitude {
   // A host has just let it in, so what went before says nothing of this meeting.
   void on_joined() { outlasted_at_ = kLongAgo; }
 
+  // Its last leap was no absence. See Waking.
+  void on_going_on() { outlasted_at_ = woke_at_ = kLongAgo; }
+
+  // Since it was asked before.
+  Duration leap() const { return leap_; }
   Time woke_at() const { return woke_at_; }
   Time outlasted_at() const { return outlasted_at_; }
   // It can vouch that its meeting has gone on.
@@ -67,6 +73,7 @@ class Solitude {
   const Replica& replica_;
   Time since_;
   Time polled_at_;
+  Duration leap_{};
   Time woke_at_ = kLongAgo;
   Time vacant_at_ = kLongAgo;  // the keeper last said so
   Time outlasted_at_ = kLongAgo;

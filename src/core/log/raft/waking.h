@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/log/raft/replica.h"
+
+namespace lanternhall::control {
+
+// A host whose clock has leapt by as much as ends a meeting has either been away from that meeting,
+// or has not: the leap was only its clock's, or the servers and another member made it too. It does
+// nothing as host until it knows which.
+class Waking {
+ public:
+  enum class Finding : uint8_t { kNoneYet, kWentOn, kWasAway };
+
+  explicit Waking(Replica& replica) : replica_(replica) {}
+
+  // For any other member, which tells its host of the leap, and leaves it the time to find out.
+  void tell(Duration leap) { told_ = {leap, tell_at_ = replica_.now()}; }
+  bool awaits_host(Alarm& alarm);
+
+  void ask(Duration leap);
+  void on_members_leap(Duration leap) { members_ = {leap, replica_.now()}; }
+  void cancel();
+  bool is_asking() const { return own_.has_value(); }
+  Finding poll(Alarm& alarm);
+
+ private:
+  struct Leap {
+    Duration length{};
+    Time at = kLongAgo;
+  };
+
+  Replica& replica_;
+  std::optional<Leap> own_;
+  Leap members_;
+  Leap told_;
+  Time tell_at_;
+};
+
+}  // namespace lanternhall::control
