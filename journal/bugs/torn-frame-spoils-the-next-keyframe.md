@@ -1,4 +1,4 @@
-# A frame that a killed encoder tore spoils the next encoder's first keyframe (open)
+# A frame that a killed encoder tore spoils the next encoder's first keyframe
 
 **Found by** tracing a failure of `test_a_restart_may_keep_its_ssrc[1500-gstreamer]` on a busy machine. With ten copies on two cores it came back in 4 runs of 60.
 
@@ -9,8 +9,10 @@ has decoded a torn slice it also gets the following keyframe wrong: two thirds o
 within a unit spoiled 8 restarts in 8, with either player and with a kept or a new SSRC. Cutting it between frames spoiled none in 4. No packet of the new run is lost.
 
 **Tried,** by sending recorded packets straight to the players. A gap in the numbers at the seam mends GStreamer, but ffmpeg still decodes the torn unit. A closing fragment
-or an access unit delimiter mends neither. What is left is to hold every unit's fragments until its last has come, through loss and repair. That changes how all H.264 reaches
-players, and was not tried. The picture is wrong until the second keyframe, which is a second with `-g 30`.
+or an access unit delimiter mends neither.
 
-**Tests.** `Restart.KnownIssueAUnitThatItsEncoderNeverFinishedIsNotPlayed` is expected to fail. `test_a_restart_may_keep_its_ssrc` met this only by chance, and now stops
+**Fix.** `UnitGate` holds a unit's fragments back from the player until another packet follows, and drops them if a new run begins. That costs no delay, since a decoder needs the whole unit.
+It is at the listener, so it also covers a sender's peer that is killed. At the sender it would have delayed every paced camera. It holds at most 64 packets, or their burst would overflow a player's socket.
+
+**Tests.** `TornUnit.IsNotPlayed`. Its twin for a longer unit is expected to fail. `test_a_restart_may_keep_its_ssrc` met this only by chance, and now stops
 its first encoder between frames. It had a second fault, seen once in those 60: it counted the first encoder's frames, which a starved player still held, as the second's.

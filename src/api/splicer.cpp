@@ -6,6 +6,7 @@
 #include "rtp/h264.h"
 #include "rtp/sdp.h"
 #include "rtp/splicer.h"
+#include "rtp/unit_gate.h"
 #include "runtime/os/event_loop.h"
 
 namespace lanternhall {
@@ -109,7 +110,7 @@ class Splicer::Line {
     last_ = {one.header.ssrc, header->timestamp - one.header.timestamp};
     one.datagram.assign(spliced.begin(), spliced.end());
     rtp::rewrite_header(one.datagram, *header);
-    play(one.datagram);
+    units_.take(splicer_.runs_ended(), codec == rtp::Codec::kH264, one.datagram, play);
   }
 
   void report(const CallEvent& event, const Play& play) const {
@@ -128,6 +129,7 @@ class Splicer::Line {
   std::string speaker_;
   rtp::Inspector inspector_{kind_};
   rtp::Splicer splicer_{kind_};
+  rtp::UnitGate units_;
   std::deque<Waiting> waiting_;  // until their codec is known, or their SSRC is the main one
   std::optional<Played> last_;
   bool has_leavers_picture_ = false;

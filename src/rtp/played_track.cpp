@@ -31,10 +31,9 @@ void PlayedTrack::take(Time now, const Delivery& delivery,
     }
     if (early.header.payload_type != packet->payload_type) {
       splicer_.leave_out(early.header);
-    } else if (const ByteView spliced =
-                   splicer_.splice(early.arrived, early.datagram, found.stream);
-               !spliced.empty()) {
-      play(spliced);
+    } else {
+      const ByteView spliced = splicer_.splice(early.arrived, early.datagram, found.stream);
+      units_.take(splicer_.runs_ended(), found.stream.codec == Codec::kH264, spliced, play);
     }
   }
   if (!played) play_one(now, delivery, found.stream, play);
@@ -55,7 +54,7 @@ void PlayedTrack::play_one(Time now, const Delivery& delivery, const Stream& str
     timed_ = now;
   }
   if (delivery.extensions != nullptr) note_extensions(*played, *delivery.extensions);
-  play(spliced);
+  units_.take(splicer_.runs_ended(), stream.codec == Codec::kH264, spliced, play);
 }
 
 void PlayedTrack::note_extensions(const Packet& packet, const ExtensionIds& ids) {

@@ -5,6 +5,7 @@
 
 #include "rtp/receiver.h"
 #include "rtp/splicer.h"
+#include "rtp/unit_gate.h"
 
 namespace lanternhall::rtp {
 
@@ -43,6 +44,7 @@ class PlayedTrack {
   MediaKind kind_;
   Inspector inspector_;
   Splicer splicer_;
+  UnitGate units_;
   // What may be of the encoder's next run: other SSRCs, and packets that overtook its first.
   std::deque<Waiting> waiting_;
   SenderReport report_;

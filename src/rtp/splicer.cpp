@@ -160,6 +160,7 @@ bool Splicer::keeps_time(Time now, const Packet& packet) const {
 void Splicer::begin_run(Time now, const Packet& first, std::optional<WallTime> captured) {
   if (std::exchange(cut_, false) || first.ssrc != ssrc_) payload_type_ = first.payload_type;
   ssrc_ = first.ssrc;
+  ++runs_ended_;
   left_out_.clear();
   played_.clear();
   seam_ = newest_.sequence;

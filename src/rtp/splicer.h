@@ -44,6 +44,7 @@ class Splicer {
   // The next packet begins a run, even if its header suggests otherwise.
   void cut() { cut_ = true; }
 
+  uint64_t runs_ended() const { return runs_ended_; }
   // What the player sees.
   std::optional<Stream> stream() const;
 
@@ -82,6 +83,7 @@ class Splicer {
   std::optional<uint32_t> ssrc_;  // this and the next are the current run's
   uint8_t payload_type_ = 0;
   bool cut_ = false;
+  uint64_t runs_ended_ = 0;
   std::optional<uint16_t> seam_;  // the previous run's last number, while a late packet may take it
   std::vector<uint16_t> left_out_;  // recent sequence numbers, whose places the shift has closed
   std::deque<Played> played_;       // of this run, as far back as a packet may be late

@@ -87,19 +87,27 @@ TEST_F(Restart, ItsFirstPacketMayBeRepairedLate) {
   expect_all_in_one_run();
 }
 
-// journal/bugs/torn-frame-spoils-the-next-keyframe.md
-TEST_F(Restart, KnownIssueAUnitThatItsEncoderNeverFinishedIsNotPlayed) {
-  const Payloads key{kH264Parameters, kH264PictureParameters, {0x65, 0x88}};
-  const Bytes torn{0x5c, 0x81, 0x9a};
-  film(key, kH264Delta, 10);
-  arrive({frame({torn, {0x5c, 0x41, 1}}).front()});
-  ++ssrc;
-  now += 500ms;
-  film(key, kH264Delta, 10);
+struct TornUnit : Restart {
+  bool is_played(size_t fragments) {
+    const Payloads key{kH264Parameters, kH264PictureParameters, {0x65, 0x88}};
+    Payloads unit(fragments, {0x5c, 0x01, 1});
+    unit.front() = {0x5c, 0x81, 0x9a};
+    unit.back() = {0x5c, 0x41, 1};
+    film(key, kH264Delta, 10);
+    const std::vector<Bytes> packets = frame(unit);
+    arrive({packets.begin(), packets.end() - 1});
+    ++ssrc;
+    now += 500ms;
+    film(key, kH264Delta, 10);
+    EXPECT_GE(played.size(), sent.size() - fragments);
+    return testing::Value(played, testing::Contains(testing::Pair(testing::_, unit.front())));
+  }
+};
 
-  ASSERT_GE(played.size(), sent.size() - 2);
-  using testing::_, testing::Contains, testing::Not, testing::Pair;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(played, Not(Contains(Pair(_, torn)))), "played");
+TEST_F(TornUnit, IsNotPlayed) { EXPECT_FALSE(is_played(2)); }
+
+TEST_F(TornUnit, KnownIssueALongTornUnitIsNotPlayed) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_played(100)), "is_played");
 }
 
 TEST_F(Restart, ARunWhoseBeginningNeverComesIsPlayedAllTheSame) {
