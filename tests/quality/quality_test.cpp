@@ -46,6 +46,12 @@ class JudgedCall {
     return blamed;
   }
 
+  bool is_fine_at(const std::string& name) const { return logs_.at(name).is_fine(); }
+  void kill(const std::string& name) {
+    call.kill(name);
+    logs_.erase(name);
+  }
+
   Story call;
 
  private:
@@ -68,6 +74,18 @@ TEST(Quality, NobodyIsBlamedInAGoodCall) {
     judged.call.impair({"cy"}, {.loss = {0.01}});
     judged.run(20);
     for (const char* name : {"ada", "bo", "cy"}) EXPECT_THAT(judged.blamed_by(name), IsEmpty());
+  });
+}
+
+TEST(Quality, AMemberThatHasDiedIsNoLongerSaidToBeLosingData) {
+  for_each_seed(2, [](uint64_t seed) {
+    JudgedCall judged(seed);
+    judged.call.impair({"ada"}, {.loss = {0.15}});
+    judged.run(10);
+    ASSERT_FALSE(judged.is_fine_at("bo"));
+    judged.kill("ada");
+    judged.run(2);  // the first reading still has her last datagrams
+    EXPECT_TRUE(judged.is_fine_at("bo"));
   });
 }
 

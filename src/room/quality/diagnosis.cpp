@@ -79,7 +79,9 @@ std::optional<Verdict> by_paths(const Symptoms& symptoms) {
   std::optional<Verdict> of_another;
   for (const Way way : {&RecentPath::in, &RecentPath::out}) {
     for (const auto& [name, path] : symptoms.paths) {
-      if (!path.heard || !(loses(path.*way) || queues(path.*way))) continue;
+      // A member that has just died still counts as heard, and its old losses are in the window.
+      if (!path.heard || symptoms.window.readings().back().at(name).in.sent == 0) continue;
+      if (!loses(path.*way) && !queues(path.*way)) continue;
       const End end = loses(path.*way) ? end_that_loses(symptoms.window.readings(), name, way)
                                        : end_that_queues(symptoms.paths, name, way);
       const char* fault = loses(path.*way) ? "is losing data" : "is overloaded";
