@@ -14,6 +14,6 @@
 
 **Cost.** A full decoding of its own audio, for a sender with no sure label. Pages declare theirs.
 
-**Left.** A check from outside found that a MID of one capital, undeclared and under id 1, passed for a level of -65 to -90 dBov. Synthetic senders label a quiet room with just such a constant. Measuring such a label too was tried and taken back: their payloads decode as loud noise, so all passed for talkers, and thin links lost the real talker's picture. Measuring only before a packet is dropped is untried.
+**A capital.** A check from outside found that a MID of one capital, undeclared and under id 1, passed for a level of -65 to -90 dBov. Synthetic senders label a quiet room with just such a constant. Measuring such a label too was tried and taken back: their payloads decode as loud noise, so all passed for talkers, and thin links lost the real talker's picture. Such a label now ranks the sender, and only a measurement lets a packet be dropped. So those synthetic senders no longer rest, and a sender with such a MID ranks as noise.
 
 What was learnt of a label is forgotten at a new SSRC, since a second encoder's other MID passed for a change of level.

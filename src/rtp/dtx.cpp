@@ -12,7 +12,7 @@ constexpr Duration kIntervalAtRest = 400ms;  // as libopus has it
 
 }  // namespace
 
-bool Dtx::keeps(const Packet& packet, uint8_t level) {
+bool Dtx::keeps(const Packet& packet, uint8_t level, bool may_be_louder) {
   if (std::exchange(ssrc_, packet.ssrc) != packet.ssrc) {
     left_out_ = 0;
     quiet_for_ = {};
@@ -22,7 +22,7 @@ bool Dtx::keeps(const Packet& packet, uint8_t level) {
                  Duration{}, kIntervalAtRest);
   const uint8_t judged = floor_.judge(level, length);
   // A faint talker still stands out from its own floor.
-  const bool quiet = !media::audible(judged) && (judged & media::kAtFloor) != 0;
+  const bool quiet = !may_be_louder && !media::audible(judged) && (judged & media::kAtFloor) != 0;
   // Only an unbroken run can close up, or a packet that is late would take another's number.
   const bool in_order = steps_from(std::exchange(newest_, packet.sequence), packet.sequence) == 1;
   quiet_for_ = quiet && in_order ? quiet_for_ + length : Duration{};

@@ -11,7 +11,7 @@ namespace lanternhall::rtp {
 class Dtx {
  public:
   // False if the packet is to be left out.
-  bool keeps(const Packet& packet, uint8_t level);
+  bool keeps(const Packet& packet, uint8_t level, bool may_be_louder = false);
   // The datagram as it is to be sent. The view lasts until the next call.
   ByteView renumber(Packet packet, ByteView datagram);
 

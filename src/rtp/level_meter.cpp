@@ -8,6 +8,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/media/noise_floor.h"
 #include "rtp/extensions.h"
 #include "rtp/g711.h"
 
@@ -47,17 +48,17 @@ void LevelMeter::Destroy::operator()(OpusDecoder* decoder) const { opus_decoder_
 bool LevelMeter::has_sure_label(const Packet& packet) {
   if (std::exchange(ssrc_, packet.ssrc) != packet.ssrc) {
     first_usual_.reset();
-    usual_is_level_ = false;
+    usual_has_changed_ = false;
   }
-  bool has_usual = false;
+  bool usual_is_level = false;
   for_each_extension(packet, [&](uint8_t id, ByteView value) {
     if (id != kUsualAudioLevelId || !has_size_of_level(packet, value)) return;
-    has_usual = true;
     const bool is_text = std::isdigit(value[0]) != 0 || std::islower(value[0]) != 0;
-    usual_is_level_ |= !is_text || first_usual_.value_or(value[0]) != value[0];
+    usual_has_changed_ |= first_usual_.value_or(value[0]) != value[0];
+    usual_is_level = !is_text || usual_has_changed_;
     if (!first_usual_) first_usual_ = value[0];
   });
-  return packet.extension_profile == kNamedProfile || (has_usual && usual_is_level_);
+  return packet.extension_profile == kNamedProfile || usual_is_level;
 }
 
 // A label that is only a guess never makes sound count as quieter than it is.
@@ -66,6 +67,14 @@ std::optional<uint8_t> LevelMeter::level(Codec codec, const Packet& packet) {
   if (label && has_sure_label(packet)) return label;
   const std::optional<uint8_t> measured = measure(codec, packet.payload);
   return label && (!measured || label < measured) ? label : measured;
+}
+
+bool LevelMeter::belies_label(const Packet& opus) {
+  if (opus.extension_profile == kNamedProfile || opus.ssrc != ssrc_ || usual_has_changed_ ||
+      std::isupper(first_usual_.value_or(0)) == 0)
+    return false;
+  const std::optional<uint8_t> measured = measure(Codec::kOpus, opus.payload);
+  return measured && *measured < kQuietestDb && media::audible(*measured);
 }
 
 // Of a sender that has declared no ids, this takes the usual one, or else the first element of the

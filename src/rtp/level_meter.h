@@ -21,6 +21,9 @@ class LevelMeter {
   // Both are in RFC 6464's terms: dB below full scale, up to 127.
   std::optional<uint8_t> level(Codec codec, const Packet& packet);
   std::optional<uint8_t> read_label(const Packet& packet);
+  // After level(). A label that has always been one capital is most likely a quiet room's, but may
+  // be a MID. True if this packet has such a one, and is audible.
+  bool belies_label(const Packet& opus);
 
  private:
   bool has_sure_label(const Packet& packet);
@@ -35,7 +38,7 @@ class LevelMeter {
   std::bitset<256> not_a_mid_;  // by extension id
   uint32_t ssrc_ = 0;           // of which the next two tell
   std::optional<uint8_t> first_usual_;
-  bool usual_is_level_ = false;
+  bool usual_has_changed_ = false;
 };
 
 }  // namespace lanternhall::rtp

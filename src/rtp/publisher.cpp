@@ -88,7 +88,9 @@ void Publisher::on_rtp(Time now, Input input, ByteView datagram, Time taken) {
       !video || packet->payload.empty() || (found.keyframe ? found.ends_frame : packet->marker);
   if (!video) {
     label_audio(now, media, *packet, found);
-    if (codec == Codec::kOpus && !dtx_.keeps(*packet, media.audio_level)) return;
+    if (codec == Codec::kOpus &&
+        !dtx_.keeps(*packet, media.audio_level, meter_.belies_label(*packet)))
+      return;
     media.payload = dtx_.renumber(*packet, datagram);
   }
   if (video && packet->payload.empty()) return sink_(bystander(now, lane, media));

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <opus.h>
 
 #include <cmath>
@@ -70,13 +69,14 @@ TEST(LoudSound, IsSentThoughItsEncoderRestartsWithAnotherMid) {
   EXPECT_EQ(sent, 2U * kPackets);
 }
 
-TEST(LoudSound, KnownIssueIsSentWithACapitalMidUnderTheUsualId) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_sent_of({.extension = 'A'}), kPackets), "kPackets");
+TEST(LoudSound, IsSentWithACapitalMidUnderTheUsualId) {
+  EXPECT_EQ(packets_sent_of({.extension = 'A'}), kPackets);
 }
 
 TEST(LoudSound, SilenceStillRests) {
   EXPECT_LT(packets_sent_of({.left = 0, .right = 0}), kPackets / 2);
   EXPECT_LT(packets_sent_of({.left = 0, .right = 0, .extension = 'a'}), kPackets / 2);
+  EXPECT_LT(packets_sent_of({.left = 0, .right = 0, .extension = 'A'}), kPackets / 2);
 }
 
 }  // namespace
