@@ -29,8 +29,9 @@ A refused request took no effect, so its retry in a later run is judged anew. No
 - A retried `set_council` was acknowledged before it held. Without a token it undid a later one, so it now waits as the first did.
 - After those, a line that was too long got `unknown`, which kept the ids for ever. It is refused first.
 
-A second check found six more:
+A second check found seven more:
 
+- Four refusals did not go through the queue, so a retried `delete_chat` was refused though it had wiped the chat.
 - A run that others had only vouched for refused a retry whose first entry was stored later. Until its own join it says `unknown`.
 - A retried `set_council` was acknowledged whenever its wait ended. Such a change now counts as done only once it holds, which removed three special cases.
 - A leave freed the ids although the reader never got the last answers.

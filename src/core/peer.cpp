@@ -270,12 +270,15 @@ void Peer::handle_timeout(Time now) {
 Time Peer::next_deadline() const { return parts_->deadline(); }
 
 void Peer::submit(Time now, const Request& request) {
+  const bool is_for_tree =
+      request.kind == RequestKind::kMove || request.kind == RequestKind::kTransferHost;
   if (parts_->stopped()) {
+    if (!is_for_tree) return parts_->log.submit(request);  // which may know it for a retry
     parts_->context.driver.notify(Refused{request.id, "this peer is no longer in the call"});
     return;
   }
   parts_->handle(now, [&] {
-    if (request.kind == RequestKind::kMove || request.kind == RequestKind::kTransferHost) {
+    if (is_for_tree) {
       parts_->tree.submit(request);
     } else {
       parts_->log.submit(request);

@@ -276,3 +276,20 @@ def test_a_retry_is_known_though_the_disk_failed_as_its_count_began(call: Call) 
     index = [acked(bot, VOTE | {"request": number})["index"] for number in (1, 2)][-1]
     crash(call, bot)
     assert acked(bot, VOTE | {"request": 2})["index"] == index
+
+
+def test_a_retried_deletion_is_not_refused_though_a_new_one_would_be(call: Call) -> None:
+    chair, _ = call.gather(2)
+    deletion = {"do": "delete_chat", "request": "d"}
+    acked(chair, deletion)
+    chair.request("set_council", council="members").acked()
+    crash(call, chair)
+    chair.chat().acked()
+    acked(chair, deletion)
+
+
+def test_a_peer_that_has_not_joined_does_not_call_a_member_unknown(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.pause()
+    call.rendezvous.kill()
+    assert "not joined" in call.add("bo").request("transfer_host", to="ada").answer()["why"]

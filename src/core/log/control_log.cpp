@@ -195,21 +195,21 @@ void ControlLog::on_timer() { settle(); }
 
 void ControlLog::submit(Request request) {
   if (stopped() || replica_.attendance.is_leaving()) {
-    return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
+    return requests_.turn_down(request, "this peer is no longer in the call");
   }
   if (has_text(request.kind) && !has_room_for_chat()) {
-    return replica_.context.driver.notify(Refused{request.id, std::string(kNoRoomForChat)});
+    return requests_.turn_down(request, kNoRoomForChat);
   }
   // Whoever lacks a deleted line needs the keeper to get past it.
   if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers) {
-    return replica_.context.driver.notify(Refused{
-        request.id, "chat can be deleted only after joining a call with `--council servers`"});
+    return requests_.turn_down(
+        request, "chat can be deleted only after joining a call with `--council servers`");
   }
   // They could be saved after the deletion, though the moderator meant them too.
   if (request.kind == RequestKind::kDeleteChat &&
       (unsaved_lines_.any_of_members() || requests_.order_would_pass_chat())) {
-    return replica_.context.driver.notify(
-        Refused{request.id, "some lines are not yet saved, so delete the chat once they are"});
+    return requests_.turn_down(request,
+                               "some lines are not yet saved, so delete the chat once they are");
   }
   // That needs no moderator.
   if (request.kind == RequestKind::kLowerHand && request.target == replica_.context.config.name)

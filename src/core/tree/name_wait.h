@@ -31,8 +31,10 @@ class NameWait {
     if (!request_) return std::nullopt;
     const Member* member = around_.call.roster().find(request_->target);
     if (member == nullptr && !request_->target.empty()) {
-      const Duration wait = newcomer_is_heard() ? kWaitForANewcomer : kWait;
-      if (around_.now() >= held_at_ + wait) refuse(kNoSuchName);
+      const bool knows_nobody = around_.call.roster().members().empty();
+      const Duration wait = knows_nobody || newcomer_is_heard() ? kWaitForANewcomer : kWait;
+      if (around_.now() >= held_at_ + wait)
+        refuse(knows_nobody ? "this peer has not joined the call yet" : kNoSuchName);
       return std::nullopt;
     }
     const Named named{request_->id, member != nullptr ? member->id : kNobody};

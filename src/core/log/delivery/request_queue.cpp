@@ -127,6 +127,16 @@ bool RequestQueue::answer_if_retry(RequestId id) {
   return effect != nullptr;
 }
 
+void RequestQueue::keep_token(const Request& request) {
+  if (request.may_be_retry && replica_.context.config.may_retry && request.token != 0)
+    tokens_[request.id] = request.token;
+}
+
+void RequestQueue::turn_down(const Request& request, std::string_view why) {
+  keep_token(request);
+  refuse(request.id, why);
+}
+
 void RequestQueue::submit(const Request& request) {
   const std::optional<EntryKind> kind = entry_kind(request);
   if (!kind) return refuse(request.id, "not a request for the log");
@@ -139,8 +149,7 @@ void RequestQueue::submit(const Request& request) {
     const std::string what = kind == EntryKind::kPost ? "the post" : "the chat message";
     return refuse(request.id, what + " is longer than " + std::to_string(kMaxChatBytes) + " bytes");
   }
-  if (request.may_be_retry && replica_.context.config.may_retry && request.token != 0)
-    tokens_[request.id] = request.token;
+  keep_token(request);
   if (answer_if_retry(request.id)) return;
   if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
     return refuse(request.id, "too many requests are waiting for an answer");

@@ -23,6 +23,8 @@ class RequestQueue {
   // Goes last, once every request has its answer.
   void submit_leave();
   // Refuses the requests that have no number yet, so that a leave need not wait for them.
+  // In place of submit(). A retry gets the fate of its first try instead.
+  void turn_down(const Request& request, std::string_view why);
   void refuse_queued(std::string_view why);
   // Refuses the text that has no number yet, but for the first lines, which others were `shown`.
   void refuse_for_want_of_room(size_t shown);
@@ -116,6 +118,7 @@ class RequestQueue {
   void acknowledge(RequestId id, uint64_t index);
   void void_if_retry(Waiting& request) const;
   Secret fresh_secret() const;
+  void keep_token(const Request& request);
   void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
   void answer_changes_of_council();
 
