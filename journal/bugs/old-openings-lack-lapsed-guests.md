@@ -6,8 +6,10 @@
 
 **Cause.** That release left such guests out of an opening's list. New openings name them, but nothing mended a stored list.
 
-**Fix.** A moderator who hosts sends the keeper a signed word for each of them, beside its entries. A guest's word would let altered software read earlier meetings.
+**Fix.** A host sends the keeper a signed word for all of them at once, in items of their own. A guest's word counts only as far back as that guest may read itself, so altered software gains nothing. The keeper notes how far back it has been told, and asks only a host who can say more.
 
-**Test.** `test_a_guest_whom_an_opening_of_0_5_0_left_out_gets_his_chat`.
+The first version took only a moderator's word, three to an entry and anew in each term. A short visit then recalled few guests, and a guest who hosted none.
 
-**Cost.** About 120 bytes for each such guest in each term that a moderator hosts. A guest still misses the chat if it returns before a moderator has sent its word, and each entry carries at most three.
+**Test.** `test_the_shortest_visit_of_any_member_recalls_all_such_guests` and `Withholding.AGuestRecallsNobodyToMoreThanItMayReadItself`.
+
+**Cost.** About 120 bytes for each such guest, once. If that guest is the very first to return, the keeper [cannot tell it from a newcomer](../reopening.md#what-cannot-be-had).

@@ -55,6 +55,25 @@ TEST_P(Withholding, EachReaderGetsTextOnlyFromItsFirstMeetingOn) {
   EXPECT_THAT(lines_for(4), ElementsAre(">", ">", ">three"));
 }
 
+TEST_P(Withholding, AGuestRecallsNobodyToMoreThanItMayReadItself) {
+  chat(ada, "one");
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(ada.say("mark", {Change::meeting(), Change::admit(bo.id())}));
+  chat(ada, "two");
+  ASSERT_TRUE(ada.say("mark", {Change::meeting()}));
+  ada.client.resign();
+  const auto recall_by = [&](Member& host) {
+    EXPECT_TRUE(host.host() && host.say("first") && host.client.view().wants_recalls);
+    host.client.recall(std::vector{host.endorsed(Change::recall(bed.add(3).id(), 0)),
+                                   host.endorsed(Change::recall(kNobody, 0))});
+    EXPECT_TRUE(host.say("next") && !host.client.view().wants_recalls);
+    host.client.resign();
+    return lines_for(3);
+  };
+  EXPECT_THAT(recall_by(bo), ElementsAre(">", ">two"));
+  EXPECT_THAT(recall_by(ada), ElementsAre(">one", ">two"));
+}
+
 TEST_P(Withholding, AStrangerCannotReviveTheLastMeetingByHostingIt) {
   chat(ada, "secret");
   ada.is_up = false;

@@ -328,6 +328,46 @@ TEST(AMemberFromBeforeAGap, GetsEveryLineAfterIt) {
   EXPECT_EQ(call.chats("bo").size(), kLinesBeyondMemory + 1);
 }
 
+// Bo misses a reopening, and then so many terms that nobody has a tag of his log, as with a folder
+// of release 0.5.0. He comes to a second one. Gives what the server has after that.
+Names kept_of_an_untagged_folder(bool has_branch) {
+  Names kept;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
+    call.join_all({"ada", "bo", "absent"});
+    leave_in_turn(call, {"absent"});
+    say(call, "bo", "carried");
+    if (has_branch) {
+      leave_in_turn(call, {"ada"});
+      say(call, "bo", "left behind");
+    }
+    leave_in_turn(call, has_branch ? Names{"bo"} : Names{"bo", "ada"});
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    for (int meeting = 0; meeting < 130; ++meeting) {
+      say(call, "ada", std::to_string(meeting), 15s);
+      leave_in_turn(call, {"ada"});
+      call.restart("ada");
+    }
+    call.join("cy");
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
+    leave_in_turn(call, {"ada", "cy"});
+    suffer(call, Loss::kLogs);
+    for (const char* name : {"bo", "cy"}) call.restart(name);
+    reopen_when_told(call, "cy");
+    if (call.is_up("bo")) call.kill("bo");
+    call.restart("absent");
+    say(call, "absent", "hello", 20s);
+    kept = call.chats("absent");
+  });
+  return kept;
+}
+
+TEST(AnUntaggedFolder, GivesWhatTheReopeningThatItMissedKept) {
+  EXPECT_THAT(kept_of_an_untagged_folder(false), ElementsAre("carried", "hello"));
+  EXPECT_THAT(kept_of_an_untagged_folder(true), ElementsAre("carried", "hello"));
+}
+
 TEST(KnownIssue, AReopeningStoresNoExpiredChatAgain) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.set_keeper_limits({.chat_days = 1});

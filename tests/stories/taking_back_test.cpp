@@ -262,5 +262,19 @@ TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {
   }
 }
 
+TEST(AGuestWhoHosts, ReopensABackupThatLacksMoreOrdersThanASnapshotKeeps) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(12s);
+  order(call, "ada", RequestKind::kPromote, "cy");
+  Ticket last;
+  for (int round = 0; round < 130; ++round) last = call.order("ada", RequestKind::kPromote, "ada");
+  ASSERT_EQ(call.await(last), Answer::kAcked);
+  leave_in_turn(call, {"ada", "cy"});
+  suffer(call, Loss::kRestored);
+  say(call, "bo", "we go on", 15s);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -63,6 +63,48 @@ def reopened_with_a_new_invite(call: Call) -> None:
     reopened(call)
 
 
+def reopened_without_many_guests(call: Call) -> None:
+    for number in range(30):
+        guest = call.add(f"guest{number}")
+        guest.chat().acked()
+        leave(guest)
+        if number >= 3:
+            shutil.rmtree(guest.state_dir)
+    reopened_with_a_new_invite(call)
+
+
+def reopened_before_a_new_moderator(call: Call) -> None:
+    """Cy misses the reopening, and Di's log begins after it."""
+    ada, bo = call.live()
+    cy = call.add("cy")
+    cy.request("chat", text="carried").acked()
+    leave(cy)
+    reopened(call)
+    for peer in bo, ada:
+        leave(peer)
+    call.restart(ada)
+    ada.chat().acked()
+    di = call.add("di")
+    di.chat().acked()
+    ada.request("promote", target=di.name).acked()
+
+
+def orders_after_a_backup(call: Call) -> None:
+    """Only a snapshot in each folder tells of the orders."""
+    ada = call.live()[0]
+    call.rendezvous.kill()
+    shutil.copytree(call.folder / "rendezvous.state", call.folder / "backup",
+                    ignore=lambda folder, names: [n for n in names if Path(folder, n).is_socket()])
+    call.rendezvous.launch()
+    cy = call.add("cy")
+    cy.chat().acked()
+    ada.request("promote", target=cy.name).acked()
+    cy.wait_for("applied", index=ada.chat().acked()["index"])
+    cy.request("delete_chat").acked()
+    leave(cy)
+    long_chat(call)
+
+
 def chat_after_the_end(call: Call) -> None:
     """A member that has vanished keeps the roster from emptying."""
     ada, bo = call.live()
@@ -130,7 +172,8 @@ def record(story: Story, program: Path, folder: Path) -> None:
 def main() -> None:
     stories = {story.__name__: story for story in (
         orders, long_chat, deleted_chat, reopened, reopened_with_a_new_invite, chat_after_the_end,
-        second_meeting)}
+        second_meeting, reopened_without_many_guests, reopened_before_a_new_moderator,
+        orders_after_a_backup)}
     stories |= {"orders_on_three": orders, "deleted_chat_on_three": deleted_chat,
                 "orders_under_members": orders,
                 "chat_after_the_end_under_members": chat_after_the_end}

@@ -11,12 +11,14 @@ import pytest
 
 from harness import Call, ImpairedNetwork, wait_until
 from harness.preload import DATE_AHEAD, preload
+from tests.process.test_kept_calls import lose_logs
 from tests.upgrade.archives import applied, resume, unpack
 from tests.upgrade.record_calls import leave
 
 UNDER_SERVERS = ["orders", "long_chat", "deleted_chat", "reopened", "chat_after_the_end",
                  "second_meeting", "orders_on_three", "deleted_chat_on_three"]
 UNDER_MEMBERS = ["orders_under_members", "chat_after_the_end_under_members"]
+REOPENINGS = "a5fcafb5-reopenings"
 
 
 def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]:
@@ -75,6 +77,59 @@ def test_a_guest_whom_an_opening_of_0_5_0_left_out_gets_his_chat(
 
     assert not clerk.events("forgotten")
     assert notes["events"][-1] in applied(clerk)
+
+
+@pytest.mark.parametrize("host", ["ada", "bo"])
+def test_the_shortest_visit_of_any_member_recalls_all_such_guests(
+    call: Call, network: ImpairedNetwork, host: str
+) -> None:
+    notes = upgrade("reopened_without_many_guests", call, REOPENINGS)
+    for name in host, "guest0", "guest1", "guest2":
+        peer = call.add(name)
+        peer.wait_for("applied", index=peer.chat().acked()["index"])
+        leave(peer)
+
+        assert not peer.events("forgotten")
+        assert notes["events"][-1] in applied(peer)
+
+
+def test_a_reopening_takes_in_a_folder_that_missed_one_under_0_5_0(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    upgrade("reopened_before_a_new_moderator", call, REOPENINGS)
+    lose_logs(call)
+    guest, chair = call.add("cy"), call.add("di")
+    chair.wait_for("state", needs_reopening=True)
+    chair.request("reopen").acked()
+    for peer in guest, chair:
+        peer.chat().acked()
+        leave(peer)
+    clerk = call.add("clerk")
+    clerk.wait_for("applied", index=clerk.chat().acked()["index"])
+
+    assert clerk.events("applied", text="carried")
+
+
+def test_a_guest_reopens_a_backup_that_lacks_orders_of_0_5_0(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    upgrade("orders_after_a_backup", call, REOPENINGS)
+    host = call.add("bo")
+    host.chat().acked()
+    # The roster has the founder, and all on it must answer.
+    founder = call.add("ada")
+    founder.chat().acked()
+    leave(founder)
+    call.rendezvous.kill()
+    shutil.rmtree(call.folder / "rendezvous.state")
+    (call.folder / "backup").rename(call.folder / "rendezvous.state")
+    call.rendezvous.options = ("--restore",)
+    call.rendezvous.launch()
+    assert call.rendezvous.process and call.rendezvous.process.wait() == 0
+    call.rendezvous.options = ()
+    call.rendezvous.launch()
+
+    host.chat().acked()
 
 
 @pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])

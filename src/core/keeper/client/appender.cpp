@@ -54,6 +54,19 @@ void Appender::wrap_keys(std::vector<Change>& changes) const {
   }
 }
 
+void Appender::list(std::span<const Change> changes) {
+  Item listing{Item::Kind::kListing};
+  for (const Change& change : changes) {
+    listing.changes.push_back(change);
+    const bool is_full = encode(listing).size() + kLongestListedChange > kMaxItemBytes ||
+                         listing.changes.size() == kMaxChangesPerListing;
+    if (is_full || &change == &changes.back()) {
+      push(listing);
+      listing.changes.clear();
+    }
+  }
+}
+
 void Appender::open(Opening opening) {
   if (opening.afresh || before_.index == 0) {
     before_ = {};
@@ -66,16 +79,7 @@ void Appender::open(Opening opening) {
   wrap_keys(opening.access);
   for (Change& change : opening.access) change.endorsement.reset();
   opening.access.insert(opening.access.end(), opening.warrants.begin(), opening.warrants.end());
-  Item listing{Item::Kind::kListing};
-  for (const Change& change : opening.access) {
-    listing.changes.push_back(change);
-    const bool is_full = encode(listing).size() + kLongestListedChange > kMaxItemBytes ||
-                         listing.changes.size() == kMaxChangesPerListing;
-    if (is_full || &change == &opening.access.back()) {
-      push(listing);
-      listing.changes.clear();
-    }
-  }
+  list(opening.access);
   if (opening.snapshot && before_.index == 0) offer(std::move(*opening.snapshot));
   while (snapshot_) push_snapshot_part();
   const auto append_all = [this](std::vector<Entry>& entries) {

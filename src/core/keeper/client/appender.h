@@ -18,6 +18,7 @@ class Appender {
   void open(Opening opening);
   void claim() { push({Item::Kind::kClaim}); }
   void append(Entry entry);
+  void list(std::span<const Change> changes);
   void offer(Snapshot snapshot);
   // It sends no more items, and stays only to be confirmed and to object.
   void drop_unsaved();

@@ -408,6 +408,10 @@ void Client::append(Entry entry) {
   if (office() == Office::kHosting && parts_->appender) parts_->appender->append(std::move(entry));
 }
 
+void Client::recall(std::span<const Change> guests) {
+  if (office() == Office::kHosting && parts_->appender) parts_->appender->list(guests);
+}
+
 void Client::offer(Snapshot snapshot) {
   if (office() == Office::kHosting && parts_->appender)
     parts_->appender->offer(std::move(snapshot));

@@ -82,9 +82,10 @@ struct View {
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
-  bool may_take_back = false;                 // whoever reopened the record had no right to
-  MemberId founder = kNobody;                 // who that was, or else who created it
-  MemberId kicker = kNobody;                  // of this member, if it is banned
+  bool may_take_back = false;  // whoever reopened the record had no right to
+  bool wants_recalls = false;  // nobody has given them whose word reaches as far back
+  MemberId founder = kNobody;  // who that was, or else who created it
+  MemberId kicker = kNobody;   // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
   bool has_missed_host = false;               // see Report. Of any server
 };
@@ -188,6 +189,8 @@ class Client {
 
   // The next entry. Its term may be an earlier one than the reign's.
   void append(Entry entry);
+  // Changes of the kind kRecall, which need no entry. Not as a reign's first write.
+  void recall(std::span<const Change> guests);
   // Of entries that were appended. It is sent behind them, and lets newcomers skip them.
   void offer(Snapshot snapshot);
   // Entries this far are synced at a quorum, and every later reign builds on them. It is 0 until

@@ -62,7 +62,7 @@ bool AccessList::needs_endorsement(const Change& change) const {
   if (change.kind == kBan) return role_of(change.member) == Role::kModerator;
   if (change.kind == kDoor) return change.door < door_ || change.door == Door::kOpen;
   return change.kind == kPromote || change.kind == kUnban || change.kind == kLink ||
-         change.kind == kDelete || change.kind == kRecall;
+         change.kind == kDelete;
 }
 
 void AccessList::apply(const Change& change, Position position, const CipherSuite& suite,
@@ -80,8 +80,27 @@ void AccessList::apply(const Change& change, Position position, const CipherSuit
                 kMostKicks);
   }
   Change placed = change;
-  if (change.kind != Change::Kind::kRecall) placed.position = position;
+  placed.position = position;
   apply_unchecked(placed);
+}
+
+Position AccessList::vouches_after(MemberId member) const {
+  return role_of(member) == Role::kModerator ? 0 : reads_after(member).value_or(meeting_began_);
+}
+
+void AccessList::recall(const Change& change, const CipherSuite& suite, const RecordId& record) {
+  if (!change.endorsement || !is_endorsed(suite, record, change)) return;
+  const MemberId signer = suite.member_id(change.endorsement->moderator);
+  if (role_of(signer) == Role::kStranger || role_of(signer) == Role::kBanned) return;
+  const Position after = std::max(change.position, vouches_after(signer));
+  if (change.member == kNobody) {
+    additions.recalled_after = std::min(additions.recalled_after.value_or(after), after);
+  } else if (!reads_after(change.member)) {
+    set_role(change.member, Role::kStranger);
+  }
+  for (Person& one : people_) {
+    if (one.member == change.member) one.reads_after = std::min(one.reads_after, after);
+  }
 }
 
 bool AccessList::use_up(const Endorsement& endorsement, const CipherSuite& suite) {
@@ -163,10 +182,6 @@ void AccessList::apply_unchecked(const Change& change) {
       deleted_through_ = change.position;
       return;
     case Change::Kind::kRecall:
-      set_role(change.member, role);
-      for (Person& one : people_) {
-        if (one.member == change.member) one.reads_after = change.position;
-      }
       return;
     case Change::Kind::kForget:
       if (role < Role::kModerator)

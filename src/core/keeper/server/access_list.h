@@ -31,6 +31,10 @@ class AccessList {
   // Does nothing if it needs an endorsement, and has no good and unused one.
   void apply(const Change& change, Position position, const CipherSuite& suite,
              const RecordId& record);
+  void recall(const Change& change, const CipherSuite& suite, const RecordId& record);
+  bool wants_recalls_from(MemberId member) const {
+    return vouches_after(member) < additions.recalled_after.value_or(UINT64_MAX);
+  }
   // For an opening, which builds the list anew.
   void clear();
   void apply_unchecked(const Change& change);
@@ -56,8 +60,12 @@ class AccessList {
       static void fields(auto& self, auto& codec) { codec(self.member, self.by); }
     };
     std::vector<Kick> kicks;
+    std::optional<Position> recalled_after;
 
-    static void fields(auto& self, auto& codec) { list(codec, self.kicks, kMostKicks); }
+    static void fields(auto& self, auto& codec) {
+      list(codec, self.kicks, kMostKicks);
+      codec(self.recalled_after);
+    }
   };
   Additions additions;
 
@@ -71,6 +79,7 @@ class AccessList {
   };
   enum class EndorsementId : uint64_t {};
 
+  Position vouches_after(MemberId member) const;
   bool needs_endorsement(const Change& change) const;
   void set_role(MemberId member, Role role);
 

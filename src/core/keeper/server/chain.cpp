@@ -95,7 +95,9 @@ bool Chain::accepts(const Branch& branch, const Reign& reign, const Item& item) 
     case Item::Kind::kBegin:
       return !summary.opening && (is_first || item.end == end);
     case Item::Kind::kListing:
-      return summary.opening;
+      return summary.opening || std::ranges::all_of(item.changes, [](const Change& change) {
+               return change.kind == Change::Kind::kRecall;
+             });
     case Item::Kind::kOpened:
       return summary.opening && (summary.start == 0 || summary.snapshot.index != 0);
     case Item::Kind::kClaim:
@@ -152,7 +154,9 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
       return;
     case Item::Kind::kListing:
       for (const Change& change : item.changes) {
-        if (change.endorsement) {
+        if (!summary.opening) {
+          summary.access.recall(change, suite_, record_);
+        } else if (change.endorsement) {
           summary.access.use_up(*change.endorsement, suite_);
         } else {
           summary.access.apply_unchecked(change);

@@ -40,7 +40,8 @@ struct Change {
     kMeeting,  // whoever is first admitted from here on gets no earlier text
     kDelete,   // all text so far. Endorsed
     kForget,   // a guest of long ago, who is a stranger again
-    kRecall,   // a former guest whom an opening of release 0.5.0 left out. Endorsed
+    kRecall,   // a former guest whom an opening of release 0.5.0 left out, or at last nobody.
+               // Endorsed by any member, whose word counts only as far back as it may read itself
   };
 
   Kind kind = Kind::kAdmit;
@@ -61,6 +62,9 @@ struct Change {
   static Change set_door(Door door) { return {.kind = Kind::kDoor, .door = door}; }
   static Change meeting(Position at = 0) { return {.kind = Kind::kMeeting, .position = at}; }
   static Change deletion(Position at = 0) { return {.kind = Kind::kDelete, .position = at}; }
+  static Change recall(MemberId member, Position reads_after) {
+    return {.kind = Kind::kRecall, .member = member, .position = reads_after};
+  }
   static Change link(const CipherSuite& suite, const Secret& secret);
   static Change code(const CipherSuite& suite, const Secret& code);
 

@@ -45,7 +45,7 @@ struct Item {
     kEntry,
     kSnapshotPart,
     kBegin,    // of an opening. It empties the access list
-    kListing,  // within one. An endorsed change there is only shown, as a warrant
+    kListing,  // within one, where an endorsed change is only shown. Elsewhere it only recalls
     kOpened,   // its end. Until then the chain is a draft
     kClaim,    // says nothing. Once it is stored, every later reign builds on what it follows
     kGap,      // within an opening: nobody had the entries up to its end. A snapshot follows

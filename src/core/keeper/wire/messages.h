@@ -245,11 +245,13 @@ struct Report {
   bool may_take_back = false;  // the record, from whoever reopened it
   // Since it last heard the host, the server has itself been awake for as long as ends a meeting.
   bool has_missed_host = false;
+  bool wants_recalls = false;  // see Change::Kind::kRecall
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
-          self.answer, self.uptime, self.chat_days, self.may_take_back, self.has_missed_host);
+          self.answer, self.uptime, self.chat_days);
+    codec.flags(self.may_take_back, self.has_missed_host, self.wants_recalls);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
     if (self.standing == Standing::kBanned) codec(self.kicker);

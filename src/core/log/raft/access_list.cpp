@@ -110,22 +110,32 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
   return list;
 }
 
-std::vector<Change> warrants_for_keeper(const Ledger& ledger, const CipherSuite& suite) {
-  std::vector<Change> changes;
+std::vector<Change> with_warrants_of(const Ledger& ledger, std::vector<Change> earlier,
+                                     const CipherSuite& suite) {
   for (const Warrant& warrant : ledger.warrants()) {
+    std::erase_if(earlier, [&](const Change& order) {
+      return order.endorsement && order.endorsement->signature == warrant.consent.signature;
+    });
     if (const std::optional<Change> change = change_by(warrant, ledger, suite))
-      changes.push_back(*change);
+      earlier.push_back(*change);
   }
-  return changes;
+  return earlier;
 }
 
-Change recall(const Account& guest, const PeerConfig& config) {
+std::vector<Change> recalls(const Ledger& ledger, const LogStore& store, const PeerConfig& config) {
+  std::vector<Change> changes;
+  for (const auto& [id, account] : ledger.accounts()) {
+    // That release tagged no term, and this one tags all but a log's first entry.
+    if (ledger.has_lapsed(id) && store.tag_at(account.reads_after + 2) == TermTag::kUnknown)
+      changes.push_back(Change::recall(id, account.reads_after));
+  }
+  if (changes.empty()) return changes;
+  changes.push_back(Change::recall(kNobody, 0));
   const CipherSuite& suite = *config.suite;
-  Change change{
-      .kind = Change::Kind::kRecall, .member = guest.member.id, .position = guest.reads_after};
-  change.endorsement = keeper::endorse(suite, suite.signing_key(config.identity), record_of(config),
-                                       change, static_cast<uint64_t>(guest.member.id));
-  return change;
+  const SigningKey key = suite.signing_key(config.identity);
+  for (Change& change : changes)
+    change.endorsement = keeper::endorse(suite, key, record_of(config), change, 0);
+  return changes;
 }
 
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite) {

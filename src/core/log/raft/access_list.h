@@ -6,6 +6,7 @@
 #include "core/keeper/client/client.h"
 #include "core/keeper/wire/change.h"
 #include "core/log/raft/delivery_messages.h"
+#include "core/log/store/log_store.h"
 #include "core/membership/ledger.h"
 
 // The keeper cannot read a call's entries. These tell it what they mean for who may read and host.
@@ -21,11 +22,15 @@ keeper::Entry entry_for_keeper(Term term, ByteView body);
 // The whole list, for a keeper that has none.
 std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& config);
 
-// A moderator's word for where that guest's first meeting began. The keeper takes it once.
-keeper::Change recall(const Account& guest, const PeerConfig& config);
+// This member's word for where each lapsed guest's first meeting began. Release 0.5.0 left them out
+// of an opening's list, and the keeper would withhold their chat.
+std::vector<keeper::Change> recalls(const Ledger& ledger, const LogStore& store,
+                                    const PeerConfig& config);
 
 // The signed orders behind the list, for a keeper whose own list is older.
-std::vector<keeper::Change> warrants_for_keeper(const Ledger& ledger, const CipherSuite& suite);
+std::vector<keeper::Change> with_warrants_of(const Ledger& ledger,
+                                             std::vector<keeper::Change> earlier,
+                                             const CipherSuite& suite);
 
 bool moderates(MemberId member, const Ledger& ledger);
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite);

@@ -20,6 +20,21 @@ Canvass canvass_by(Replica& replica) {
           promotions_of(replica.id(), replica.whole_ledger(), *replica.context.config.suite)};
 }
 
+// Whether the log behind a snapshot has an entry that `holder` knows to be committed. It then has
+// all before it too.
+bool has_entry(const Summary& summary, const Ledger& ledger, Position position,
+               const keeper::Entry& held, MemberId holder, HistoryId history) {
+  if (position > summary.end.position || held.term > summary.end.term) return false;
+  if (held.term == summary.end.term || history == summary.seating.history) return true;
+  const Entry entry = decode_trusted(held.body);
+  const Account* author = ledger.account(entry.author.member);
+  if (!author || author->boot != entry.author.boot) return false;
+  if (entry.kind == EntryKind::kJoin) return author->incarnation == position;
+  // Another run may have sent its request again in a later history. This one knew it to be done.
+  return is_request(entry.kind) && entry.author.member == holder &&
+         entry.number <= author->last_request;
+}
+
 }  // namespace
 
 bool Gathering::canvass(Alarm& alarm) {
@@ -88,6 +103,15 @@ void Gathering::plan() {
     sources_.insert(member == newest_ ? sources_.end() : sources_.begin(), more.begin(),
                     more.end());
   }
+  for (const auto& [member, holdings] : answers_) {
+    if (holdings.history >= newest->history || shared(holdings) > 0 ||
+        newest->lineage.tag_at(holdings.settled) != TermTag::kUnknown)
+      continue;
+    for (Source source : sources_in(member, holdings, std::min(holdings.settled, end_))) {
+      source.is_doubted = true;
+      sources_.insert(sources_.begin(), source);
+    }
+  }
   replica_.commit_through(std::max(own.settled, std::min(committed_, shared(own))));
   replica_.older_entries.salvaged = {};
   progress_at_ = due_ = replica_.now();
@@ -118,8 +142,11 @@ std::optional<Fetch> Gathering::question_for(Source& source, Position stored) co
   const Position oldest = replica_.store.oldest();
   // The last committed entry is asked for too, since logs of earlier releases have no tags.
   const auto is_wanted = [&](Position position) {
+    if (given_.entries.contains(position)) return false;
+    // Any later entry may be the one that bears the others out.
+    if (source.is_doubted && !given_.entries.empty()) return true;
     const bool is_newer = position > oldest && position >= replica_.settled();
-    return !salvaged.entries.contains(position) && !beginning_.contains(position) &&
+    return !salvaged.entries.contains(position) &&
            (is_newer ? newest_ != kNobody : position <= oldest && position >= stored);
   };
   Fetch fetch{.purpose = Fetch::Purpose::kSalvageSnapshot, .snapshot = source.snapshot};
@@ -151,7 +178,7 @@ void Gathering::on_salvage(MemberId from, const Salvage& salvage) {
     source.held.through = source.held.after;  // its gap begins here
     due_ = replica_.now();
   }
-  auto& entries = source.is_beginning ? beginning_ : replica_.older_entries.salvaged.entries;
+  auto& entries = given_.entries;
   const size_t before = entries.size();
   Position position = salvage.after;
   for (Reader in(salvage.entries); in.remaining() > 0 && position < source.held.through;) {
@@ -174,7 +201,7 @@ void Gathering::on_part(MemberId from, const SnapshotPart& part) {
     snapshot.bytes.insert(snapshot.bytes.end(), bytes.begin(), bytes.end());
   sources_.back().snapshot = 0;
   if (Ledger(replica_.transport).restore(snapshot))
-    replica_.older_entries.salvaged.snapshots[part.covers] = std::move(snapshot);
+    given_.snapshots[part.covers] = std::move(snapshot);
 }
 
 void Gathering::on_answer(const InAnswer& answer, bool of_use) {
@@ -187,6 +214,37 @@ void Gathering::on_answer(const InAnswer& answer, bool of_use) {
   if (answer.last && answer.question == question_ && has_progressed_) due_ = now;
 }
 
+Position Gathering::attested() const {
+  const MemberId holder = sources_.back().member;
+  Position through = 0;
+  const auto consult = [&](const StoredSnapshot& snapshot) {
+    Ledger ledger(replica_.transport);
+    if (given_.entries.empty() || !ledger.restore(snapshot)) return;
+    const Summary summary = Summary::of(snapshot.bytes);
+    for (const auto& [position, held] : given_.entries) {
+      if (position > through &&
+          has_entry(summary, ledger, position, held, holder, answers_.at(holder).history))
+        through = position;
+    }
+  };
+  for (const auto& [covers, start] : replica_.snapshots.starts()) consult(*start);
+  for (const auto& [covers, start] : replica_.older_entries.salvaged.snapshots) consult(start);
+  return through;
+}
+
+void Gathering::finish_with(const Source& source) {
+  if (source.is_doubted) {
+    const Position through = attested();
+    given_.entries.erase(given_.entries.upper_bound(through), given_.entries.end());
+    given_.snapshots.erase(given_.snapshots.upper_bound(through), given_.snapshots.end());
+  }
+  Salvaged& salvaged = replica_.older_entries.salvaged;
+  Salvaged given = std::exchange(given_, {});
+  salvaged.snapshots.merge(given.snapshots);
+  source.is_beginning ? salvaged.add_beginning(std::move(given.entries))
+                      : salvaged.entries.merge(given.entries);
+}
+
 bool Gathering::collect(Position stored, Alarm& alarm) {
   const Time now = replica_.now();
   if (!std::exchange(has_plan_, true)) plan();
@@ -197,7 +255,7 @@ bool Gathering::collect(Position stored, Alarm& alarm) {
       if (!fetch || now - progress_at_ >= kHostIsGoneAfter) {
         progress_at_ = now;
         parts_.clear();
-        replica_.older_entries.salvaged.add_beginning(std::exchange(beginning_, {}));
+        finish_with(sources_.back());
         continue;
       }
       // Unlike any of the fetcher's, or of an earlier gathering.

@@ -32,6 +32,7 @@ class Gathering {
     Stretch held;  // of the newest log
     Position snapshot = 0;
     bool is_beginning = false;  // of a folder that has a gap
+    bool is_doubted = false;    // no tag shows how far it is part of the newest log
   };
 
   bool fits(const Holdings& holdings) const;
@@ -40,6 +41,9 @@ class Gathering {
   static std::vector<Source> sources_in(MemberId member, const Holdings& log, Position shared);
   std::optional<Fetch> question_for(Source& source, Position stored) const;
   bool is_asked(MemberId member) const;
+  // Of what a doubted source has given, how much the newest log's snapshots bear out.
+  Position attested() const;
+  void finish_with(const Source& source);
   void on_answer(const InAnswer& answer, bool of_use);
   // False while it waits for the disk.
   bool extend_log();
@@ -60,7 +64,7 @@ class Gathering {
   Time progress_at_;
   bool has_progressed_ = false;  // since the last question
   std::vector<Bytes> parts_;
-  std::map<Position, keeper::Entry> beginning_;
+  Salvaged given_;  // by the source that is being asked
 };
 
 }  // namespace lanternhall::control

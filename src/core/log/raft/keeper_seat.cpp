@@ -15,8 +15,6 @@ constexpr Duration kBetweenBallots = 500ms;
 constexpr Duration kBetweenOpenings = 3s;
 // Of entries that members have committed while the keeper is silent. More are read again later.
 constexpr size_t kMostUnsavedBytes = 4'000'000;
-// An entry that is no longer has room for three endorsed changes.
-constexpr size_t kLongestCarrier = 400;
 
 keeper::Snapshot for_keeper(const StoredSnapshot& snapshot) {
   return {{Summary::of(snapshot.bytes).end.term, snapshot.covers}, snapshot.bytes};
@@ -28,6 +26,21 @@ bool holds(const LogStore& store, std::span<const keeper::Entry> older, const ke
     return end.position > 0 && store.holds({end.term, end.position});
   const Position first = store.base() - older.size();
   return end.position > first && older[end.position - first - 1].term == end.term;
+}
+
+// A ledger keeps only its latest warrants, and none that a snapshot of release 0.5.0 covers.
+std::vector<keeper::Change> orders_after(Position after, const Salvaged& log, Ledger replayed,
+                                         const CipherSuite& suite) {
+  std::vector<keeper::Change> orders;
+  for (const auto& [position, held] : log.entries) {
+    if (const auto start = log.snapshots.find(position - 1); start != log.snapshots.end())
+      replayed.restore(start->second);
+    if (replayed.applied() + 1 != position) continue;
+    for (const auto& change : apply_for_keeper(decode_trusted(held.body), replayed, suite)) {
+      if (change.endorsement && position > after) orders.push_back(change);
+    }
+  }
+  return orders;
 }
 
 }  // namespace
@@ -153,6 +166,7 @@ void KeeperSeat::go_on_from_base() {
   while (ledger.applied() < base.position) next_entry(ledger, older);
   while (ledger.applied() < store.base()) client_.append(next_entry(ledger, older));
   ledger_ = std::move(ledger);
+  recalls_ = client_.view().wants_recalls;
   replica_.keeper.take_reading();
 }
 
@@ -192,31 +206,20 @@ void KeeperSeat::open_history(Position through) {
   std::erase_if(sequels,
                 [](const keeper::Sequel& sequel) { return sequel.snapshot.bytes.empty(); });
   opening.access = access_list(ledger, replica_.context.config);
-  opening.warrants = warrants_for_keeper(ledger, *replica_.context.config.suite);
+  const CipherSuite& suite = *replica_.context.config.suite;
+  if (!opening.afresh && !moderates(replica_.id(), ledger))
+    opening.warrants =
+        orders_after(client_.base().position, log, Ledger(replica_.transport), suite);
+  opening.warrants = with_warrants_of(ledger, std::move(opening.warrants), suite);
   client_.open(std::move(opening));
-}
-
-// Release 0.5.0 left lapsed guests out of an opening's list, and the keeper would withhold their
-// chat.
-void KeeperSeat::recall_guests(keeper::Entry& entry, const Ledger& ledger) {
-  if (entry.body.size() > kLongestCarrier || !moderates(replica_.id(), ledger)) return;
-  const auto& accounts = ledger.accounts();
-  for (auto next = accounts.upper_bound(recalled_);
-       next != accounts.end() && entry.changes.size() + 1 < keeper::kMaxChangesPerEntry; ++next) {
-    const auto& [id, account] = *next;
-    recalled_ = id;
-    // That release tagged no term, and this one tags all but a log's first entry.
-    if (ledger.has_lapsed(id) &&
-        replica_.store.tag_at(account.reads_after + 2) == TermTag::kUnknown)
-      entry.changes.push_back(recall(account, replica_.context.config));
-  }
 }
 
 void KeeperSeat::send(Ledger& ledger, Position through) {
   while (ledger.applied() < through) {
-    keeper::Entry entry = next_entry(ledger, {});
-    recall_guests(entry, ledger);
-    client_.append(std::move(entry));
+    client_.append(next_entry(ledger, {}));
+    // Only the word of one whom the keeper lists counts.
+    if (ledger.may_read(replica_.id()) && std::exchange(recalls_, false))
+      client_.recall(recalls(ledger, replica_.store, replica_.context.config));
   }
   const Snapshot& start = replica_.snapshots.start_of_meeting();
   if (!start || start->covers > ledger.applied() || std::exchange(offered_, start) == start) return;

@@ -36,7 +36,6 @@ class KeeperSeat {
   bool goes_on_from_base(const Salvaged& log) const;
   void open_history(Position through);
   keeper::Entry next_entry(Ledger& ledger, std::span<const keeper::Entry> older) const;
-  void recall_guests(keeper::Entry& entry, const Ledger& ledger);
   void send(Ledger& ledger, Position through);
 
   Replica& replica_;
@@ -47,7 +46,7 @@ class KeeperSeat {
   bool lacks_entries_ = false;            // that would go on from the keeper's log
   bool reads_ = false;
   Time next_try_ = kLongAgo;
-  MemberId recalled_ = kNobody;  // accounts are gone through in the order of their ids
+  bool recalls_ = false;
   Snapshot offered_;
 };
 
