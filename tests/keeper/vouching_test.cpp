@@ -265,6 +265,63 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   EXPECT_TRUE(comes_to_serve(1) && comes_to_serve(2));
 }
 
+class Copies : public Vouching {
+ protected:
+  void start_on_copy(size_t server, Time of) {
+    bed.server(server).lose_power();
+    bed.server(server).config().is_copy = true;
+    bed.restart(server, of);
+    bed.server(server).config().is_copy = false;
+  }
+  void lose_all_after_a_line() {
+    ASSERT_TRUE(ada.say("after the backup"));
+    ada.is_up = false;
+    for (const size_t server : {0, 1, 2}) bed.server(server).stop();
+  }
+  bool any_serves() {
+    return bed.run_until([&] { return bed.serves(0) || bed.serves(1) || bed.serves(2); });
+  }
+};
+
+TEST_F(Copies, OneBesideEmptyDisksWaitsForTheOperator) {
+  lose_all_after_a_line();
+  cut_between(0, 1);
+  start_on_copy(0, backup);
+  for (const size_t server : {1, 2}) bed.restart(server, kLongAgo);
+  EXPECT_FALSE(any_serves());
+  bed.heal();
+  EXPECT_FALSE(any_serves());
+  bed.restart(0);
+  EXPECT_TRUE(comes_to_serve(0) && comes_to_serve(1) && comes_to_serve(2));
+}
+
+TEST_F(Copies, DoNotVouchForEachOther) {
+  bed.server(2).stop();
+  await_pledges();
+  backup = bed.now;
+  lose_all_after_a_line();
+  for (const size_t server : {0, 1, 2}) {
+    start_on_copy(server, backup);
+    EXPECT_FALSE(any_serves());
+  }
+  bed.server(0).config().restore = true;
+  bed.restart(0);
+  EXPECT_TRUE(comes_to_serve(0) && comes_to_serve(1) && comes_to_serve(2));
+}
+
+TEST_F(Copies, NeedNoWordIfTheServersMoveInTurn) {
+  for (const size_t server : {0, 1, 2}) {
+    start_on_copy(server, bed.now);
+    ASSERT_TRUE(comes_to_serve(server));
+  }
+  bed.server(2).stop();
+  for (const size_t server : {0, 1}) {
+    stop_in_good_order(server);
+    start_on_copy(server, bed.now);
+    EXPECT_TRUE(ada.say("moved"));
+  }
+}
+
 void crash_two_and_restart_one(size_t returns, Duration between) {
   Bed bed(3);
   Member& ada = bed.add(1);

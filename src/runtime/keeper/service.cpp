@@ -163,6 +163,12 @@ void Service::tell_of_wait() {
           : "the keeper is waiting to catch up with the other two servers. All three need the same "
             "key file and the same --servers, and must reach each other by UDP. If one is gone for "
             "good, replace it");
+  if (is_copy_) {
+    tell_(
+        "the keeper's folder is a copy. If no other server has its original, run once with "
+        "--restore if this is a backup, or with --moved if it was copied after the server's last "
+        "stop");
+  }
 }
 
 void Service::retire() {
@@ -291,8 +297,9 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   const Secret secret = load_secret(file, "lanternhall-keeper-1 ", "key");
   const PublicKey key = key_of(real_suite(), secret);
   if (owner && owner != key && !restore) throw refuse("is another keeper's");
-  // One of three catches up whatever its disk is.
-  if (writer_.is_copy() && !restore && !has_partners_) throw Copied();
+  // One of three stays a copy until it has caught up with an original.
+  is_copy_ = writer_.is_copy() && !restore;
+  if (is_copy_ && !has_partners_) throw Copied();
   uint64_t custody = 0;
   if (has_partners_) {
     const Secret names = real_suite().derive(secret, "lanternhall 1 commit marks");
@@ -301,7 +308,7 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   } else {
     writer_.mark_commits_on_disk();
   }
-  writer_.adopt();
+  if (!is_copy_) writer_.adopt();
   if (owner != key) writer_.set_owner(key);
   // So that each thread spends the same share of its time on them, however many shards it has.
   Limits limits = options.limits;
@@ -313,6 +320,7 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
           .servers = options.servers,
           .server = options.server,
           .restore = restore,
+          .is_copy = is_copy_,
           .custody = custody,
           .limits = limits,
           .commons = std::make_shared<Commons>()};
@@ -374,6 +382,7 @@ void Service::review_condition() {
         folder_.database().native()));
   }
   if (condition == Condition::kServing) patience_.set(kNever);
+  if (condition == Condition::kServing && std::exchange(is_copy_, false)) writer_.adopt_soon();
   const Condition before = std::exchange(condition_, condition);
   if (before == Condition::kServing && condition != before)
     patience_.set(loop_.now() + kTellOfWaitAfter);

@@ -98,6 +98,7 @@ class Service {
   Tell tell_;
   uint64_t max_bytes_;
   bool has_partners_;
+  bool is_copy_ = false;
   const Time started_ = boot_time();
   SqliteWriter writer_;
   std::array<std::unique_ptr<Shard>, kShards> shards_;

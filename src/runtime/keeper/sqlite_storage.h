@@ -28,6 +28,9 @@ class SqliteWriter {
   void set_owner(const PublicKey& key);
   bool is_copy() { return keeper::is_copy(database_, file_); }
   void adopt() { keeper::adopt(database_, file_); }
+  void adopt_soon() {
+    run([this] { adopt(); });
+  }
   // A lone server has no partner to show it a loss. Throws Damaged if a marked commit is missing.
   void mark_commits_on_disk();
   // For one of three. Gives ServerConfig::custody.

@@ -113,11 +113,13 @@ struct Posture {
   bool counts_you = false;  // its answers name the partner's run
   bool is_retiring = false;
   bool takes_pledge = false;  // it sees the need, and its disk has worked since
+  bool is_copy = false;       // see Trust::is_copy()
 
   friend bool operator==(const Posture&, const Posture&) = default;
   static void fields(auto& self, auto& codec) {
     codec.flags(self.serves, self.is_restored, self.is_distrusted, self.began_alone,
                 self.misses_third, self.counts_you, self.is_retiring, self.takes_pledge);
+    codec.flags(self.is_copy);
   }
 };
 

@@ -40,6 +40,7 @@ struct ServerConfig {
   size_t server = 0;             // this one, among those
   // The operator's word that this disk is the best that is left, though it may lack something.
   bool restore = false;
+  bool is_copy = false;  // and the operator has not said whether it is a backup
   // It is the last run's only if this machine has seen every write since, and the disk has them
   // all. 0 if the machine cannot tell.
   uint64_t custody = 0;

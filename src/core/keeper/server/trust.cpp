@@ -19,7 +19,20 @@ void Trust::start() {
   if (config.restore) grant();
 }
 
-bool Trust::is_whole() const { return std::ranges::all_of(partners_, &Partner::is_caught_up); }
+// Copies and empty disks may together lack what was confirmed.
+bool Trust::lacks_original() const {
+  const auto is_copied = [](const Partner& one) { return one.posture().is_copy; };
+  const auto is_original = [&](const Partner& one) {
+    return !is_copied(one) && !one.posture().is_distrusted;
+  };
+  return std::ranges::none_of(partners_, is_original) &&
+         (is_copy() ||
+          (context_.journal.meta().distrusted && std::ranges::any_of(partners_, is_copied)));
+}
+
+bool Trust::is_whole() const {
+  return !lacks_original() && std::ranges::all_of(partners_, &Partner::is_caught_up);
+}
 
 bool Trust::counts_with(const Partner& partner) const {
   return partner.posture().counts_you && !partner.third().pledge().binds();
@@ -62,6 +75,7 @@ void Trust::take_operators_word(Partner& partner) {
 // The third has time to answer first, since a run that is vouched for may be bound by a pledge.
 void Trust::take_vouching(Partner& partner) {
   if (context_.is_trusted || !partner.has_vouched() || !partner.third().is_silent()) return;
+  if (is_copy() && partner.posture().is_copy) return;
   partner.third().pledge().annul();
   if (partner.pledge().binds()) partner.pledge().give();
   grant();
@@ -137,7 +151,7 @@ void Trust::publish(Partner& partner) {
   const Posture& theirs = partner.posture();
   const bool needs_relay = partner.is_heard() && !theirs.serves && theirs.misses_third;
   third.ask_on_behalf_of(needs_relay ? partner.run() : 0);
-  if (needs_relay && third.has_answered_for_third()) partner.vouch();
+  if (needs_relay && third.has_answered_for_third() && !lacks_original()) partner.vouch();
 
   const Meta& meta = context_.journal.meta();
   const bool counts = !third.pledge().binds();
@@ -149,7 +163,8 @@ void Trust::publish(Partner& partner) {
                            .misses_third = third.is_silent(),
                            .counts_you = counts,
                            .is_retiring = is_retiring_,
-                           .takes_pledge = takes_pledge_of(partner)});
+                           .takes_pledge = takes_pledge_of(partner),
+                           .is_copy = is_copy()});
 }
 
 void Trust::review(Alarm& alarm) {

@@ -31,6 +31,9 @@ class Trust {
   void review(Alarm& alarm);
 
  private:
+  // Its folder may be a backup, and no partner has yet made up for that.
+  bool is_copy() const { return context_.config.is_copy && !context_.is_trusted; }
+  bool lacks_original() const;
   bool is_whole() const;
   bool counts_with(const Partner& partner) const;
   void take_operators_word(Partner& partner);
