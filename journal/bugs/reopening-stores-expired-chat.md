@@ -1,11 +1,15 @@
-# A reopening stores expired chat again (open)
+# A reopening stored expired chat again
 
 **Found by** a test from outside, of restores.
 
-**How it shows.** A server with `--keep-chat-days` loses its disk. The reopener sends it every line that she holds, and it serves them for a whole new period.
+**How it showed.** A server with `--keep-chat-days` lost its disk. The reopener sent it every line that she held, and it served them for a whole new period.
 
-**Cause.** The server dates a line by when it stored it, and lost those dates with its disk.
+**Cause.** The server dated a line by when it stored it, and lost those dates with its disk.
 
-**Not built.** The reopener could leave out what its own clock and the server's both call expired. But a line's date is its host's, so one host with a slow clock would then have fresh chat erased.
+**Fix.** An opening gives each line's date from the log. The server counts its age by the earlier of its own date and the reopener's, and stores no text that has expired.
 
-**Test.** `KnownIssue.AReopeningStoresNoExpiredChatAgain`, an expected failure.
+That alone would let one host with a slow clock have fresh chat erased. So the server tells a host how far behind its date is, and the host logs that for a later reopener to add.
+
+**Test.** `ChatThatIsStoredAgain.*`.
+
+**Cost.** At such a server, an opening takes a datagram for each minute that has chat. Nothing corrects a slow host's dates from before the server had a limit, or from 0.5.0.

@@ -368,25 +368,53 @@ TEST(AnUntaggedFolder, GivesWhatTheReopeningThatItMissedKept) {
   EXPECT_THAT(kept_of_an_untagged_folder(true), ElementsAre("carried", "hello"));
 }
 
-TEST(KnownIssue, AReopeningStoresNoExpiredChatAgain) {
-  play_unchecked(with_a_lone_server(), [](Story& call) {
+constexpr Duration kServersLead = 1h;  // of their simulated clocks over members'
+
+struct Dates {
+  Duration writer = 720h;
+  Duration reopener = 720h;
+  Duration second_server = 720h;
+};
+
+// Chat is kept for a day. Cy hosts and writes a line, which Ada reopens with, and Bo comes last.
+bool is_served_after_reopening(Duration before, Duration after, const Dates& dates = {}) {
+  bool is_served = false;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
     call.set_keeper_limits({.chat_days = 1});
-    call.set_server_up(0, false);
-    call.set_server_up(0, true);
-    call.join_all({"ada", "bo"});
+    call.keeper_config().wall_clock = 720h - kServersLead;
+    suffer(call, Loss::kLogs);
+    call.join("ada", {.date_ahead = dates.reopener});
+    call.join("bo", {.date_ahead = 720h});
+    call.join("cy", {.date_ahead = dates.writer});
     leave_in_turn(call, {"bo"});
-    say(call, "ada", "of yesterday");
-    leave_in_turn(call, {"ada"});
-    call.run_for(26h);
+    EXPECT_EQ(call.await(call.transfer_host("ada", "cy")), Answer::kAcked);
+    say(call, "cy", std::string(kMaxChatBytes, '.'));
+    leave_in_turn(call, {"cy", "ada"});
+    call.run_for(before);
+    call.keeper_config().wall_clock = dates.second_server - kServersLead;
     suffer(call, Loss::kLogs);
     call.restart("ada");
     reopen_when_told(call, "ada");
     leave_in_turn(call, {"ada"});
+    call.run_for(after);
     call.restart("bo");
     say(call, "bo", "hello", 15s);
-
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call.chats("bo"), ElementsAre("hello")), "of yesterday");
+    is_served = call.chats("bo").size() == 2;
   });
+  return is_served;
+}
+
+TEST(ChatThatIsStoredAgain, ExpiresWhenItWouldHave) {
+  EXPECT_FALSE(is_served_after_reopening(24h + 5min, 0h));
+  EXPECT_FALSE(is_served_after_reopening(20h, 4h + 5min));
+  EXPECT_TRUE(is_served_after_reopening(20h, 4h - 5min));
+}
+
+TEST(ChatThatIsStoredAgain, IsNotErasedByOneWrongDate) {
+  EXPECT_TRUE(is_served_after_reopening(20h, 3h, {.writer = 0h}));
+  EXPECT_TRUE(is_served_after_reopening(20h, 3h, {.reopener = 2000h}));
+  EXPECT_TRUE(is_served_after_reopening(20h, 3h, {.second_server = 2000h}));
+  EXPECT_FALSE(is_served_after_reopening(25h, 0h, {.writer = 0h}));
 }
 
 TEST(ACallOfOverSixty, IsReopenedWithAllOfThemListed) {

@@ -124,6 +124,7 @@ void Story::arrive(const std::string& name, const Person& person) {
        .claimed_kbps = person.claimed_kbps.value_or(static_cast<uint32_t>(person.link.up_kbps)),
        .max_children = person.max_children,
        .drift_ppm = person.drift_ppm,
+       .date_ahead = person.date_ahead,
        .household = static_cast<uint32_t>(person.link.household.low),
        .client = person.client});
   cast().start(newcomer);

@@ -66,6 +66,7 @@ struct Person {
   uint32_t max_children = 8;
   std::optional<uint32_t> claimed_kbps;  // the truth, if left out
   double drift_ppm = 0;
+  Duration date_ahead{};
   Client client = Client::kProgram;  // any other needs Setting::has_pages
 };
 

@@ -41,12 +41,17 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
 }
 
 // Most members never talk to the keeper, and none may hand on what that has let expire.
+// A keeper that loses its disk goes by the dates in the log, so that must say how wrong they are.
 void Leader::log_chat_days() {
   const keeper::View& view = replication_.keeper().view();
-  if (view.standing == keeper::Standing::kAdmitted &&
-      view.chat_days != replica_.ledger().chat_days() &&
-      view.chat_days != replica_.whole_ledger().chat_days()) {
-    replication_.append({.kind = EntryKind::kChatDays, .number = view.chat_days});
+  if (view.standing != keeper::Standing::kAdmitted) return;
+  const auto [least, most] = std::minmax({view.minutes_behind, minutes_behind_});
+  if (most - least > 1 || (view.chat_days != replica_.ledger().chat_days() &&
+                           view.chat_days != replica_.whole_ledger().chat_days())) {
+    minutes_behind_ = view.minutes_behind;
+    replication_.append({.kind = EntryKind::kChatDays,
+                         .number = view.chat_days,
+                         .minutes_behind = minutes_behind_});
   }
 }
 

@@ -1,5 +1,7 @@
 #include "core/keeper/client/appender.h"
 
+#include <utility>
+
 #include "core/keeper/wire/sealing.h"
 
 namespace lanternhall::keeper {
@@ -83,7 +85,8 @@ void Appender::open(Opening opening) {
   if (opening.snapshot && before_.index == 0) offer(std::move(*opening.snapshot));
   while (snapshot_) push_snapshot_part();
   const auto append_all = [this](std::vector<Entry>& entries) {
-    for (Entry& entry : entries) append({entry.term, std::move(entry.body), {}, entry.text_bytes});
+    for (Entry& entry : entries)
+      append({entry.term, std::move(entry.body), {}, entry.text_bytes, entry.written});
   };
   append_all(opening.entries);
   for (Sequel& sequel : opening.sequels) {
@@ -108,6 +111,7 @@ void Appender::append(Entry entry) {
   seal(context_.suite, key_, context_.fresh_number(), body.first(body.size() - entry.text_bytes),
        item);
   push(item, body.last(entry.text_bytes));
+  queue_.back().written = entry.written;
 }
 
 void Appender::offer(Snapshot snapshot) {
@@ -246,11 +250,16 @@ uint64_t Appender::send_items(Connection& server, uint64_t after) {
   const bool claims = server.following.state.value_or(kUnclaimed) == kUnclaimed;
   Append append{reign(), claims ? std::optional(certificate_) : std::nullopt, link_at(after)};
   size_t cost = claims ? kCertificateBytes : 0;
+  bool has_text = false;
   for (; after < last_index(); ++after) {
-    const Stamped& next = queue_[after - before_.index].stamped;
-    cost += cost_of(next);
+    const Queued& next = queue_[after - before_.index];
+    cost += cost_of(next.stamped);
     if (cost > kItemsBudget) break;
-    append.items.push_back(next);
+    if (!next.stamped.text.empty()) {
+      if (std::exchange(has_text, true) && next.written != append.written) break;
+      append.written = next.written;
+    }
+    append.items.push_back(next.stamped);
   }
   server.send(std::move(append));
   return after;

@@ -40,6 +40,7 @@ class Appender {
     Stamped stamped;
     Link link;
     Position position = 0;  // where the call's log ends with it
+    uint32_t written = 0;   // see Entry
   };
 
   uint64_t last_index() const { return before_.index + queue_.size(); }

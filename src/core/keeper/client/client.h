@@ -34,6 +34,7 @@ struct Entry {
   // So many at the end of `body` are the text of chat. A reader gets the body without them if they
   // are from before its first meeting, were deleted or have expired.
   size_t text_bytes = 0;
+  uint32_t written = 0;  // in an opening: the minute of Unix time from which that text's days count
 };
 
 struct Snapshot {
@@ -82,10 +83,11 @@ struct View {
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
-  bool may_take_back = false;  // whoever reopened the record had no right to
-  bool wants_recalls = false;  // nobody has given them whose word reaches as far back
-  MemberId founder = kNobody;  // who that was, or else who created it
-  MemberId kicker = kNobody;   // of this member, if it is banned
+  uint32_t minutes_behind = 0;  // is this member's date, by such a server's
+  bool may_take_back = false;   // whoever reopened the record had no right to
+  bool wants_recalls = false;   // nobody has given them whose word reaches as far back
+  MemberId founder = kNobody;   // who that was, or else who created it
+  MemberId kicker = kNobody;    // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
   bool has_missed_host = false;               // see Report. Of any server
 };

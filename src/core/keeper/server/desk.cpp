@@ -133,6 +133,8 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);
     report.chat_days = context_.config.limits.chat_days;
+    report.minutes_behind = static_cast<uint32_t>(
+        std::max(context_.journal.meta().calendar.date() - visitor.date, {}) / 1min);
     report.wants_recalls = record->access().wants_recalls_from(visitor.holder.member);
     report.may_take_back = record->has_log() && may_take_back(visitor, *record);
   } else if (record) {

@@ -67,7 +67,8 @@ void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped
   chain().grow(branch, new_tip, item);
   const bool is_tip = is_log || (!branch.summary.opening && (is_newer || replaces_any));
   const auto minute = static_cast<uint64_t>(journal_.meta().calendar.ago(age) / 1min);
-  append_row({id_, ItemRow{branch.node, stamped.item, is_tip, stamped.text, minute,
+  append_row({id_, ItemRow{branch.node, stamped.item, is_tip,
+                           journal_.has_expired(minute) ? Bytes{} : stamped.text, minute,
                            std::exchange(head_.last_item, branch.node.row)}});
   set_idle({});
   if (age > Duration{}) journal_.edit_meta().backdated = head_.last_item;
@@ -118,7 +119,8 @@ bool Record::stays_within(Latitude latitude, const Branch& opening, const Item& 
   return true;
 }
 
-void Record::write(const Link& previous, std::span<const Stamped> items, Latitude latitude) {
+void Record::write(const Link& previous, std::span<const Stamped> items, Latitude latitude,
+                   Duration age) {
   const Reign reign = promises().host.reign;
   Link at = previous;
   for (const Stamped& stamped : items) {
@@ -137,7 +139,7 @@ void Record::write(const Link& previous, std::span<const Stamped> items, Latitud
         return hosts_draft_.reset();
       }
       if (item->kind == Item::Kind::kOpened) refused_ = kNobody;
-      add(*branch, hosts_draft_, {reign, next}, stamped, *item, false);
+      add(*branch, hosts_draft_, {reign, next}, stamped, *item, false, age);
     }
     at = next;
   }

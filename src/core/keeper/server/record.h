@@ -109,7 +109,7 @@ class Record {
   void set_promises(const Promises& promises);
 
   // For the certified host. Takes what follows the base and all that the host has written since.
-  void write(const Link& previous, std::span<const Stamped> items, Latitude latitude);
+  void write(const Link& previous, std::span<const Stamped> items, Latitude latitude, Duration age);
   // Its last opening went too far, and so would another.
   bool has_refused(MemberId member) const { return refused_ == member; }
   // Where the host's next item must follow. Nothing if the server lacks the base.

@@ -318,7 +318,11 @@ class Server::Parts {
     size_t bytes = 0;
     for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);
     if (bytes > 0 && has_room && quotas.take_bytes(visitor.source, bytes)) {
-      record->write(append.previous, append.items, desk_.latitude_of(visitor, *record));
+      // Either clock may be ahead, and what is erased cannot be brought back.
+      const Duration date = std::min(visitor.date, journal.meta().calendar.date());
+      const Duration written = append.written == 0 ? date : int64_t{append.written} * 1min;
+      record->write(append.previous, append.items, desk_.latitude_of(visitor, *record),
+                    std::max(date - written, {}));
       context.records.tidy(*record);
     } else if (bytes > 0) {
       ++context.counters.shed;

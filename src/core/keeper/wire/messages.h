@@ -134,10 +134,12 @@ struct Append {
   std::optional<Certificate> certificate;  // until the server has it
   Link previous;
   std::vector<Stamped> items;
+  uint32_t written = 0;  // see Entry
 
   static void fields(auto& self, auto& codec) {
     codec(self.reign, self.certificate, self.previous);
     list(codec, self.items, kMaxItemsPerMessage);
+    if (!self.items.empty()) codec(self.written);
   }
 };
 
@@ -241,8 +243,9 @@ struct Report {
   std::optional<Receipt> receipt;
   Answer answer;
   Duration uptime{};
-  uint32_t chat_days = 0;      // see Limits
-  bool may_take_back = false;  // the record, from whoever reopened it
+  uint32_t chat_days = 0;       // see Limits
+  uint32_t minutes_behind = 0;  // is the client's date
+  bool may_take_back = false;   // the record, from whoever reopened it
   // Since it last heard the host, the server has itself been awake for as long as ends a meeting.
   bool has_missed_host = false;
   bool wants_recalls = false;  // see Change::Kind::kRecall
@@ -251,6 +254,7 @@ struct Report {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
           self.answer, self.uptime, self.chat_days);
+    if (self.chat_days > 0) codec(self.minutes_behind);
     codec.flags(self.may_take_back, self.has_missed_host, self.wants_recalls);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);

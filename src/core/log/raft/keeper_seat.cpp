@@ -190,12 +190,18 @@ void KeeperSeat::open_history(Position through) {
   keeper::Opening opening{.afresh = !goes_on_from_base(log)};
   std::vector<keeper::Sequel>& sequels = opening.sequels;
   Position last = opening.afresh ? 0 : client_.base().position;
+  std::map<Term, uint32_t> minutes_behind;
   for (const auto& [position, held] : log.entries) {
+    const Entry logged = decode_trusted(held.body);
+    if (logged.kind == EntryKind::kChatDays) minutes_behind[held.term] = logged.minutes_behind;
     if (position <= last || position > through) continue;
     if (std::exchange(last, position) + 1 != position) sequels.push_back({position - 1});
     keeper::Entry entry = entry_for_keeper(held.term, held.body);
     if (position <= ledger.deleted_through())
       entry.body.resize(entry.body.size() - std::exchange(entry.text_bytes, 0));
+    if (logged.time_ms != 0 && client_.view().chat_days > 0)
+      entry.written =
+          static_cast<uint32_t>(logged.time_ms / 60'000) + 1 + minutes_behind[held.term];
     (sequels.empty() ? opening.entries : sequels.back().entries).push_back(std::move(entry));
   }
   for (keeper::Sequel& sequel : sequels) {

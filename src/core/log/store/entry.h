@@ -164,6 +164,8 @@ struct Entry {
   uint8_t setting = 0;
   uint64_t time_ms = 0;  // Unix time at the host that took it in. No signature covers it
   uint64_t token = 0;    // its request's, or kRetry
+  // In kChatDays: by how much the host's date is behind the keeper's, for the rest of its term.
+  uint32_t minutes_behind = 0;
 
   // What follows was added later. It comes last, after a byte of flags, and only if there is any.
   // So older entries stay as they are, and their verdicts stand.
@@ -224,6 +226,7 @@ struct Entry {
     if (self.kind == EntryKind::kReplaceInvite) codec(self.secret);
     if (self.kind == EntryKind::kSetCouncil) codec(self.seating.policy);
     if (self.kind == EntryKind::kWaiting) codec(self.name);
+    if (self.kind == EntryKind::kChatDays) codec(self.minutes_behind);
     if (settings_of(self.kind) > 0) {
       codec(self.setting);
       codec.require(self.setting < settings_of(self.kind));
