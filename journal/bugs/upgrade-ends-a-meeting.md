@@ -2,12 +2,22 @@
 
 **Found by** two tests from outside, of upgrades.
 
-**How it showed.** Everyone got a leave and a join, and mutes and limits were lifted.
+**How it showed.** Everyone got a leave and a join, and mutes and limits were lifted. After a first fix, latecomers still lacked the chat, and a newcomer who came first still ended the meeting.
 
 **Cause.** A server of 0.5.0 stored no time of its last host, which the new one takes for a long silence.
 
-**Fix.** Within 30 s of the server's start, a log under the first rules keeps its roster and orders if its last entry is under six hours old. A first fix had no such age, and revived last week's meeting. A second also revived one at a reopening, where nobody had stayed.
+**What 0.5.0 left.** Neither its servers nor its members wrote anything while a meeting was quiet. A server has the minute of a call's last row. Entries have their host's time. A member that stopped cleanly closed `state.db`, whose time is then when it last ran.
 
-**Cost.** Latecomers are still not given the earlier chat, since nobody can be sure that the meeting went on.
+**Fix.** `carryover_at_upgrade` decides for the first winner of an election:
 
-**Tests.** `test_the_upgrade_keeps_a_mute_only_in_a_meeting_that_goes_on` and `test_a_reopening_after_the_upgrade_begins_a_meeting`.
+| winner | evidence | what goes on |
+| --- | --- | --- |
+| On the roster | An entry of the last 30 s, or it stopped and the server started within 30 s | Everything, but for chat if the log has an `end` that no mark followed |
+| Anyone else | An entry of the last 30 s | The roster and orders. The server has withheld the text from a stranger, so a mark must hide it |
+| On the roster | None, but the server has just started and the last entry is under six hours old | The roster and orders |
+
+The last row is still a guess. A quiet meeting whose members were killed just now left the same bytes and file times as one whose members were killed after its last event. A wrong mute can be lifted and chat cannot be taken back, so only the orders go on. Without the age, last week's mutes came back.
+
+**Tests.** In `test_released_stores.py`: `test_the_upgrade_keeps_a_mute_only_in_a_meeting_that_goes_on` and the three after it.
+
+**Cost.** None.

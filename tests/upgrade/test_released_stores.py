@@ -3,13 +3,15 @@
 The archive has a folder for each story of record_kept_calls.py.
 """
 
+import os
+import re
 import shutil
 import time
 from typing import Any
 
 import pytest
 
-from harness import Call, ImpairedNetwork, wait_until
+from harness import Call, ImpairedNetwork, Peer, wait_until
 from harness.preload import DATE_AHEAD, preload
 from tests.process.test_kept_calls import lose_logs
 from tests.upgrade.archives import applied, resume, unpack
@@ -161,6 +163,50 @@ def test_the_upgrade_keeps_a_mute_only_in_a_meeting_that_goes_on(
     peer.wait_for("applied", index=peer.chat().acked()["index"])
 
     assert peer.events("applied", kind="mute")
+    assert bool(peer.events("applied", kind="unmute")) != goes_on
+
+
+def add_stranger(call: Call) -> Peer:
+    """With the invite that followed the story's kick."""
+    call.invite = re.findall(r"lh2-\S+", (call.folder / "cy/state.call").read_text())[0]
+    return call.add("stranger")
+
+
+def lines_at(peer: Peer) -> int:
+    peer.wait_for("applied", index=peer.chat().acked()["index"])
+    return len(peer.events("applied", kind="chat"))
+
+
+@pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])
+@pytest.mark.parametrize(("seconds_later", "stopped_after", "goes_on"),
+                         [(5, 0, True), (3600, 3595, True), (3600, 3500, False)])
+def test_a_latecomer_gets_the_chat_only_of_a_meeting_that_went_on_until_the_upgrade(
+    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch,
+    story: str, seconds_later: int, stopped_after: int, goes_on: bool
+) -> None:
+    notes = upgrade(story, call)
+    stopped = notes["events"][-1]["time_ms"] / 1000 + stopped_after
+    for file in call.folder.glob("*/state.db"):
+        os.utime(file, (stopped, stopped))
+    date_members(seconds_later, notes, call, monkeypatch)
+    resume(call, notes)
+
+    earlier = sum(event["kind"] == "chat" for event in notes["events"])
+    assert lines_at(add_stranger(call)) == 1 + (earlier if goes_on else 0)
+
+
+@pytest.mark.parametrize("story", ["orders", "orders_on_three"])
+@pytest.mark.parametrize(("seconds_later", "goes_on"), [(5, True), (60, False)])
+def test_a_newcomer_who_is_first_after_the_upgrade_ends_only_a_meeting_that_has_lapsed(
+    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch,
+    story: str, seconds_later: int, goes_on: bool
+) -> None:
+    notes = upgrade(story, call)
+    date_members(seconds_later, notes, call, monkeypatch)
+    assert lines_at(add_stranger(call)) == 1
+    peer = resume(call, notes)[0]
+    lines_at(peer)
+
     assert bool(peer.events("applied", kind="unmute")) != goes_on
 
 

@@ -4,6 +4,7 @@
 
 #include "core/log/raft/replica.h"
 #include "core/log/raft/solitude.h"
+#include "core/log/raft/upgraded_meeting.h"
 
 namespace lanternhall::control {
 
@@ -20,7 +21,13 @@ struct Mandate {
   // If the keeper has elected it, and waits for its first write.
   std::optional<keeper::Purpose> by_keeper;
   bool begins_meeting = false;
-  Duration silence{};  // for which every member on the roster is taken to have been missed
+  Duration silence{};         // for which every member on the roster is taken to have been missed
+  bool keeps_orders = false;  // though it begins a meeting
+
+  void carry_over(Carryover what) {
+    begins_meeting &= what != Carryover::kOrdersAndChat;
+    keeps_orders = what == Carryover::kOrders;
+  }
 };
 
 // Raft's election. Voters that miss the host tell each other unasked, which is the pre-vote, and

@@ -482,13 +482,14 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   const Ledger& ledger = replica_.whole_ledger();
   const bool begins_meeting =
       !ledger.accounts().empty() && (finds_meeting_over() || !ledger.in_session());
+  const Carryover carryover = opens ? Carryover::kNothing : carryover_at_upgrade(replica_);
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
   const Position confirmed =
       store.imported() ? store.last()
                        : std::max({replica_.settled(), std::min(base.position, client.view().kept),
                                    Position{1}});
-  const Mandate mandate{
+  Mandate mandate{
       .seating = {.council = with({}, kKeepersSeat),
                   .history = opens ? standing.reign.history : store.seating().history,
                   .keeper = client.view().keeper.value_or(kAnyKeeper),
@@ -498,6 +499,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
       .by_keeper = standing.purpose,
       .begins_meeting = begins_meeting,
       .silence = std::min(silence, client.view().uptime)};
+  mandate.carry_over(carryover);
   state_ = Waiting{};
   gathering_.reset();
   obstacle_ = Obstacle::kNone;

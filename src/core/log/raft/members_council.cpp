@@ -64,6 +64,7 @@ void KeeperElection::on_elected_by_members(Mandate& mandate) {
   // No voter vouches for the meeting. A new run knows only from the keeper how long that has been.
   mandate.begins_meeting &=
       std::exchange(meeting_is_over_, false) || replica_.attendance.has_joined();
+  mandate.carry_over(carryover_at_upgrade(replica_));
   state_ = Waiting{};
   obstacle_ = Obstacle::kNone;
   wanted_term_ = 0;

@@ -27,17 +27,6 @@ constexpr Duration kLastCall = 2s;
 
 MemberId id_of(const Progress& member) { return member.run.member; }
 
-// Only the time of its last entry tells a meeting under way from last week's.
-bool was_meeting_at_upgrade(Replica& replica) {
-  constexpr Duration kLongestLull = 6h;
-  if (replica.whole_ledger().rules() != Rules::kFirst) return false;
-  for (Position at = replica.store.last(); at > replica.store.base(); --at) {
-    if (const uint64_t time_ms = replica.store.entry_at(at).time_ms; time_ms != 0)
-      return std::cmp_greater(time_ms, (replica.wall_clock() - kLongestLull) / 1ms);
-  }
-  return false;
-}
-
 }  // namespace
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
@@ -45,12 +34,11 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       term_(replica.store.term()),
       first_position_(replica.store.last() + 1),
       keeper_(replica, mandate) {
-  // A server has stored no silence of a call that it is only now given, nor before its upgrade.
-  const bool reopens = mandate.by_keeper == keeper::Purpose::kReopen;
+  // A server has stored no silence of a call that it is only now given.
   const bool may_go_on =
       mandate.begins_meeting &&
-      (replica.store.imported() || (!reopens && was_meeting_at_upgrade(replica))) &&
-      keeper().view().uptime < keeper::kMeetingEndsAfter;
+      (mandate.keeps_orders ||
+       (replica.store.imported() && keeper().view().uptime < keeper::kMeetingEndsAfter));
   append(Entry{.kind = EntryKind::kCouncil,
                .seating = mandate.seating,
                .begins_meeting = mandate.begins_meeting,
