@@ -17,7 +17,7 @@ while its servers are down, and then nobody has a host's word. So "wait for a ho
 
 - Two who are cut off from everyone see the same whether or not one of them has been kicked. `StaleMembers.TwoWhoAreCutOffCannotTellAKickFromAnOutage` plays both stories.
 - A server sees the same whether an offline member's door is open or was closed under `members`. Its listing lasts 25 s in both.
-- A restarted member who reaches no keeper, and members who missed a deletion while cut off together, see the same as in a plain outage. They hand it that chat. So does a sleeper to a member who has missed both the line and its deletion.
+- A restarted member who reaches no keeper, and members who missed a deletion while cut off together, see the same as in a plain outage. They hand it that chat.
 
 ## Tried
 
@@ -28,5 +28,5 @@ while its servers are down, and then nobody has a host's word. So "wait for a ho
 | Members blank expired lines by their own clocks | Not built, for the same reason. They withhold them instead, and the asker goes to the keeper. |
 | Trusting `in_touch()` at one instant | Dropped before it was measured. It stays true after a sleep until a request has gone unanswered for 1 s. |
 | Silencing members while a kick waits through a split | The kicked guest still got 3 to 25 packets, in 5 of 6 seeds. The office's tree took the outsider in before anyone had applied the end. Members now serve nobody from outside their own meeting while they shun. |
-| No chat from a sleeper until a host works | A test from outside found that after a nap in an outage, a guest got no order that lay behind a missed line. It now holds only for a run that has yet to join. |
+| No chat from a sleeper until a host works | A test from outside found that after a nap in an outage, a guest got no order that lay behind a missed line. It now holds only for a run that has yet to join, or [while a moderator is unheard](bugs/napper-hands-on-deleted-chat.md). |
 | Hiding every newcomer until the keeper answers | It changed the timing of ordinary joins. One who finds someone listed in its own room now need not wait. |

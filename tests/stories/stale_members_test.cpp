@@ -50,6 +50,46 @@ TEST(StaleMembers, HandOutNoChatThatWasDeletedMeanwhile) {
   }
 }
 
+TEST(StaleMembers, NorToOneWhoMissedTheLineWhileTheServersAreDown) {
+  for (const bool sleeps : {true, false}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo", "cy"});
+    call.partition({"bo"});
+    say(call, "ada", kSecret);
+    call.run_for(1s);
+    sleeps ? call.pause("cy") : call.partition({"cy"});
+    order(call, "ada", kDeleteChat, "");
+    call.run_for(7s);
+    call.set_rendezvous_up(false);
+    call.kill("ada");
+    call.heal();
+    call.wake("cy");
+    call.run_for(10s);
+    EXPECT_THAT(call.chats("bo"), IsEmpty()) << sleeps;
+  }
+}
+
+TEST(StaleMembers, ANapperHandsOnALineOnceEveryModeratorHasShownThatItStands) {
+  for (const bool stays : {true, false}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo", "cy", "di"});
+    order(call, "ada", kPromote, "di");
+    call.give_floor("cy");
+    call.run_for(1s);
+    call.partition({"bo", "cy", "di"}, 4s);
+    say(call, "ada", "quiet, please");
+    order(call, "ada", kMute, "cy");
+    call.set_rendezvous_up(false);
+    if (!stays) call.kill("di");
+    call.pause("ada", 8s);
+    call.run_for(14s);
+    EXPECT_EQ(call.chats("bo").size(), stays ? 1U : 0U);
+    const size_t heard = call.diary("bo").arrivals.size();
+    call.run_for(3s);
+    EXPECT_EQ(call.diary("bo").arrivals.size(), heard) << "the mute holds either way";
+  }
+}
+
 TEST(StaleMembers, OneWhoMissedADeletionAndRestartsInAnOutageHearsTheCall) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});
@@ -90,6 +130,20 @@ TEST(StaleMembers, HandNoExpiredChatToOneWhoMissedIt) {
   }
 }
 
+void expect_sam_to_hear_nothing_from_before_their_switches(Story& call) {
+  std::array switched_off{kNever, kNever};
+  ASSERT_TRUE(call.run_until([&] {
+    for (const size_t seat : {0, 1}) {
+      if (!call.diary(seat == 0 ? "ada" : "bo").all<MicrophoneMuted>().empty())
+        switched_off[seat] = std::min(switched_off[seat], call.now());
+    }
+    return std::ranges::max(switched_off) != kNever;
+  }));
+  ASSERT_TRUE(call.settle());
+  for (const Arrival& heard : call.diary("sam").arrivals)
+    ASSERT_GE(heard.stamp.captured, switched_off.at(heard.stamp.speaker));
+}
+
 TEST(StaleMembers, SleepersWhoWakeTogetherAreNotHeardInTheNextMeeting) {
   for (const Duration stranger_after : {2000ms, 2500ms, 3000ms, 3500ms, 4200ms}) {
     Story call(with_a_lone_server());
@@ -104,18 +158,47 @@ TEST(StaleMembers, SleepersWhoWakeTogetherAreNotHeardInTheNextMeeting) {
     }
     call.run_for(stranger_after);
     call.arrive("sam");
-    std::array switched_off{kNever, kNever};
-    ASSERT_TRUE(call.run_until([&] {
-      for (const size_t seat : {0, 1}) {
-        if (!call.diary(seat == 0 ? "ada" : "bo").all<MicrophoneMuted>().empty())
-          switched_off[seat] = std::min(switched_off[seat], call.now());
-      }
-      return std::ranges::max(switched_off) != kNever;
-    }));
-    ASSERT_TRUE(call.settle());
-    for (const Arrival& heard : call.diary("sam").arrivals)
-      ASSERT_GE(heard.stamp.captured, switched_off.at(heard.stamp.speaker));
+    expect_sam_to_hear_nothing_from_before_their_switches(call);
   }
+}
+
+TEST(StaleMembers, NorAreSleepersWhoHaveTalkedOnWithNoHost) {
+  for (int kind = 0; kind < 24; ++kind) {
+    SCOPED_TRACE(kind);
+    const bool servers_are_down = kind % 2 == 0;
+    Story call({.seed = 1U + kind,
+                .video_kbps = 0,
+                .council = kind / 2 % 2 == 0 ? CouncilPolicy::kServers : CouncilPolicy::kMembers,
+                .servers = kind / 4 % 2 == 0 ? 1U : 3U});
+    const Names sleepers{"ada", "bo"};
+    call.join_all(sleepers);
+    call.run_for(3s);
+    for (const std::string& name : sleepers) call.pause(name, 40s);
+    call.run_for(38s);
+    servers_are_down ? call.set_rendezvous_up(false) : call.partition(sleepers);
+    call.run_for(12s);
+    call.arrive("sam");
+    call.run_for(kind / 8 * 4s);
+    call.heal();
+    call.set_rendezvous_up(true);
+    expect_sam_to_hear_nothing_from_before_their_switches(call);
+  }
+}
+
+TEST(StaleMembers, NorIsOneWhoRestartedOutOfReachAndThenSlept) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  call.run_for(3s);
+  call.kill("bo");
+  call.restart("bo");
+  call.partition({"bo"}, 10s);
+  call.run_for(5s);
+  call.pause("bo", 70s);
+  call.kill("ada");
+  call.run_for(60s);
+  call.join("sam");
+  ASSERT_TRUE(call.run_until([&] { return call.state("bo") == PeerState::kConnected; }, 20s));
+  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), 1U);
 }
 
 size_t packets_heard_by_m4(Story& call, Duration length) {

@@ -82,7 +82,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   // The invite has changed, and this may be whom that was to keep out: no join of it has been
   // applied. Or it could feed someone whose kick waits.
   bool shuts_out(MemberId member) const {
-    return caught_up_ && (guests_.is_unknown(member) || waiting_orders_.is_uninformed(member));
+    return caught_up_ && (guests_.is_unknown(member) || waiting_orders_.is_uninformed(member) ||
+                          comes_after_own_meeting(member));
   }
   // A member that is shut out has called. It may be one whose join this peer has missed.
   void check_on(MemberId stranger);
@@ -185,6 +186,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void settle();
   // False while a host that has woken must wait.
   bool review_absence();
+  bool comes_after_own_meeting(MemberId member) const;
   void run_roles();
   // Follows each input, and whatever else changes what the view shows.
   void publish() {
@@ -226,6 +228,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::Follower follower_;
   control::Solitude solitude_{replica_};
   control::Waking waking_{replica_};
+  Time switched_off_at_ = kLongAgo;  // by the end of its meeting
   control::Election election_;
   control::KeeperElection keeper_election_{replica_, solitude_};
   control::DistanceReporter distances_{replica_};

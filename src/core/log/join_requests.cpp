@@ -144,13 +144,27 @@ void ControlLog::on_left_over() {
   } else {
     requests_.give_up_for_next_meeting(rejoin.stayed ? kNever : solitude_.outlasted_at(), rejoin);
     replica_.context.driver.notify(MicrophoneMuted{});
+    switched_off_at_ = replica_.now();
   }
   joiner_.set_rejoin(rejoin);
+}
+
+// Sleepers who woke together may have talked on, and a new child is sent the last moment of that.
+bool ControlLog::comes_after_own_meeting(MemberId member) const {
+  constexpr Duration kMediaLingersFor = 600ms;  // sound stays playable for 400 ms of that
+  const Account* account = replica_.ledger().account(member);
+  if (!account) return !solitude_.is_meeting();
+  return replica_.now() - kMediaLingersFor < switched_off_at_ &&
+         account->reads_after >= replica_.ledger().meeting_ended();
 }
 
 void ControlLog::on_join_applied(const Seat& run) {
   const Position position = replica_.ledger().applied();
   if (run == replica_.seat()) {
+    // It was started for an earlier meeting, and slept before that could let it in.
+    if (!caught_up_ && !replica_.attendance.has_reentered() && solitude_.woke_at() != kLongAgo &&
+        held_at_start_.position > 0 && held_at_start_.position < replica_.ledger().meeting_ended())
+      replica_.context.driver.notify(MicrophoneMuted{});
     caught_up_ = true;
     replica_.attendance.on_joined(position);
     if (replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term())

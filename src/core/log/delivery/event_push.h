@@ -28,6 +28,7 @@ class EventPush {
   void send_farewell(MemberId member);
   // The host's word of who is muted, which holds until the log has been applied that far.
   void on_muted(Position as_of, ByteView members);
+  void tell_muted(MemberId member);
   void add_muted_to(std::vector<MemberId>& silenced) const;
   void poll(Alarm& alarm);
   Time last_sent() const { return last_sent_; }
@@ -56,7 +57,6 @@ class EventPush {
   Listener& enlist(MemberId member, Position after, int repeats, bool everyone = false);
   void answer(MemberId author);
   void repeat_orders(Alarm& alarm);
-  void tell_muted(MemberId member);
   void note_cost(size_t bytes);
   Duration spacing(const Listener& listener) const;
   Position start_for(MemberId member, Listener& listener, Position through) const;

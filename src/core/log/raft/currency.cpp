@@ -1,12 +1,27 @@
 #include "core/log/raft/currency.h"
 
+#include "core/log/raft/access_list.h"
 #include "core/log/raft/replica.h"
 
 namespace lanternhall::control {
 
 void Currency::on_woken() {
-  doubted_since_ = woke_at_ = replica_.now();
-  company_since_ = unserved_since_ = kNever;
+  woke_at_ = replica_.now();
+  unserved_since_ = kNever;
+  begin_doubt();
+}
+
+void Currency::begin_doubt() {
+  doubted_since_ = replica_.now();
+  company_since_ = kNever;
+  for (const auto& [id, account] : replica_.ledger().accounts()) {
+    if (id != replica_.id() && replica_.store.is_kept() && moderates(id, replica_.ledger()))
+      unheard_moderators_.insert(id);
+  }
+}
+
+void Currency::on_members_word(MemberId member, Position commit) {
+  if (commit <= replica_.ledger().applied()) unheard_moderators_.erase(member);
 }
 
 void Currency::on_host_word(Position commit, Time as_of) {
@@ -21,13 +36,11 @@ void Currency::review(bool is_meeting, Alarm& alarm) {
   unserved_since_ = is_unserved ? std::min(unserved_since_, now) : kNever;
   if (now - replica_.host.current_at() < kHostIsGoneAfter || !replica_.attendance.has_attended()) {
     doubted_since_ = company_since_ = kNever;
+    unheard_moderators_.clear();
     return;
   }
   const Time heard_at = replica_.transport.anyone_heard_at();
-  if (heard_at <= now - kHostIsGoneAfter) {
-    doubted_since_ = now;
-    company_since_ = kNever;
-  }
+  if (heard_at <= now - kHostIsGoneAfter) begin_doubt();
   // What a sleeper hears as it thaws has lain in its socket.
   if (heard_at <= std::max(doubted_since_, replica_.context.thawed_at)) return;
   if (company_since_ == kNever) {

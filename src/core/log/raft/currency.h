@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/boundary/context.h"
 #include "core/log/raft/messages.h"
 
@@ -19,6 +21,8 @@ class Currency {
   void on_woken();
   // The host had committed no more than this at that time.
   void on_host_word(Position commit, Time as_of);
+  // That member has committed no more than this.
+  void on_members_word(MemberId member, Position commit);
   // After entries have been applied, and before anything is sent.
   void review(bool is_meeting, Alarm& alarm);
 
@@ -28,6 +32,9 @@ class Currency {
   bool is_in_doubt() const { return doubted_since_ != kNever; }
   // No host has been known to work since it woke, so it vouches for nothing.
   bool has_slept() const;
+  // Each moderator who may have deleted the chat while this peer was away, by all that it has heard
+  // since.
+  const std::set<MemberId>& unheard_moderators() const { return unheard_moderators_; }
   // The keeper has committed entries that this peer lacks.
   bool is_behind_keeper() const;
   bool keeper_hears_host() const;
@@ -42,6 +49,7 @@ class Currency {
     Time as_of = kLongAgo;
   };
 
+  void begin_doubt();
   bool is_served_by_keeper() const;
 
   Replica& replica_;
@@ -51,6 +59,7 @@ class Currency {
   Time doubted_since_ = kNever;
   Time company_since_ = kNever;  // in that doubt
   Time unserved_since_ = kNever;
+  std::set<MemberId> unheard_moderators_;
 };
 
 }  // namespace lanternhall::control

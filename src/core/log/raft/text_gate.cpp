@@ -17,7 +17,7 @@ bool knows_of_deletions(const Replica& replica, MemberId to, bool is_stranded) {
   const bool is_inside = replica.attendance.has_attended() || replica.leader.is_self();
   if (!account || !is_inside || currency.is_in_doubt()) return false;
   // Whoever has applied a run's join has applied every deletion from before that run.
-  if (!contact || contact->boot == account->boot) return true;
+  if (!contact || contact->boot == account->boot) return currency.unheard_moderators().empty();
   const bool is_witness = account->presence == Presence::kPresent && !currency.has_slept();
   return is_stranded && (is_witness || replica.now() - currency.complete_at() < kIdlePatience);
 }
