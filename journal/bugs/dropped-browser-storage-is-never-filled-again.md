@@ -15,3 +15,6 @@ The test then failed once: the store heard of the loss only when the new databas
 **Test.** `test_what_the_browser_drops_during_a_meeting_is_stored_again`.
 
 **Cost.** Clearing the site's data during a meeting no longer clears that meeting.
+
+**Two more stores.** A later test from outside found that a device's "off" was not stored again, and that every later recording stopped after 2 s. One under way left a file with no header, and said nothing of the loss.
+Every database is now opened anew. This visit's notes are written again, and a recording says that its start is lost and begins a new file. The tests are `test_a_microphone_stays_off_though_the_browser_dropped_that_note` and `test_a_recording_that_the_browser_deletes_is_told_of_and_begins_again`.

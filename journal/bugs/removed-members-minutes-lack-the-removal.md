@@ -9,3 +9,5 @@
 **Tests.** `MinutesTest.TellOfARemovalWhoseEventNeverCame` and `MinutesOfTabs.TellOfNoRemovalThatCameAfterTheirMemberHadGone`.
 
 **Cost.** None.
+
+**Caused by that fix.** Someone who was allowed back had the removal twice, once undated. The note now gives way to the logged kick: `MinutesTest.TellOfARemovalOnceThoughItsEventComesLater`.

@@ -5,7 +5,7 @@ import { Gone, Removed } from "./errors.js";
 import { media } from "./media/media.js";
 import { Peer, whyUnsupported } from "./peer/peer.js";
 import { keep, recall } from "./storage.js";
-import { loadSwitchNotes, switchNotes } from "./switch_notes.js";
+import { closeSwitchNotes, loadSwitchNotes, switchNotes } from "./switch_notes.js";
 
 /** @import { Answer, Backend, SavedFile, View, Visits } from "./types.js" */
 
@@ -133,6 +133,7 @@ export const backend = {
   takenFrom: () => undefined,
 
   close() {
+    closeSwitchNotes();
     peer?.close();
     peer = null;
   },

@@ -11,8 +11,8 @@ export class Database {
   #durability;
   /** @type {Set<(error: Error) => void>} Firefox ends no transaction of a database that it drops. */
   #underWay = new Set();
-  /** @type {(() => void) | undefined} If the browser drops the database, a new one is made for this to fill. */
-  refill;
+  /** If the browser drops the database, a new one is made for this to fill. */
+  refill = () => {};
 
   /**
    * @param {string} name
@@ -67,7 +67,6 @@ export class Database {
   #onDropped() {
     for (const reject of this.#underWay) reject(new DOMException("", "AbortError"));
     this.#underWay.clear();
-    if (!this.refill) return;
     this.#opened = undefined;
     this.refill();
   }

@@ -18,7 +18,10 @@ const write = (key, note) => {
   return database.write((all) => all.put([key, note], key)).catch(() => notes.delete(key));
 };
 
-database.refill = () => {}; // Whoever clears the site's data must be rid of its names.
+/** @type {Map<string, string>} Only these are stored again, since whoever clears the site's data must be rid of its names. */
+const ofThisVisit = new Map();
+database.refill = () => ofThisVisit.forEach((note, key) => write(key, note));
+export const closeSwitchNotes = () => (database.refill = () => {});
 
 export async function loadSwitchNotes() {
   for (const [key, note] of await database.read((all) => all.getAll()).catch(() => [])) notes.set(key, note);
@@ -35,5 +38,8 @@ export const switchNotes = {
     const key = keyOf(name, device);
     return note === (recall("localStorage", `off ${key}`, false) ? "off" : notes.get(key));
   },
-  set: (name, device, note) => write(keyOf(name, device), note),
+  set(name, device, note) {
+    ofThisVisit.set(keyOf(name, device), note);
+    return write(keyOf(name, device), note);
+  },
 };

@@ -18,6 +18,7 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kLacksStart = "Anything before the first line is not on this device.";
 constexpr std::string_view kGap = "Some lines here are no longer kept.";
 constexpr std::string_view kDoubt = "This device left before it knew that the rest was saved.";
+constexpr std::string_view kRemoved = "was removed";
 constexpr std::string_view kUnsaved = "wrote, but it may not be saved:";
 constexpr std::string_view kLost = "wrote, but it was never saved:";
 
@@ -82,6 +83,7 @@ void Minutes::on_event(const CallEvent& event) {
 void Minutes::follow_attendance(const CallEvent& event) {
   const bool lapses = event.type == Type::kUnmute && event.name == event.target;
   if (event.type != Type::kJoin && !lapses) note_present(event.name);
+  if (event.type == Type::kKick) take_back_noted_removal(event.target);
   Stay* stay = open_stay(event.type == Type::kKick ? event.target : event.name);
   if (event.type == Type::kJoin) {
     (stay != nullptr ? *stay : stays_.emplace_back(Stay{event.name})).from_ms = event.time_ms;
@@ -131,8 +133,20 @@ bool Minutes::drop_recalled(const std::string& name, const std::string& text) {
 void Minutes::note_removal(const std::string& name) {
   if (Stay* stay = open_stay(name)) {
     stay->until_ms = 0;
-    add({.name = name, .what = {"kick", "was removed"}});
+    add({.name = name, .what = {"kick", kRemoved}});
   }
+}
+
+// Whoever is allowed back gets the kick itself, and what went before it.
+void Minutes::take_back_noted_removal(const std::string& name) {
+  const auto noted = std::ranges::find_if(lines_, [&](const Line& line) {
+    return line.time_ms == 0 && line.what.words == kRemoved && line.name == name;
+  });
+  if (noted == lines_.end()) return;
+  bytes_ -= noted->bytes();
+  lines_.erase(noted);
+  const auto last = std::ranges::find(stays_.rbegin(), stays_.rend(), name, &Stay::name);
+  if (last != stays_.rend()) last->until_ms.reset();
 }
 
 void Minutes::add(Line line) {

@@ -60,6 +60,7 @@ class Minutes {
 
   void follow_attendance(const CallEvent& event);
   void follow_unsaved(const CallEvent& event);
+  void take_back_noted_removal(const std::string& name);
   Stay* open_stay(const std::string& name);
   void add(Line line);
   void for_each_line(const auto& visit) const;

@@ -72,3 +72,27 @@ def test_a_recording_that_the_browser_ends_is_told_of_and_goes_on(call: TabCall)
     saved(ada, "recording-*.webm")
     until(lambda: ada.evaluate("recorders[1]?.state") == "recording", "the next file")
     all_see([ada], "#recorded", "recorded by you")
+
+
+def test_a_recording_that_the_browser_deletes_is_told_of_and_begins_again(call: TabCall) -> None:
+    ada = call.enter(call.open_browser("chromium"))
+    press(ada, "#open-menu", "#record")
+    until(lambda: ada.evaluate(PARTS_STORED), "a part of the recording")
+    ada.drop_databases()
+    all_see([ada], "#log .notice", "has deleted what was recorded, so a new file begins")
+    until(lambda: ada.evaluate(PARTS_STORED) > 1, "parts of the next file")
+
+
+def test_a_microphone_stays_off_though_the_browser_dropped_that_note(call: TabCall) -> None:
+    call.camera = "testsrc2=160x90:5"
+    ada = call.enter(call.open_browser("chromium"))
+    all_see([ada], "#microphone", "Mic on")
+    press(ada, "#microphone")
+    all_see([ada], "#microphone", "Mic off")
+    ada.chat().acked()
+    ada.evaluate("localStorage.clear()")
+    ada.drop_databases()
+    until(lambda: ada.evaluate("""import("./switch_notes.js?anew").then(async (notes) => {
+      await notes.loadSwitchNotes();
+      return notes.switchNotes.has("ada", "microphone", "off");
+    })"""), "the note to be stored again")

@@ -46,6 +46,16 @@ TEST_F(MinutesTest, TellOfARemovalWhoseEventNeverCame) {
     EXPECT_THAT(text, testing::AllOf(HasSubstr("ada was removed"), Not(HasSubstr("still there"))));
 }
 
+TEST_F(MinutesTest, TellOfARemovalOnceThoughItsEventComesLater) {
+  happen(Type::kJoin, "ada");
+  book.note_removal();
+  happen(Type::kKick, "bo", "ada");
+  for (const std::string& text : {minutes.text(clock), after_a_reload()}) {
+    EXPECT_THAT(text, testing::AllOf(HasSubstr("bo removed ada"), Not(HasSubstr("was removed")),
+                                     Not(HasSubstr("unknown time"))));
+  }
+}
+
 TEST_F(MinutesTest, KeepALostLineThoughItsAuthorSaysTheSameLater) {
   happen(Type::kJoin, "bo");
   show_unsaved("bo", "Aye");

@@ -17,6 +17,8 @@ export class Recorder {
   finished;
   /** The browser ended it by itself, as Chromium may after it has been frozen. */
   brokeOff = false;
+  /** The browser has deleted its first parts, without which no later one plays. */
+  isLost = false;
   // The page may replace its own AudioContext, and a recording cannot change its tracks.
   #mixer = new AudioContext();
   #stage;
@@ -37,6 +39,11 @@ export class Recorder {
     const stopped = new Promise((resolve) => (this.#coder.onstop = this.#onStop = () => resolve(null)));
     const closed = stopped.then(() => this.#close());
     this.finished = shelf.hide(this.began, closed).catch(() => closed);
+    shelf.watch(() => {
+      if (!this.hasParts) return;
+      this.isLost = true;
+      if (this.#coder.state !== "inactive") this.#coder.stop();
+    });
   }
 
   /** @param {boolean} announced Nothing is recorded unless the others are being told so. */
@@ -60,9 +67,9 @@ export class Recorder {
 
   /** @param {Blob} part */
   async #store(part) {
-    if (part.size === 0) return;
+    if (part.size === 0 || this.isLost) return;
     const stored = this.unstored.length === 0 && await shelf.add(this.began, this.#parts++, part).then(() => true, () => false);
-    if (stored) return;
+    if (stored || this.isLost) return;
     this.unstored.push(part);
     this.stop();
   }

@@ -54,9 +54,10 @@ async function record() {
   const goesOn = own.brokeOff && own.hasParts && own.unstored.length === 0;
   if (goesOn) record().catch(complain);
   else request({ do: "record", on: false });
-  if (own.unstored.length > 0) notify("The recording has stopped, because this browser will store no more of it.");
+  if (own.isLost) notify(`The browser has deleted what was recorded${goesOn ? ", so a new file begins" : ""}.`);
+  else if (own.unstored.length > 0) notify("The recording has stopped, because this browser will store no more of it.");
   else if (own.brokeOff) notify(`The browser stopped the recording${goesOn ? ", so it goes on in a new file" : ""}.`);
-  await save(own.began, own.unstored);
+  if (!own.isLost) await save(own.began, own.unstored);
   await drawKept();
 }
 

@@ -12,6 +12,10 @@ const partsOf = (began) => IDBKeyRange.bound([began], [began, Infinity]);
 const lockOf = (began) => `recording ${began}`;
 
 export const shelf = {
+  /** @param {() => void} tell Is called if the browser deletes every recording. */
+  watch(tell) {
+    database.refill = tell;
+  },
   /** @type {(began: number, number: number, part: Blob) => Promise<unknown>} */
   async add(began, number, part) {
     // Chromium's garbage collector does not count a Blob's bytes, so it would keep every part. It counts a buffer's.
