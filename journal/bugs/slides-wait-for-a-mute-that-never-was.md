@@ -1,4 +1,4 @@
-# A still screen stays blank for a mute that it cannot rule out (open in part)
+# A still screen stays blank for a mute that it cannot rule out
 
 **Found by** independent testing of the rule that [judges each packet by when it was taken in](slides-shown-during-a-mute-are-sent.md), which brought it in.
 
@@ -7,7 +7,7 @@
 | story | repeats | cause | state |
 | --- | --- | --- | --- |
 | A member was muted and unmuted while away, and showed a slide of several frames as it started | 14 of 15 | Entries have no time. An unmute just before its join may have come after those frames | Fixed |
-| In a call with no host, such a slide is made during a stall or an outage. It comes only when there is a host again | 4 of 4 | Only the host's word or the present root's echo clears a frame, and neither comes | Open |
+| In a call with no host, such a slide is made during a stall or an outage. It comes only when there is a host again | 4 of 4 | Only the host's word or the present root's echo clears a frame, and neither comes | Fixed while every member is heard |
 
 **Fix.** Whoever gets a knock says how long ago it applied the knocker's last unmute. That can only make the unmute seem later than it was. A run judges its
 kept frames once it may send, and spares those taken in after that time. If no such word has come, they are dropped as before.
@@ -21,6 +21,6 @@ Independent testing found that members who had restarted since had no such word 
 
 **Cost.** One more kind of message, sent only to a member that has been unmuted.
 
-**Why the second stays open.** The presenter and its viewers cannot tell a majority that has crashed from one that is out of reach and has muted the presenter.
+**The second.** With only the servers down, a frame is cleared once every member has been heard twice since, 4 s apart, as their orders have come by then. That can take 25 s (`PastMute.ASlideFromAnOutageComesWhileOnlyTheServersAreDown`). It cannot be done without them all. The presenter and its viewers cannot tell a majority that has crashed from one that is out of reach and has muted the presenter.
 They get the same datagrams in both calls, so any rule that sends the slide in the first sends a slide from behind a mute in the second. A blank screen is the lesser harm.
-`KnownIssue.ASlideFromAnOutageComesInACallWithNoHost` is the first call, and an expected failure. `PastMute.ASlideFromAnOutageStaysPrivateWhileTheHostIsOnlyOutOfReach` is the second.
+`PastMute.ASlideFromAnOutageStaysPrivateWhileOthersMayHaveAHost` is the first call. `PastMute.ASlideFromAnOutageStaysPrivateWhileTheHostIsOnlyOutOfReach` is the second.

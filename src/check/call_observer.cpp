@@ -56,6 +56,9 @@ class CallObserver::Parts {
         if (call.members[seat].disconnected || call.members[kicked].shunned)
           call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
       }
+      // Until there is a host, nobody can tell that its author has gone.
+      if (call.members[seat].shunned && !call.can_acknowledge(call.host()))
+        call.members[seat].shunned_until = call.now + kOutlastsItsAuthor;
       const bool shunned =
           call.now < call.members[seat].shunned_until && !call.members[seat].outside;
       if (shunned == call.members[seat].shunned) continue;
@@ -303,6 +306,9 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* gone = std::get_if<Forgotten>(&event)) parts.log.on_forgotten(seat, *gone);
   if (const auto* deleted = std::get_if<ChatDeleted>(&event))
     parts.log.on_deleted(deleted->through);
+  if (const auto* order = std::get_if<OrderApplied>(&event);
+      order && order->kind == OrderApplied::Kind::kUnban)
+    parts.log.on_unbanned(seat, order->target);
   if (const auto* changed = std::get_if<ModeratorsChanged>(&event)) {
     parts.moderators.erase(seat);
     if (std::ranges::count(changed->names, parts.call.members[seat].name) > 0)

@@ -230,6 +230,49 @@ TEST_F(ServerDown, AHandThatIsRaisedAfterARestartKeepsItsPlace) {
   EXPECT_EQ(call.peer("cy").meeting().hands, (Names{"cy", "bo", "ada"}));
 }
 
+TEST_F(ServerDown, NoLineIsCalledLostThatARestartedAuthorSavesAfterItsUnban) {
+  for (const RequestKind kind : {kKick, kUnban}) {
+    call.run_for(2s);
+    call.order("ada", kind, "cy");
+  }
+  call.run_for(2s);
+  reload("cy");
+  const Ticket line = call.chat("cy", "still here");
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(line), Answer::kAcked);
+  for (const UnsavedLine& told : call.diary("bo").all<UnsavedLine>())
+    EXPECT_NE(told.fate, UnsavedLine::Fate::kLost);
+}
+
+TEST_F(ServerDown, AMuteThatIsObeyedIsNotRefusedAsItsRestartedAuthorLeaves) {
+  reload("ada");
+  const Ticket mute = call.order("ada", kMute, "cy");
+  call.run_for(2s);
+  ASSERT_EQ(call.diary("bo").all<UnsavedMutes>().back().names, Names{"cy"});
+  call.leave("ada");
+  EXPECT_EQ(call.await(mute), Answer::kUnknown);
+}
+
+// Its folder then holds a join that could not be saved.
+TEST(RestartInAnOutage, OneWhoHasRestartedTwiceIsHeardOnceTheHostHasGone) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.set_rendezvous_up(false);
+  call.run_for(8s);
+  call.kill("bo");
+  call.run_for(5s);
+  call.restart("bo");
+  call.run_for(6s);
+  call.order("ada", kMute, "cy");
+  call.run_for(5s);
+  for (const char* name : {"ada", "bo"}) call.kill(name);
+  call.restart("bo");
+  call.run_for(8s);
+  EXPECT_TRUE(call.peer("bo").may_send());
+}
+
 TEST(RestartInAnOutage, OneWhoMissedANewInviteHearsTheCall) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "either_council.h"
 #include "lecture.h"
 
@@ -16,7 +14,22 @@ check::Stamp show_slide_of_two_frames(Lecture& lecture) {
   return keyframe;
 }
 
-TEST(KnownIssue, ASlideFromAnOutageComesInACallWithNoHost) {
+TEST(PastMute, ASlideFromAnOutageComesWhileOnlyTheServersAreDown) {
+  Lecture lecture;
+  Story& call = lecture.call;
+  call.set_rendezvous_up(false);
+  call.run_for(8s);
+  show_slide_of_two_frames(lecture);
+  call.run_for(3s);
+  call.partition({"bo"}, 2s);
+  call.run_for(100ms);
+  const check::Stamp slide = show_slide_of_two_frames(lecture);
+
+  EXPECT_TRUE(call.run_until([&] { return lecture.packets_at("di", slide) == slide.parts; }, 30s));
+}
+
+// Bo and Di get the same datagrams as in the last story here, where the others have muted Bo.
+TEST(PastMute, ASlideFromAnOutageStaysPrivateWhileOthersMayHaveAHost) {
   Lecture lecture;
   Story& call = lecture.call;
   call.join("ed");
@@ -32,7 +45,7 @@ TEST(KnownIssue, ASlideFromAnOutageComesInACallWithNoHost) {
   const check::Stamp slide = show_slide_of_two_frames(lecture);
   call.run_for(20s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lecture.packets_at("di", slide), slide.parts), "packets_at");
+  EXPECT_EQ(lecture.packets_at("di", slide), 0U);
 }
 
 TEST(PastMute, AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter) {

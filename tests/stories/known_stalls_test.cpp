@@ -5,25 +5,30 @@
 namespace lanternhall::story {
 namespace {
 
-TEST(KnownIssue, AMemberBehindANatWhoMovesWhileEveryServerIsDownHearsTheOthersAgain) {
-  play_unchecked({.video_kbps = 0}, [](Story& call) {
-    call.join_all({"ada", "bo", "cy"}, {.nat = NatKind::kCone});
-    call.run_for(5s);
-    call.set_rendezvous_up(false);
-    const auto heard_for = [&](Duration length) {
+// Each NAT lets in only those whom its member has sent to, and nothing can bring the new address.
+TEST(MoveInAnOutage, MembersBehindNatsCannotTellItFromADeath) {
+  for (const NatKind adas : {NatKind::kNone, NatKind::kCone}) {
+    play_unchecked({.video_kbps = 0}, [&](Story& call) {
+      call.join("ada", {.nat = adas});
+      call.join("cy", {.nat = NatKind::kCone});
+      call.run_for(5s);
+      call.set_rendezvous_up(false);
+      call.run_for(5s);
+      call.roam("cy", 100ms);
+      call.run_for(1s);
+      const uint64_t received = call.stats("ada").counters.datagrams_received;
+      const Rule& calls = call.watch(kEverything).from("cy");
+      call.run_for(20s);
       const Time since = call.now();
-      call.run_for(length);
-      return voice_in_time(call, "cy", since);
-    };
-    ASSERT_GT(heard_for(5s), 0.5);
-    call.roam("cy", 100ms);
-    call.run_for(20s);
+      call.run_for(5s);
 
-    const double after_the_move = heard_for(5s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(after_the_move, 0.5), "after_the_move");
-    call.set_rendezvous_up(true);
-    EXPECT_TRUE(call.settle(40s));
-  });
+      EXPECT_GT(calls.hits(), 0U);
+      EXPECT_EQ(call.stats("ada").counters.datagrams_received > received, adas == NatKind::kNone);
+      EXPECT_EQ(voice_in_time(call, "cy", since) > 0.5, adas == NatKind::kNone);
+      call.set_rendezvous_up(true);
+      EXPECT_TRUE(call.settle(40s));
+    });
+  }
 }
 
 const LinkKind kFar{.name = "far", .up_kbps = 15e3, .down_kbps = 1e5, .delay_ms = 260};

@@ -212,6 +212,11 @@ void LogRules::obey(Seat seat, const Entry& entry) {
   if (entry.kind == EventKind::kKick) silenced |= kKicked;
 }
 
+void LogRules::on_unbanned(Seat seat, const std::string& name) {
+  if (const Seat target = call_.seat_named(name); target != kNoSeat)
+    grown(seats_[seat].silenced, target) &= ~kKicked;
+}
+
 bool LogRules::may_be_silenced(Seat speaker) const {
   for (Seat seat = 0; seat < call_.seats(); ++seat) {
     if (has_silenced(seat, speaker)) return true;

@@ -22,6 +22,7 @@ class LogRules {
   void on_request(Seat seat, const Request& request);
   void on_applied(Seat seat, const Applied& applied, bool needs_no_request);
   void on_forgotten(Seat seat, const Forgotten& forgotten);
+  void on_unbanned(Seat seat, const std::string& name);
   void on_acked(Seat seat, const Acked& acked);
   void on_refused(Seat seat, const Refused& refused);
   void on_deleted(uint64_t through) { deleted_through_ = std::max(deleted_through_, through); }

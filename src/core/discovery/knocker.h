@@ -22,6 +22,8 @@ class Knocker {
   void knock_if_due();
   void on_answer(const LetterBody& letter);
   void on_left();
+  // Up to when it would have heard of its admission, if the rendezvous has been in reach.
+  Time informed_at() const;
 
  private:
   struct Listed {
@@ -38,6 +40,7 @@ class Knocker {
   std::vector<Listed> inside_;  // in the last reply that had any
   Time found_closed_at_ = kLongAgo;
   Time inside_as_of_ = kLongAgo;
+  Time answered_at_ = kNever;
   Time knocked_at_ = kLongAgo;
   std::vector<BootId> unanswered_;  // the latest knocks since any answer
   Duration rest_{};                 // after a knock that was answered

@@ -31,7 +31,7 @@ void ControlLog::write_view(CallView& view) const {
   view.host_root = host.root();
   view.current_at = host.current_at();
   view.minority_since = host.minority_since();
-  view.complete_at = replica_.currency.complete_at();
+  view.complete_at = std::max(replica_.currency.complete_at(), unsaved_orders_.complete_at());
 
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/membership/ledger.h"
+
 namespace lanternhall::sim {
 
 Committee::Committee(SimulatedCall& call) : call_(call) {
@@ -40,6 +42,19 @@ Committee::Ticket Committee::ask(Seat seat, RequestKind kind, std::string_view t
 
 Committee::Ticket Committee::chat(Seat seat) {
   return {seat, cast().submit(seat, {.text = fmt::format("line {}", ++lines_)})};
+}
+
+bool Committee::has_seen_last_line(Seat seat) const {
+  return fates_.contains({seat, call_.cast()[seat].runs, fmt::format("line {}", lines_)});
+}
+
+void Committee::reload(const Seats& seats) {
+  for (const Seat seat : seats) {
+    run_for(4s);
+    cast().kill(seat);
+    cast().start(seat);
+    run_for(6s);
+  }
 }
 
 void Committee::cut_off(const Seats& seats, Duration length) {
@@ -93,6 +108,21 @@ void Committee::gather() {
   expect(await(chat(kChair)) == Answer::kAcked, "the chair's line is refused");
   run_until([this] { return straggler() == kNoSeat; }, 30s);
   expect(straggler() == kNoSeat, "does not settle", straggler());
+  expect_true_fates();
+}
+
+void Committee::expect_true_fates() {
+  using enum UnsavedLine::Fate;
+  for (const auto& [key, line] : fates_) {
+    const auto& [seat, run, text] = key;
+    const bool is_applied = applied_lines_.contains(text);
+    const bool runs_on = call_.cast()[seat].is_active() && call_.cast()[seat].runs == run;
+    expect(line.fate != kSaved || is_applied, "calls a lost line saved", seat);
+    expect(line.fate != kLost || !is_applied || line.why == UnsavedLine::Loss::kForgotten,
+           "calls a saved line lost", seat);
+    expect(!runs_on || (line.fate != kWaiting && !(line.fate == kUnknown && is_applied)),
+           "leaves a line open", seat);
+  }
 }
 
 std::vector<std::string> Committee::orders() const {
@@ -121,15 +151,22 @@ void Committee::expect(bool holds, std::string_view flaw, Seat whose) {
 void Committee::on_event(Seat seat, const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) {
     meetings_ += applied->index > last_index_ && applied->begins_meeting;
+    if (applied->kind == EventKind::kChat) applied_lines_.insert(applied->text);
     last_index_ = std::max(last_index_, applied->index);
     expect(std::ranges::count(uninvited_, seat) == 0, "a replaced invite admits", seat);
   } else if (std::holds_alternative<HistoryBegan>(event)) {
     expect(std::ranges::count(uninvited_, seat) == 0, "a replaced invite admits", seat);
+  } else if (const auto* line = std::get_if<UnsavedLine>(&event)) {
+    fates_[{seat, call_.cast()[seat].runs, line->text}] = *line;
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     answers_[{seat, acked->request}] = Answer::kAcked;
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
     answers_[{seat, refused->request}] =
         refused->may_have_applied ? Answer::kUnknown : Answer::kRefused;
+    // Nobody here loses a folder, so only a run that is shut out or has no host cannot know.
+    expect(!refused->may_have_applied || refused->why == explain(control::Verdict::kKicked) ||
+               !call_.observer().can_acknowledge(call_.observer().host()),
+           "answers `unknown` under a working host", seat);
   } else if (const auto* invite = std::get_if<InviteReplaced>(&event)) {
     call_.director().cast().give_invite(seat, invite->call_secret);
     if (std::ranges::count(secrets_, invite->call_secret) == 0)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/simulated_call.h"
 
@@ -28,6 +29,10 @@ class Committee {
     return ask(seat, kind, cast().name(target));
   }
   Ticket chat(Seat seat);
+  // As not yet saved.
+  bool has_seen_last_line(Seat seat) const;
+  // One after another, as people do when a page says that it is disconnected.
+  void reload(const Seats& seats);
   void cut_off(const Seats& seats, Duration length);
 
   void run_for(Duration length) { call_.run_until(call_.now() + length); }
@@ -49,11 +54,15 @@ class Committee {
 
  private:
   void on_event(Seat seat, const Event& event);
+  void expect_true_fates();
   Seat straggler() const;
 
   SimulatedCall& call_;
   std::map<Ticket, Answer> answers_;
   std::map<Seat, Time> switched_off_at_;
+  std::set<std::string> applied_lines_;
+  // What each run of a seat has last said of a line.
+  std::map<std::tuple<Seat, uint32_t, std::string>, UnsavedLine> fates_;
   Seats uninvited_;
   std::vector<Secret> secrets_;  // in the order of their making
   uint64_t last_index_ = 0;

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sim/search/committee.h"
+#include "sim/search/random_outage.h"
 
 namespace lanternhall::sim {
 namespace {
@@ -59,15 +59,6 @@ class Episodes : private Committee {
     for (const Seat seat : seats) {
       cast().leave(seat);
       await_exit(seat);
-    }
-  }
-  // One after another, as people do when a page says that it is disconnected.
-  void reload(const Seats& seats) {
-    for (const Seat seat : seats) {
-      run_for(4s);
-      cast().kill(seat);
-      cast().start(seat);
-      run_for(6s);
     }
   }
   void must(const Ticket& order) {
@@ -205,52 +196,11 @@ class Episodes : private Committee {
     expect_same_meeting(standing);
   }
 
-  // The chair and one guest hear each other throughout, while the rest come and go.
   void sit_through_an_outage() {
-    std::vector<std::string> standing = orders();
-    Seats restless = guests();
-    std::erase(restless, one_of(restless));
-    call_.set_rendezvous_up(false);
-    if (random_.chance(0.3)) reload(members());
-    for (const Time ends = call_.now() + random_.between(10s, 70s); call_.now() < ends;) {
-      pass({}, 9s);
-      if (restless.empty() || random_.chance(0.5)) {
-        give_an_order(restless, standing);
-      } else {
-        disturb(one_of(restless));
-      }
-    }
-    if (random_.chance(0.3) && kicked_.empty()) stranger();
-    call_.set_rendezvous_up(true);
-    for (const Seat seat : restless) cast().resume(seat);
-    std::ranges::sort(standing);
-    expect_same_meeting(standing);
-  }
-
-  void give_an_order(Seats& restless, std::vector<std::string>& standing) {
-    const Seat guest = one_of(guests());
-    if (std::ranges::count(kicked_, guest) > 0) return;
-    const std::string name(cast().name(guest));
-    const std::array kinds{kMute, kMute, kUnmute, kMuteMicrophone, kKick, kChat, kRaiseHand};
-    const RequestKind kind = kinds[random_.below(kinds.size())];
-    if (kind == kKick && std::erase(restless, guest) == 0) return;
-    if (kind == kKick) {
-      kicked_.push_back(guest);
-      cast().resume(guest);
-    }
-    kind == kChat ? chat(guest) : kind == kRaiseHand ? ask(guest, kind) : ask(kChair, kind, guest);
-    if (kind == kMute || kind == kUnmute || kind == kKick) std::erase(standing, name);
-    if (kind == kMute) standing.push_back(name);
-  }
-
-  void disturb(Seat guest) {
-    const uint64_t kind = random_.below(4);
-    if (!cast()[guest].is_up()) return cast().start(guest);
-    if (kind == 0) return cast().leave(guest);
-    if (kind == 1) return cast().pause(guest, random_.between(1s, 40s));
-    cast().kill(guest);
-    pass({}, 3s);
-    cast().start(guest);
+    if (const auto standing = play_outage(call_, *this, random_))
+      return expect_same_meeting(*standing);
+    gather();
+    expect(meetings() == before_, "a live meeting is split");
   }
 
   // A moderator whom the chair has promoted unseen deletes a line or replaces the invite. The first
@@ -289,7 +239,6 @@ class Episodes : private Committee {
   SimulatedCall& call_;
   Random random_;
   size_t before_ = 0;  // meetings, as the episode began
-  Seats kicked_;       // or about to be
 };
 
 }  // namespace

@@ -67,6 +67,12 @@ std::optional<EntryKind> entry_kind(const Request& request) {
   }
 }
 
+bool is_obeyed_unsaved(EntryKind kind) {
+  using enum EntryKind;
+  return kind == kMute || kind == kUnmute || kind == kKick || kind == kUnban ||
+         kind == kMuteMicrophone || kind == kMuteAll;
+}
+
 // What a request that sets something may have as its target.
 struct Choice {
   std::span<const std::string_view> words;
@@ -494,7 +500,10 @@ void RequestQueue::close(std::string_view why, bool saw_departure) {
   for (const Waiting& request : waiting_) {
     if (!request.id) continue;
     const bool only_enquires = by_name_ && by_name_->id == *request.id;
-    refuse(*request.id, why, !saw_departure && request.number <= last_offered_ && !only_enquires);
+    // An order that members obey while it waits goes on without its author.
+    const bool is_out = request.number <= last_offered_ ||
+                        (is_in_outage() && is_obeyed_unsaved(decode_trusted(request.body).kind));
+    refuse(*request.id, why, !saw_departure && is_out && !only_enquires);
   }
   waiting_.clear();
   by_name_.reset();

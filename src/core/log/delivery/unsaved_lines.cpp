@@ -151,9 +151,9 @@ void UnsavedLines::review() {
       end_first(author, Fate::kLost, Loss::kForgotten);
     if (is_of_member(run, author)) continue;
     // A run that was dropped, or has yet to join, knocks by itself, and its requests still stand.
+    // The latter may even outlast a kick, if an unban follows.
     const bool may_come =
-        account && account->presence != Presence::kKicked &&
-        (is_listed ? account->presence == Presence::kExpired : !author.was_listed);
+        account && (is_listed ? account->presence == Presence::kExpired : !author.was_listed);
     if (may_come) doubt(author);
     while (!may_come && !author.lines.empty()) end_first(author, Fate::kLost, Loss::kAuthorGone);
   }

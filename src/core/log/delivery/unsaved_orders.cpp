@@ -193,6 +193,18 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
   take(kNobody, unsaved);
 }
 
+// If everyone was heard, and again some time later, their lists have come in between.
+void UnsavedOrders::note_who_is_heard() {
+  Time earliest = replica_.now();
+  for (const Member& member : replica_.ledger().roster().members()) {
+    if (member.id == replica_.id()) continue;
+    const Contact* contact = replica_.transport.find(member.id);
+    if (!contact || contact->last_heard < all_heard_at_ + kIdlePatience) return;
+    earliest = std::min(earliest, contact->last_heard);
+  }
+  complete_at_ = std::exchange(all_heard_at_, earliest);
+}
+
 void UnsavedOrders::poll(Alarm& alarm) {
   const Time now = replica_.now();
   // Until a host works, nobody can tell whether the order is stored, or its author is gone. Of one
@@ -201,6 +213,7 @@ void UnsavedOrders::poll(Alarm& alarm) {
       replica_.host.age() > kHostIsGoneAfter && replica_.currency.keeper_hears_host();
   const bool is_stalled =
       replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter && !has_unheard_host;
+  if (is_stalled && replica_.context.place.source != kNobody) note_who_is_heard();
   for (auto& [run, list] : lists_) {
     if (list.lapses_at == kLongAgo) continue;
     if (is_stalled) list.lapses_at = now + kHoldsFor;

@@ -35,6 +35,8 @@ class UnsavedOrders {
   std::vector<Signed> standing() const;
   // That request, or a later one of the same run, has muted this peer's microphone already.
   bool has_muted_microphone(const Seat& author, uint64_t number) const;
+  // No member had given an order by then that this peer has not heard of, though no host says so.
+  Time complete_at() const { return complete_at_; }
 
  private:
   struct List {
@@ -52,6 +54,7 @@ class UnsavedOrders {
   bool has_news(const List& list) const;
   void take(MemberId from, const Unsaved& unsaved);
   void make_room_for(const Seat& run);
+  void note_who_is_heard();
   void pass_on(MemberId from, const Unsaved& unsaved);
 
   Replica& replica_;
@@ -61,6 +64,8 @@ class UnsavedOrders {
   Time next_round_ = kLongAgo;
   uint64_t rounds_ = 0;
   size_t microphones_listed_ = 0;
+  Time all_heard_at_ = kLongAgo;
+  Time complete_at_ = kLongAgo;
   Position split_at_ = 0;
 };
 

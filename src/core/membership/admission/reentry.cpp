@@ -125,9 +125,13 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
   }
   if (!is_listed_in(later)) return Grant::kNothing;
   const Account& own = *later.account(self);
-  // A leader that is heard would know if another run's join had been committed.
+  // A leader that is heard would know if another run's join had been committed. So would those who
+  // have had no host since the listed run bore witness.
+  const bool is_unsaved =
+      replica_.leader.is_heard() ||
+      (!keeper_has_more && (witnesses_.contains(self) || grant_ != Grant::kNothing));
   const bool has_had_other_run = own.incarnation != applied.account(self)->incarnation &&
-                                 own.boot != replica_.seat().boot && !replica_.leader.is_heard();
+                                 own.boot != replica_.seat().boot && !is_unsaved;
   return has_had_other_run ? Grant::kNothing : is_silenced ? Grant::kListening : Grant::kSpeaking;
 }
 
