@@ -38,7 +38,7 @@ We first only kept members from stopping at the keeper's verdict. With the kicke
 
 ## What cannot be had
 
-In each pair, every program that is there has the same disk and gets the same messages, but only one answer is right.
+In each pair, every program that is there has the same disk and gets the same messages, but only one answer is right. `TwinStories.*` play most of them, and at the keeper compare every byte.
 
 | one story | the other | so |
 | --- | --- | --- |
@@ -47,6 +47,8 @@ In each pair, every program that is there has the same disk and gets the same me
 | The only voter of 0.4.0 moves her folder to a new laptop, and upgrades. | She copies it, writes more on the old laptop, and upgrades the copy. | No server held that release's log, so the copy must resume. A moderator's true folder can `reopen` in its place. |
 | Ada kicks Bo, and the server loses all. | Bo kicks Ada, who signs a kick of him afterwards. | Signatures cannot order the two. Receipts can. |
 | A guest hosted last, and the server is empty. It shows a list with moderator Ada. | It has made up that key and its orders. | A record's id does not name its founder, so the server cannot check the list. |
+| The server is down for a minute, and comes back empty. | The meeting is offline for that minute, another is held, and the server is emptied. | The first must reopen unasked, and so the second does. |
+| An opening of 0.5.0 left a former guest out, who is the first to return. | It is a newcomer. | It gets no earlier text. |
 | Under `members`, Ada leaves while the server is down. The last two then leave. | They write one more line first. | Ada and the server must wait for one of them, or reopen. |
 
 ## What is left

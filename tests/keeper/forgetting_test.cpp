@@ -373,17 +373,6 @@ TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
   EXPECT_EQ(kicked.client.view().standing, Standing::kBanned);
 }
 
-// Each of these fails once it is mended. journal/reopening.md says what that would take.
-class KnownIssue : public Forgetting {};
-
-TEST_F(KnownIssue, ADiskThatIsRolledBackUnseenKeepsAKickedGuestOut) {
-  ASSERT_TRUE(bo.say("kick", {Change::ban(cy.id())}));
-  bo.is_up = false;
-  bed.restart(0, backup);
-  const bool hosts = cy.host();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hosts), "hosts");
-}
-
 TEST_F(Forgetting, ADamagedRowSilencesTheServer) {
   bed.run_for(61s);
   bed.server().rows()[4].back() ^= 1;
@@ -402,6 +391,8 @@ TEST_F(Forgetting, AServerWithAnotherKeyIsNotTakenForTheKeeper) {
   bo.client.set_keeper(std::nullopt);
   EXPECT_TRUE(bo.reopen(list()));
 }
+
+class KnownIssue : public Forgetting {};
 
 // Without tokens, a server cannot tell one who starts many calls from many who start one each.
 TEST_F(KnownIssue, AStrangerWhoStartsManyCallsLeavesRoomForOthers) {

@@ -440,6 +440,59 @@ TEST(ReopeningThreeServers, AMeetingGoesOnOnceTheSurvivorIsRestored) {
   say(call, "bo", "after", 20s);
 }
 
+TEST(ReopeningThreeServers, NobodyWasCutOffBecauseTheSecondCameLate) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  for (const size_t server : {1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
+  call.set_server_up(0, false);
+  call.run_for(1min);
+  call.keeper_config().restore = true;
+  call.set_server_up(0, true);
+  call.run_for(2min);
+  call.set_server_up(1, true);
+  say(call, "bo", "after", 20s);
+}
+
+class ACouncilOfMembers : public testing::TestWithParam<Loss> {
+ protected:
+  Story call{with_a_lone_server(CouncilPolicy::kMembers)};
+};
+
+TEST_P(ACouncilOfMembers, RefillsTheServerWithWhatAnyonePresentHolds) {
+  call.join_all({"ada", "bo"});
+  leave_in_turn(call, {"bo"});
+  call.run_for(12s);
+  say(call, "ada", "carried");
+  leave_in_turn(call, {"ada"});
+  call.join("cy");
+  call.restart("ada");
+  say(call, "ada", "second meeting");
+  suffer(call, GetParam());
+  call.run_for(15s);
+  leave_in_turn(call, {"ada", "cy"});
+  call.restart("bo");
+  say(call, "bo", "hello", 15s);
+  EXPECT_THAT(call.chats("bo"), ElementsAre("carried", "second meeting", "hello"));
+  EXPECT_THAT(call.chats("cy"), ElementsAre("second meeting"));
+}
+
+TEST_P(ACouncilOfMembers, RevivesNoMeetingThatLapsedBeforeTheLoss) {
+  const Names all{"ada", "bo", "cy"};
+  call.join_all(all);
+  say(call, "ada", "secret");
+  call.run_for(3s);
+  for (const std::string& name : all) call.kill(name);
+  call.run_for(50s);
+  suffer(call, GetParam());
+  for (const std::string& name : all) call.restart(name);
+  say(call, "ada", "hello", 20s);
+  call.join("stranger");
+  ASSERT_TRUE(call.settle());
+  EXPECT_THAT(call.chats("stranger"), ElementsAre("hello"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, ACouncilOfMembers, testing::Values(Loss::kLogs, Loss::kRestored));
+
 TEST(AnUnconfirmedLine, ComesUnderTheHistoryThatConfirmedIt) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "bo", "cy"});

@@ -40,6 +40,28 @@ TEST(KnownIssue, GuestsReopenABackupWhoseHostDiedBeforeItsBallot) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "kAcked");
 }
 
+bool bo_gets_in_after_a_reopening(const Names& leavers) {
+  bool is_in = false;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, leavers);
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    call.restart("bo");
+    call.run_for(10s);
+    is_in = call.is_up("bo");
+  });
+  return is_in;
+}
+
+TEST(KnownIssue, TheLastToLeaveGetsInThoughAReopeningLostItsLeave) {
+  EXPECT_TRUE(bo_gets_in_after_a_reopening({"bo", "ada"}));
+  const bool is_in = bo_gets_in_after_a_reopening({"ada", "bo"});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_in), "is_in");
+}
+
 // Bo reopens after the loss that Ada misses. Then the server gets a new key, and Ada reopens.
 std::string refusals_of_a_second_reopening(Loss missed) {
   std::string refusals;

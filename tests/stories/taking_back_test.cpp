@@ -220,6 +220,67 @@ INSTANTIATE_TEST_SUITE_P(Losses, AGuestWhomTheUsurperKicked,
                                                           Loss::kRolledBack),
                                           testing::Bool()));
 
+// Bo and Cy stay on in an office that is offline, while Ada holds another meeting. The office
+// is back this long after the server has lost that. At once, it looks like the server's own outage.
+class AnOfflineOffice : public testing::TestWithParam<std::tuple<Loss, Duration>> {};
+
+TEST_P(AnOfflineOffice, CostsTheModeratorNoMeeting) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    const auto [loss, back_after] = GetParam();
+    call.join_all({"ada", "bo", "cy", "pest"});
+    leave_in_turn(call, {"pest", "ada"});
+    say(call, "bo", "hello");
+    call.partition({"bo", "cy"});
+    call.run_for(35s);
+    call.restart("ada");
+    say(call, "ada", "carried");
+    order(call, "ada", RequestKind::kKick, "pest");
+    leave_in_turn(call, {"ada"});
+    suffer(call, loss);
+    call.run_for(back_after);
+    call.heal();
+    call.run_for(20s);
+    EXPECT_EQ(call.host().empty(), back_after > 0s);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    if (back_after == 0s) return;
+    call.run_for(10s);
+    say(call, "bo", "we were away");
+    EXPECT_THAT(call.chats("bo"), Contains("carried"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, AnOfflineOffice,
+                         testing::Combine(testing::Values(Loss::kLogs, Loss::kRestored),
+                                          testing::Values(0s, 40s)));
+
+// A meeting must go on by itself after the server's outage, and so it does after its own.
+TEST(TwinStories, AnOfficeCannotTellTheServersOutageFromItsOwnIfBothEndTogether) {
+  const auto seen = [](bool ada_meets) {
+    std::vector<std::pair<uint64_t, std::string>> events;
+    play_unchecked(with_a_lone_server(), [&](Story& call) {
+      call.join_all({"ada", "bo", "cy"});
+      leave_in_turn(call, {"ada"});
+      ada_meets ? call.partition({"bo", "cy"}) : call.set_server_up(0, false);
+      call.run_for(35s);
+      if (ada_meets) {
+        call.restart("ada");
+        say(call, "ada", "lost");
+        leave_in_turn(call, {"ada"});
+      } else {
+        call.set_server_up(0, true);
+      }
+      suffer(call, Loss::kLogs);
+      call.heal();
+      say(call, "bo", "we go on", 20s);
+      for (const Applied& event : call.diary("bo").all<Applied>())
+        events.emplace_back(event.index, event.text);
+    });
+    return events;
+  };
+  EXPECT_EQ(seen(false), seen(true));
+}
+
 TEST(AGuestWhoMissedAnUnban, BelievesAKickByThatPerson) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "pest", "cy"});

@@ -172,6 +172,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void tell_creator_of(const keeper::View& view);
   bool has_room_for_chat() const;
   void reopen(RequestId request);
+  control::Gathering* gathering();
   void answer_reopening();
   std::string awaited_of_keeper() const;
   void write_owed_transfer();

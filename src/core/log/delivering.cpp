@@ -84,7 +84,7 @@ void ControlLog::on_read_done(Records records) {
 }
 
 bool ControlLog::handle(const Contact& from, const SnapshotPart& part) {
-  if (Gathering* gathering = keeper_election_.gathering()) gathering->on_part(from.id, part);
+  if (Gathering* gathering = this->gathering()) gathering->on_part(from.id, part);
   const std::optional<StoredSnapshot> snapshot = fetcher_.on_part(from.id, part);
   if (!snapshot) return true;
   if (!restore(*snapshot)) return false;

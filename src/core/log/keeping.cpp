@@ -93,14 +93,17 @@ bool ControlLog::handle(const Contact& from, const Canvass& canvass) {
   return true;
 }
 
+Gathering* ControlLog::gathering() {
+  return leader() ? leader()->replication().gathering() : keeper_election_.gathering();
+}
+
 bool ControlLog::handle(const Contact& from, const Holdings& holdings) {
-  if (Gathering* gathering = keeper_election_.gathering())
-    gathering->on_holdings(from.id, holdings);
+  if (Gathering* gathering = this->gathering()) gathering->on_holdings(from.id, holdings);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Salvage& salvage) {
-  Gathering* gathering = keeper_election_.gathering();
+  Gathering* gathering = this->gathering();
   if (!gathering || !gathering->answers().contains(from.id)) return true;
   if (!well_formed(salvage.entries, 0, gathering->answers().at(from.id).end.term)) return false;
   gathering->on_salvage(from.id, salvage);

@@ -16,6 +16,7 @@ class ModelServer final : private Storage {
               Duration most_sync = 8ms);
 
   void start(Time now);
+  void set_sync_time(Duration time) { least_sync_ = most_sync_ = time; }
   // The process is killed.
   void stop();
   // The machine forgets what it has seen of the disk too.

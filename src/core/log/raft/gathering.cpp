@@ -77,7 +77,8 @@ void Gathering::plan() {
   const Holdings* newest = &own;
   newest_ = kNobody;
   for (const auto& [member, holdings] : answers_) {
-    if (holdings.end <= newest->end || holdings.end.position < own.settled || !fits(holdings))
+    if (replica_.leader.is_self() || holdings.end <= newest->end ||
+        holdings.end.position < own.settled || !fits(holdings))
       continue;
     newest = &holdings;
     newest_ = member;

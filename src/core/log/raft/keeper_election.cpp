@@ -701,8 +701,9 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
       catch_up();
       return {};
     }
-    has_checked_kicks_ = goes_on_from_this_log || !is_usurped();
-    if (was_reopened_short || (!fits && (is_proof || !has_checked_kicks_))) return Verdict::kForked;
+    has_checked_branch_ = goes_on_from_this_log || !is_usurped();
+    if (was_reopened_short || (!fits && (is_proof || !has_checked_branch_)))
+      return Verdict::kForked;
     if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
       replica_.commit_through(std::min(view.kept, view.end.position));
   }

@@ -24,11 +24,9 @@ inline constexpr std::string_view kMayReopenWithoutVoters =
     ". A moderator can `reopen` it without them";
 
 inline constexpr std::string_view kUsurped =
-    "the call has forked: the rendezvous lost a kick, and the call has gone on with that person "
-    "and "
-    "without events of this state folder. Nothing was deleted. A moderator can `reopen` it in "
-    "place "
-    "of the other branch. To join that instead, use a new state folder with this one's identity";
+    "the call has forked: the rendezvous lost a kick, and the call has gone on without events of "
+    "this state folder. Nothing was deleted. A moderator can `reopen` it in place of the other "
+    "branch. To join that instead, use a new state folder with this one's identity";
 
 // For an election in which members vote too.
 struct KeepersVote {
@@ -70,7 +68,7 @@ class KeeperElection {
   // A member has turned this peer away, but may be of a branch that has lost one of this log's
   // kicks. If this is true, the keeper is asked, and poll() gives the verdict should it stand.
   bool appeals(std::optional<Verdict> verdict);
-  // Of a log that may hold such a kick.
+  // Of a log with a kick, until it has been compared with the call's.
   std::optional<Knock::Mark> unchecked_end();
   // It waits for a moderator to replace the keeper's branch.
   bool holds_out() const { return obstacle_ == Obstacle::kForked; }
@@ -171,7 +169,7 @@ class KeeperElection {
   std::string why_members_wait() const;
 
   // In lost_kicks.cpp.
-  bool may_hold_lost_kick();
+  bool may_hold_out();
   // The keeper's branch rests on a kick that it has lost, and no moderator has accepted it.
   bool is_usurped() const;
   bool may_take_back();
@@ -249,7 +247,7 @@ class KeeperElection {
   Time woke_at_ = kLongAgo;
   int refusals_ = 0;  // since it last had a host
   bool call_exists_ = false;
-  bool has_checked_kicks_ = false;
+  bool has_checked_branch_ = false;
   bool reads_whole_log_ = false;
   Position taken_through_ = 0;  // by the last reading, which the next goes on from
   Term wanted_term_ = 0;

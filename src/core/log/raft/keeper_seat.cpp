@@ -77,6 +77,7 @@ KeeperSeat::Wish KeeperSeat::wish() const {
 std::optional<PublicKey> KeeperSeat::take_key_to_confirm() {
   if (client_.office() != Office::kElected || !opens_ || confirmed_by_) return std::nullopt;
   confirmed_by_ = replica_.store.last() + 1;
+  if (replica_.store.oldest() > 0) gathering_.emplace(replica_);
   return client_.view().keeper.value_or(kAnyKeeper);
 }
 
@@ -90,7 +91,8 @@ void KeeperSeat::poll(Position sendable, Alarm& alarm) {
     return;
   }
   if (!ledger_ && !opens_) go_on_from_base();
-  if (!ledger_ && opens_ && sendable > 0 && confirmed_by_ <= replica_.commit())
+  if (!ledger_ && opens_ && sendable > 0 && confirmed_by_ <= replica_.commit() &&
+      has_gathered(alarm))
     open_history(sendable);
   if (ledger_) send(*ledger_, sendable);
   if (client_.unsaved_bytes() > kMostUnsavedBytes && !client_.in_touch() &&
@@ -178,6 +180,14 @@ bool KeeperSeat::goes_on_from_base(const Salvaged& log) const {
   const auto held = log.entries.find(base.position);
   if (held != log.entries.end()) return held->second.term == base.term;
   return start_of(client_.view().history) == start_of(store.seating_at(store.base()).history);
+}
+
+bool KeeperSeat::has_gathered(Alarm& alarm) {
+  if (!gathering_) return true;
+  const Position stored = goes_on_from_base({}) ? client_.base().position : 0;
+  if (!gathering_->canvass(alarm) || !gathering_->collect(stored, alarm)) return false;
+  gathering_.reset();
+  return true;
 }
 
 // The keeper's log stays, unless it is of another branch. A snapshot bridges what nobody has.

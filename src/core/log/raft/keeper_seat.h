@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/log/raft/election.h"
+#include "core/log/raft/gathering.h"
 
 namespace lanternhall::control {
 
@@ -24,6 +25,8 @@ class KeeperSeat {
   // `sendable`: how far the log would be committed if the keeper stored all of it, or 0.
   void poll(Position sendable, Alarm& alarm);
 
+  // Null unless it is about to give a keeper what that has lost.
+  Gathering* gathering() { return gathering_ ? &*gathering_ : nullptr; }
   Wish wish() const;
   const keeper::Client& client() const { return client_; }
   // It takes this host's entries, as far as anyone knows.
@@ -34,6 +37,7 @@ class KeeperSeat {
   std::optional<Ledger> ledger_no_later_than(Position position);
   void go_on_from_base();
   bool goes_on_from_base(const Salvaged& log) const;
+  bool has_gathered(Alarm& alarm);
   void open_history(Position through);
   keeper::Entry next_entry(Ledger& ledger, std::span<const keeper::Entry> older) const;
   void send(Ledger& ledger, Position through);
@@ -41,6 +45,7 @@ class KeeperSeat {
   Replica& replica_;
   keeper::Client& client_;
   bool opens_;
+  std::optional<Gathering> gathering_;
   std::optional<Position> confirmed_by_;  // the entry that must be committed before an opening
   std::optional<Ledger> ledger_;          // as far as the keeper has been sent the log
   bool lacks_entries_ = false;            // that would go on from the keeper's log

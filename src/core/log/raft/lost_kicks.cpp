@@ -1,5 +1,4 @@
-// The part of KeeperElection that holds out against a branch which has lost one of this log's
-// kicks.
+// The part of KeeperElection that holds out against a branch which has lost a kick.
 
 #include "core/log/raft/access_list.h"
 #include "core/log/raft/keeper_election.h"
@@ -14,18 +13,18 @@ bool is_kicked(MemberId member, const Ledger& ledger) {
 
 }  // namespace
 
-bool KeeperElection::may_hold_lost_kick() {
-  if (has_checked_kicks_ || replica_.attendance.has_joined() || replica_.leader.is_self() ||
+bool KeeperElection::may_hold_out() {
+  if (has_checked_branch_ || replica_.attendance.has_joined() || replica_.leader.is_self() ||
       !replica_.store.is_kept())
     return false;
   const Ledger& ledger = replica_.whole_ledger();
-  return !is_kicked(replica_.id(), ledger) &&
-         std::ranges::any_of(ledger.roster().all_silenced(),
+  if (is_kicked(replica_.id(), ledger)) return false;
+  return std::ranges::any_of(ledger.roster().all_silenced(),
                              [&](MemberId one) { return is_kicked(one, ledger); });
 }
 
 std::optional<Knock::Mark> KeeperElection::unchecked_end() {
-  if (!may_hold_lost_kick()) return std::nullopt;
+  if (!may_hold_out()) return std::nullopt;
   return Knock::Mark{replica_.settled(), replica_.store.tag_at(replica_.settled())};
 }
 
@@ -49,6 +48,13 @@ bool KeeperElection::is_usurped() const {
   if (is_banned) return !is_judged && replica_.has_kicked(view.kicker);
   // A moderator may have lifted the ban in a part that was not read.
   if (!has_read_whole_branch_ && (is_judged || was_reopened)) return false;
+  // Guests who reopened unasked could not know that they undid a kick.
+  const LogStore& store = replica_.store;
+  if (was_reopened && moderates(replica_.id(), ledger)) {
+    for (Position at = replica_.settled(); at > std::max(shared_through_, store.base()); --at) {
+      if (store.entry_at(at).kind == EntryKind::kKick) return true;
+    }
+  }
   return std::ranges::any_of(there, [&](MemberId one) { return is_kicked(one, ledger); });
 }
 
@@ -60,7 +66,7 @@ bool KeeperElection::may_take_back() {
 }
 
 bool KeeperElection::suspects(MemberId member) {
-  if (has_checked_kicks_ || replica_.attendance.has_joined() || !replica_.store.is_kept() ||
+  if (has_checked_branch_ || replica_.attendance.has_joined() || !replica_.store.is_kept() ||
       !is_kicked(member, replica_.whole_ledger()))
     return false;
   catch_up();
@@ -70,7 +76,7 @@ bool KeeperElection::suspects(MemberId member) {
 }
 
 bool KeeperElection::appeals(std::optional<Verdict> verdict) {
-  if (!may_hold_lost_kick() && !may_take_back()) return false;
+  if (!may_hold_out() && !may_take_back()) return false;
   appealed_at_ = std::min(appealed_at_, replica_.now());
   if (verdict) appealed_ = verdict;
   return true;
@@ -81,21 +87,21 @@ KeeperElection::Outcome KeeperElection::hear_appeal(Alarm& alarm) {
   client.stay_connected(true);
   catch_up();
   const bool is_banned = client.view().standing == keeper::Standing::kBanned;
-  if (!holds_out() && !is_banned && may_hold_lost_kick()) {
+  if (!holds_out() && !is_banned && may_hold_out()) {
     alarm.no_later_than(replica_.now() + kPatience);
     if (client.in_touch() || replica_.now() < appealed_at_ + kOwnKeeperWithin) return {};
-    has_checked_kicks_ = true;
+    has_checked_branch_ = true;
   }
   appealed_at_ = kNever;
   const std::optional<Verdict> verdict = std::exchange(appealed_, std::nullopt);
   if (!verdict || replica_.attendance.has_joined() || is_reopening() ||
-      (holds_out() && !has_checked_kicks_))
+      (holds_out() && !has_checked_branch_))
     return {};
   return *verdict;
 }
 
 bool KeeperElection::begins_to_seek_fork() {
-  if (shared_through_ != 0 || !may_hold_lost_kick() || is_usurped()) return false;
+  if (shared_through_ != 0 || !may_hold_out() || is_usurped()) return false;
   shared_through_ = 1;
   return true;
 }

@@ -103,7 +103,8 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
     return Verdict::kKicked;
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
   const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
-  if (!has_joined && (is_admitted || is_new) && view.host_silence >= keeper::kMeetingEndsAfter)
+  if (!has_joined && (is_admitted || may_be_reopened(view)) &&
+      view.host_silence >= keeper::kMeetingEndsAfter)
     meeting_is_over_ = true;
   if (is_admitted && wanted_term_ != 0 && now >= next_try_) {
     stand(keeper::Purpose::kElect, kLongAgo);

@@ -143,7 +143,9 @@ bool KeeperElection::whole_meeting_answers(const std::map<MemberId, Holdings>& a
     is_meeting |= answer.is_meeting;
     newest = std::max(newest, answer.end);
   }
-  if (!is_meeting || !replica_.apply_settled()) return false;
+  if (!is_meeting || replica_.keeper.was_cut_off_since(replica_.host.able_at()) ||
+      !replica_.apply_settled())
+    return false;
   return std::ranges::all_of(replica_.ledger().roster().members(), [&](const Member& member) {
     const std::optional<LogEnd> left_off = left_off_at(member.id);
     return member.id == replica_.id() || answers.contains(member.id) ||

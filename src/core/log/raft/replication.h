@@ -78,6 +78,7 @@ class Replication {
   bool lacks_disks() const;
   Absences absences() const;
   const KeeperSeat& keeper_seat() const { return keeper_; }
+  Gathering* gathering() { return keeper_.gathering(); }
   const keeper::Client& keeper() const { return keeper_.client(); }
 
   // It is given the time.
