@@ -18,3 +18,5 @@
 **Tests.** `FullCall.*`, `Room.AModeratorMakesRoom*`, `Room.AGuestWithNoRoom*`, and `Withholding.EachDeletionMakesRoom*`, `ExpiryMakesRoom*` and `MeetingsAloneFillNoRecord`.
 
 **Cost.** 64 MB no longer bounds a call's whole size on disk. Joins, orders and some 150 bytes of each erased line stay, since they are the record and its chain.
+
+**A wrong guess.** The check that fills a call six times with short lines takes 28 minutes, and took 7 on 0.5.0. We suspected the second sync of each commit. But the host lets a log grow by 128 kB a second in both releases, which is 1,650 such lines now and was 1,800. Each fill needs 450,000. Release 0.5.0 was done sooner because its deletions freed almost nothing, and it failed at the third.
