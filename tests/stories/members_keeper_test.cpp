@@ -55,6 +55,23 @@ TEST_P(MembersAndKeeper, AModeratorWhoWaitsForVotersIsToldThatSheCanReopen) {
   reopen_when_told(call, "ada");
 }
 
+TEST(MembersAndThreeServers, EmptiedOnesAreGivenTheLogInALaterMeetingToo) {
+  Story call(seated_members({.video_kbps = 0}));
+  call.join("ada");
+  say(call, "ada", "last week");
+  leave_in_turn(call, {"ada"});
+  call.restart("ada");
+  call.join_all({"bo", "cy"});
+  call.run_for(10s);
+  for (const size_t server : {0, 1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
+  call.run_for(8s);
+  for (const size_t server : {0, 1, 2}) call.set_server_up(server, true);
+  say(call, "bo", "this week");
+  call.run_for(10s);
+  leave_in_turn(call, {"cy", "bo", "ada"});
+  call.join("di");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MembersAndKeeper, testing::Range<uint64_t>(1, 5));
 
 Answer chat_after_a_death_a_join_and_a_restart(Duration from_death_to_join) {

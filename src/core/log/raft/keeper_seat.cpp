@@ -95,8 +95,10 @@ void KeeperSeat::poll(Position sendable, Alarm& alarm) {
       has_gathered(alarm))
     open_history(sendable);
   if (ledger_) send(*ledger_, sendable);
-  if (client_.unsaved_bytes() > kMostUnsavedBytes && !client_.in_touch() &&
-      !replica_.store.is_kept())
+  if (replica_.store.is_kept()) return;
+  // Servers that have lost the call need not unseat its host, but cannot take its writes.
+  if ((client_.unsaved_bytes() > kMostUnsavedBytes && !client_.in_touch()) ||
+      (client_.is_outbid() && may_be_reopened(client_.view())))
     client_.resign();
 }
 
