@@ -164,6 +164,29 @@ def chat_and_leave(peer: Peer, lines: int) -> None:
     peer.run.process.wait()
 
 
+@pytest.mark.parametrize("has_gone_on", [False, True])
+def test_a_lone_voters_copy_cannot_tell_whether_the_original_has_gone_on(
+    call: Call, network: ImpairedNetwork, has_gone_on: bool
+) -> None:
+    """No server held that release's log. A folder that was moved must resume, so a copy does."""
+    notes = unpack("4cbda33", "alone", call)
+    copy, original = call.folder / "ada", call.folder / "elsewhere"
+    if has_gone_on:
+        shutil.copytree(copy, original)
+    with closing(sqlite3.connect(copy / "state.db")) as database, database:
+        database.execute("DELETE FROM entries WHERE rowid = (SELECT max(rowid) FROM entries)")
+    ada = call.add("ada")
+    assert ada.chat().acked()["index"] == notes["events"][-1]["index"]
+    if not has_gone_on:
+        return
+
+    chat_and_leave(ada, 0)
+    ada = call.add("ada", state_dir=original)
+    wait_until(lambda: "forked" in str(ada.events("state")), "ada to be told of the fork")
+    ada.request("reopen").acked()
+    assert applied(ada)[:len(notes["events"])] == notes["events"]
+
+
 def folder_holds(peer: Peer, text: str) -> bool:
     with closing(sqlite3.connect(peer.state_dir / "state.db")) as database:
         return any(text.encode() in row for row, in database.execute("SELECT bytes FROM entries"))
