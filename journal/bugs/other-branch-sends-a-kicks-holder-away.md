@@ -8,7 +8,7 @@
 
 **Fix.** In `lost_kicks.cpp`:
 
-- The keeper tells a banned person who signed the ban, and who began the history.
+- The keeper tells a banned person who signed the ban, unless it knows of that person's own kick. We first also went by who had reopened the call, and a rightly kicked guest who had missed that person's unban then never exited.
 - A log with a kick names its end in each knock, and a host whose log lacks that entry does not let it in.
 - Such a member takes every refusal to the keeper. If the logs differ, it reads the other branch from where they part.
 

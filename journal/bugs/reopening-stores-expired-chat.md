@@ -8,8 +8,8 @@
 
 **Fix.** An opening gives each line's date from the log. The server counts its age by the earlier of its own date and the reopener's, and stores no text that has expired.
 
-That alone would let one host with a slow clock have fresh chat erased. So the server tells a host how far behind its date is, and the host logs that for a later reopener to add.
+That alone would let one host with a slow clock have fresh chat erased. So the server tells a host how far behind its date is, and the host logs that in each term and meeting, for a later reopener to add. A line with no such check counts from the next that has one. The first version trusted those dates, and a test from outside had it erase fresh chat.
 
 **Test.** `ChatThatIsStoredAgain.*`.
 
-**Cost.** At such a server, an opening takes a datagram for each minute that has chat. Nothing corrects a slow host's dates from before the server had a limit, or from 0.5.0.
+**Cost.** At such a server, an opening takes a datagram for each minute that has chat. Chat of 0.5.0, or from before the server had a limit, can stay for a whole period after the first check.

@@ -417,6 +417,40 @@ TEST(ChatThatIsStoredAgain, IsNotErasedByOneWrongDate) {
   EXPECT_FALSE(is_served_after_reopening(25h, 0h, {.writer = 0h}));
 }
 
+// Ada's date is a month behind. She hosts the meeting with which the reopener's log begins.
+bool is_served_after_a_newcomers_reopening(bool had_limit, Duration before) {
+  bool is_served = false;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
+    call.set_keeper_limits({.chat_days = had_limit ? 1U : 0U});
+    call.keeper_config().wall_clock = 720h - kServersLead;
+    suffer(call, Loss::kLogs);
+    call.join("ada");
+    call.join("bo", {.date_ahead = 720h});
+    leave_in_turn(call, {"bo", "ada"});
+    call.restart("ada");
+    say(call, "ada", "early");
+    call.join("cy", {.date_ahead = 720h});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
+    leave_in_turn(call, {"cy", "ada"});
+    call.run_for(before);
+    call.set_keeper_limits({.chat_days = 1});
+    suffer(call, Loss::kLogs);
+    call.restart("cy");
+    reopen_when_told(call, "cy");
+    leave_in_turn(call, {"cy"});
+    call.restart("bo");
+    say(call, "bo", "hello", 15s);
+    is_served = call.chats("bo").size() == 2;
+  });
+  return is_served;
+}
+
+TEST(ChatThatIsStoredAgain, IsAgedOnlyByDatesThatAKeeperHasChecked) {
+  EXPECT_TRUE(is_served_after_a_newcomers_reopening(true, 0h));
+  EXPECT_TRUE(is_served_after_a_newcomers_reopening(false, 0h));
+  EXPECT_FALSE(is_served_after_a_newcomers_reopening(true, 25h));
+}
+
 TEST(ACallOfOverSixty, IsReopenedWithAllOfThemListed) {
   Story call(with_a_lone_server());
   call.join("ada");

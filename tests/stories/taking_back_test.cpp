@@ -281,8 +281,13 @@ TEST(TwinStories, AnOfficeCannotTellTheServersOutageFromItsOwnIfBothEndTogether)
   EXPECT_EQ(seen(false), seen(true));
 }
 
-TEST(AGuestWhoMissedAnUnban, BelievesAKickByThatPerson) {
+// Who kicks Cy, and whether the unbanned person reopens the call before that, and after.
+class AGuestWhoMissedAnUnban : public testing::TestWithParam<std::tuple<const char*, bool, bool>> {
+};
+
+TEST_P(AGuestWhoMissedAnUnban, BelievesARightfulKick) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
+    const auto [kicker, reopens_before, reopens_after] = GetParam();
     call.join_all({"ada", "pest", "cy"});
     leave_in_turn(call, {"pest"});
     order(call, "ada", RequestKind::kKick, "pest");
@@ -291,12 +296,24 @@ TEST(AGuestWhoMissedAnUnban, BelievesAKickByThatPerson) {
     call.restart("pest");
     pest_says(call, "back");
     order(call, "ada", RequestKind::kPromote, "pest");
-    call.run_for(1s);
-    EXPECT_EQ(pest_asks(call, {.kind = RequestKind::kKick, .target = "cy"}), Answer::kAcked);
+    leave_in_turn(call, {"ada"});
+    pest_says(call, "I host");
+    call.restart("ada");
+    say(call, "ada", "so be it");
+    if (reopens_before) suffer(call, Loss::kLogs);
+    pest_says(call, "before");
+    EXPECT_EQ(ask_though_kicked(call, kicker, {.kind = RequestKind::kKick, .target = "cy"}),
+              Answer::kAcked);
+    if (reopens_after) suffer(call, Loss::kLogs);
+    pest_says(call, "after");
     call.restart("cy");
     EXPECT_TRUE(call.run_until([&] { return !call.is_up("cy"); }, 2s));
   });
 }
+
+INSTANTIATE_TEST_SUITE_P(Kicks, AGuestWhoMissedAnUnban,
+                         testing::Combine(testing::Values("ada", "pest"), testing::Bool(),
+                                          testing::Bool()));
 
 TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {
   for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {

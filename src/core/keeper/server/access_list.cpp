@@ -32,6 +32,14 @@ bool AccessList::has_moderator_in(const BanFilter& bans) const {
   });
 }
 
+void AccessList::note_kick(const Change& order, const CipherSuite& suite) {
+  if (!order.endorsement ||
+      (order.kind != Change::Kind::kBan && order.kind != Change::Kind::kUnban))
+    return;
+  push_within(additions.kicks, {order.member, suite.member_id(order.endorsement->moderator)},
+              kMostKicks);
+}
+
 MemberId AccessList::kicker_of(MemberId member) const {
   using Kick = Additions::Kick;
   const std::vector<Kick>& kicks = additions.kicks;
@@ -75,10 +83,7 @@ void AccessList::apply(const Change& change, Position position, const CipherSuit
       return;
     }
   }
-  if (change.kind == Change::Kind::kBan && change.endorsement) {
-    push_within(additions.kicks, {change.member, suite.member_id(change.endorsement->moderator)},
-                kMostKicks);
-  }
+  note_kick(change, suite);
   Change placed = change;
   placed.position = position;
   apply_unchecked(placed);

@@ -35,6 +35,8 @@ class AccessList {
   bool wants_recalls_from(MemberId member) const {
     return vouches_after(member) < additions.recalled_after.value_or(UINT64_MAX);
   }
+  // An unban also shows that there was a kick.
+  void note_kick(const Change& order, const CipherSuite& suite);
   // For an opening, which builds the list anew.
   void clear();
   void apply_unchecked(const Change& change);

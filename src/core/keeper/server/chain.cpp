@@ -158,6 +158,7 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
           summary.access.recall(change, suite_, record_);
         } else if (change.endorsement) {
           summary.access.use_up(*change.endorsement, suite_);
+          summary.access.note_kick(change, suite_);
         } else {
           summary.access.apply_unchecked(change);
         }

@@ -141,11 +141,8 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     ++context_.counters.denied;
   }
   // Its log may show that whoever is behind the ban had been kicked first.
-  if (record && report.standing == Standing::kBanned) {
-    report.tip.reign.history = record->tip().reign.history;
-    report.founder = record->log().summary.founding.by;
+  if (record && report.standing == Standing::kBanned)
     report.kicker = record->access().kicker_of(visitor.holder.member);
-  }
   if (record && admitted) report.key = record->access().key_for(visitor.shown);
   if (record && report.standing == Standing::kAdmitted) {
     report.receipt = receipt_for(visitor, *record);

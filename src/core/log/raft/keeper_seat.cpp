@@ -43,6 +43,27 @@ std::vector<keeper::Change> orders_after(Position after, const Salvaged& log, Le
   return orders;
 }
 
+// No earlier than they were written, or a host with a slow clock would have fresh chat erased. So
+// one whose date no keeper has checked counts from the next that has been.
+void date_entries(Salvaged& log) {
+  Term checked = 0;
+  uint32_t minutes_behind = 0;
+  uint32_t latest = 0;
+  std::vector<keeper::Entry*> undated;
+  for (auto& [position, held] : log.entries) {
+    const Entry entry = decode_trusted(held.body);
+    if (entry.kind == EntryKind::kChatDays) {
+      checked = entry.number > 0 ? held.term : 0;
+      minutes_behind = entry.minutes_behind;
+      latest = 0;
+    }
+    undated.push_back(&held);
+    if (held.term != checked) continue;
+    latest = std::max(latest, static_cast<uint32_t>(entry.time_ms / 60'000) + 1 + minutes_behind);
+    for (keeper::Entry* one : std::exchange(undated, {})) one->written = latest;
+  }
+}
+
 }  // namespace
 
 KeeperSeat::KeeperSeat(Replica& replica, const Mandate& mandate)
@@ -195,25 +216,21 @@ bool KeeperSeat::has_gathered(Alarm& alarm) {
 // The keeper's log stays, unless it is of another branch. A snapshot bridges what nobody has.
 void KeeperSeat::open_history(Position through) {
   if (!replica_.salvage_own_log(through)) return;
-  const Salvaged log = std::exchange(replica_.older_entries.salvaged, {});
+  Salvaged log = std::exchange(replica_.older_entries.salvaged, {});
+  if (client_.view().chat_days > 0) date_entries(log);
   Ledger& ledger = ledger_.emplace(replica_.ledger());
   while (ledger.applied() < through) ledger.apply(replica_.store.entry_at(ledger.applied() + 1));
 
   keeper::Opening opening{.afresh = !goes_on_from_base(log)};
   std::vector<keeper::Sequel>& sequels = opening.sequels;
   Position last = opening.afresh ? 0 : client_.base().position;
-  std::map<Term, uint32_t> minutes_behind;
   for (const auto& [position, held] : log.entries) {
-    const Entry logged = decode_trusted(held.body);
-    if (logged.kind == EntryKind::kChatDays) minutes_behind[held.term] = logged.minutes_behind;
     if (position <= last || position > through) continue;
     if (std::exchange(last, position) + 1 != position) sequels.push_back({position - 1});
     keeper::Entry entry = entry_for_keeper(held.term, held.body);
     if (position <= ledger.deleted_through())
       entry.body.resize(entry.body.size() - std::exchange(entry.text_bytes, 0));
-    if (logged.time_ms != 0 && client_.view().chat_days > 0)
-      entry.written =
-          static_cast<uint32_t>(logged.time_ms / 60'000) + 1 + minutes_behind[held.term];
+    entry.written = held.written;
     (sequels.empty() ? opening.entries : sequels.back().entries).push_back(std::move(entry));
   }
   for (keeper::Sequel& sequel : sequels) {

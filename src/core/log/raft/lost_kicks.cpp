@@ -42,10 +42,10 @@ bool KeeperElection::is_usurped() const {
   const bool is_judged = (is_banned || view.standing == keeper::Standing::kAdmitted) &&
                          !view.may_take_back && moderates(replica_.id(), ledger);
   const bool was_reopened = view.history > replica_.store.seating_at(replica_.settled()).history;
-  if (is_banned && is_kicked(replica_.id(), ledger)) return false;
+  if (is_banned)
+    return !is_judged && !is_kicked(replica_.id(), ledger) && replica_.has_kicked(view.kicker);
   if (was_reopened && is_kicked(view.founder, ledger)) return !is_judged;
   if (was_reopened && moderates(view.founder, ledger)) return false;
-  if (is_banned) return !is_judged && replica_.has_kicked(view.kicker);
   // A moderator may have lifted the ban in a part that was not read.
   if (!has_read_whole_branch_ && (is_judged || was_reopened)) return false;
   // Guests who reopened unasked could not know that they undid a kick.
