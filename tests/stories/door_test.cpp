@@ -129,6 +129,38 @@ TEST_P(Door, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
   EXPECT_TRUE(comes_to("flo", PeerState::kConnected, 15s));
 }
 
+TEST(DoorBehindANat, APhoneThatWasSentBackToWaitNeedsNoSecondHunt) {
+  Story call({.video_kbps = 0, .first_invite = true});
+  call.join("ada", {.nat = NatKind::kCone});
+  call.lose(control::MessageType::kKnock).from("flo");
+  call.arrive("flo", {.nat = NatKind::kSymmetric, .ports = NatPorts::kRandom});
+  call.run_for(3s);
+  ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+  call.heal();
+  ASSERT_TRUE(call.run_until([&] { return !call.peer("ada").meeting().waiting.empty(); }));
+  call.run_for(2s);
+  const Rule& datagrams = call.watch(kEverything).from("flo");
+  call.order("ada", kAdmit, "flo");
+  ASSERT_TRUE(call.run_until([&] { return call.state("flo") == PeerState::kConnected; }));
+  EXPECT_LT(datagrams.hits(), 100U);
+}
+
+TEST(DoorAfterAnEnd, IsNotClosedByAKickThatWasRefused) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(2s);
+  call.set_rendezvous_up(false);
+  call.order("ada", kEnd, {});
+  const Ticket kick = call.order("ada", kKick, "cy");
+  call.run_for(300ms);
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(kick), Answer::kRefused);
+  call.run_for(8s);
+  call.restart("ada");
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(call.peer("ada").meeting().door, DoorState::kOpen);
+}
+
 TEST_P(Door, OneWhoGivesUpOrDiesLeavesTheLobby) {
   set_door("lobby");
   wait("flo");

@@ -225,7 +225,7 @@ void PortHunt::enter(Link& link, Phase phase) {
   } else if (phase == Phase::kMet) {
     hunt.failures = 0;
     hunt.found = link.route.address;
-    hunt.found_at = context_.now;
+    hunt.found_at = met_at_[hunt.found.socket] = context_.now;
   }
   hunt.phase = phase;
   hunt.since = context_.now;
@@ -371,7 +371,10 @@ void PortHunt::close_idle_sockets() {
   if (hunting()) return;
   kept_.insert(kept_.end(), pool_.begin(), pool_.end());
   pool_.clear();
+  std::erase_if(met_at_,
+                [this](const auto& met) { return context_.now - met.second >= kMappingLifetime; });
   std::erase_if(kept_, [&](uint16_t socket) {
+    if (met_at_.contains(socket)) return false;
     const bool used = std::ranges::any_of(directory_.links(), [&](const auto& link) {
       return link->route.address.socket == socket || link->hint.socket == socket ||
              hunt_of(*link).found.socket == socket;

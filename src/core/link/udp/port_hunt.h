@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "core/link/paths.h"
@@ -75,6 +76,8 @@ class PortHunt {
   bool is_anchor_ = false;
   std::vector<uint16_t> pool_;  // the sockets that hunts now open mappings from
   std::vector<uint16_t> kept_;  // earlier ones that carry a route
+  // The other end may still call there after this one has dropped the link, as in the lobby.
+  std::map<uint16_t, Time> met_at_;
   uint16_t last_socket_ = 0;
   std::deque<Time> mapped_at_;
   size_t kept_ahead_ = 0;  // mappings that the next run has been told of, and are yet to be made

@@ -58,7 +58,8 @@ bool bears_on_orders(const Entry& entry) {
          entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
          entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick ||
          entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire ||
-         entry.kind == EntryKind::kUnban || entry.kind == EntryKind::kDoor;
+         entry.kind == EntryKind::kUnban || entry.kind == EntryKind::kDoor ||
+         entry.kind == EntryKind::kEnd;
 }
 
 Bytes encode(const Entry& entry) {
