@@ -91,7 +91,7 @@ struct CallEvent {
 
     kRoot,     // name: where media comes from, or empty while none does; text: its epoch, as 3,17,4
     kHistory,  // text: an id, before the log's first event, and after a reopening
-    kMembers,  // members() has changed; since_switched_on, for a mute that is not yet saved
+    kMembers,  // members() has changed; names and since_switched_on, for mutes not yet saved
     kShowing,  // showing() has changed
     kSend,     // layers_kbps() has changed; text: "camera" or "screen"
     kScreen,   // as kVideo

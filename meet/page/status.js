@@ -68,6 +68,7 @@ export function drawStatus(view, overdue) {
   // The call's own account is for whoever helps the user.
   const cause = overdue ? "" : sentence(view.why);
   say(byId("why"), overdue || (outside ? "" : view.notice));
+  say(byId("outside-news"), outside ? view.notice : "");
   say(byId("cause"), cause);
   drawMuted(view.muted);
   say(byId("no-room"), media.failure() || (state === "connected" ? noRoomNotice(view) : ""));

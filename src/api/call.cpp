@@ -157,7 +157,7 @@ class Call::Engine final : CallSession::Listener {
     if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
     if (outer.state == CallState::kLeft && !is_leaving_ && why_ended_.empty())
       why_ended_ = kMeetingEnded;
-    if (outer.type != Type::kMembers || outer.since_switched_on)
+    if (outer.type != Type::kMembers || outer.since_switched_on || !outer.names.empty())
       push(std::move(outer), session_.is_inherited(event));
     if (changes_members) note_members();
   }

@@ -137,12 +137,15 @@ std::string Status::why_disconnected() const {
   return "the call is split, and the host is in another part, which this peer cannot join";
 }
 
-// `disconnected` is said again when its cause has changed.
+// `disconnected` and `waiting` are said again when their cause has changed.
 void Status::announce(PeerState next) {
   const bool repeated = next == state_;
-  if (repeated && (next != PeerState::kDisconnected || context_.now < explain_at_)) return;
+  const bool has_cause = next == PeerState::kDisconnected || next == PeerState::kWaiting;
+  if (repeated && (!has_cause || context_.now < explain_at_)) return;
   explain_at_ = context_.now + kExplainEvery;
   std::string why(next == PeerState::kDisconnected ? why_disconnected() : "");
+  if (next == PeerState::kWaiting && links_.is_behind_door_empty())
+    why = "everyone has left the meeting, so this peer waits for the next";
   if (std::exchange(why_, why) == why && repeated) return;
   state_ = next;
   context_.driver.notify(StateChanged{

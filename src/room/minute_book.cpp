@@ -16,13 +16,22 @@ void MinuteBook::on_event(const CallEvent& event) {
   const bool was_recalled = (is_unsaved || event.type == Type::kChat) && drop_recalled(event);
   if (is_unsaved && !was_recalled) unlogged_.push_back({place_, kWaits, event.name, event.text});
   if (is_lost_line(event)) unlogged_.push_back({place_, kLost, event.name, event.text});
+  for (const std::string& name : event.names) {
+    if (event.type == Type::kMembers && current_.note_held(name))
+      unlogged_.push_back({place_, kHeld, name});
+  }
   current_.on_event(event);
   if (event.is_logged()) place_ = {event.index};
   if (deletes_chat(event)) ++place_.deletions;
   for (; !to_recall_.empty() && to_recall_.front().after <= place_; to_recall_.pop_front()) {
     const UnloggedLine& line = to_recall_.front();
-    line.kind == kRemoval ? current_.note_removal(line.name)
-                          : current_.recall(line.name, line.text, line.kind == kLost);
+    if (line.kind == kRemoval) {
+      current_.note_removal(line.name);
+    } else if (line.kind == kHeld) {
+      current_.note_held(line.name);
+    } else {
+      current_.recall(line.name, line.text, line.kind == kLost);
+    }
   }
 }
 

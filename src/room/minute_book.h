@@ -14,7 +14,7 @@ struct UnloggedLine {
     uint64_t deletions = 0;  // of chat since, which have no index
     friend auto operator<=>(const Place&, const Place&) = default;
   };
-  enum class Kind : uint8_t { kWaits, kLost, kRemoval };
+  enum class Kind : uint8_t { kWaits, kLost, kRemoval, kHeld };
 
   Place after;
   Kind kind{};

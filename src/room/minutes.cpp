@@ -19,6 +19,7 @@ constexpr std::string_view kLacksStart = "Anything before the first line is not 
 constexpr std::string_view kGap = "Some lines here are no longer kept.";
 constexpr std::string_view kDoubt = "This device left before it knew that the rest was saved.";
 constexpr std::string_view kRemoved = "was removed";
+constexpr std::string_view kHeld = "was muted or removed, by an order that may not be saved";
 constexpr std::string_view kUnsaved = "wrote, but it may not be saved:";
 constexpr std::string_view kLost = "wrote, but it was never saved:";
 
@@ -83,7 +84,7 @@ void Minutes::on_event(const CallEvent& event) {
 void Minutes::follow_attendance(const CallEvent& event) {
   const bool lapses = event.type == Type::kUnmute && event.name == event.target;
   if (event.type != Type::kJoin && !lapses) note_present(event.name);
-  if (event.type == Type::kKick) take_back_noted_removal(event.target);
+  if (event.type == Type::kKick || event.type == Type::kMute) take_back_notes(event);
   Stay* stay = open_stay(event.type == Type::kKick ? event.target : event.name);
   if (event.type == Type::kJoin) {
     (stay != nullptr ? *stay : stays_.emplace_back(Stay{event.name})).from_ms = event.time_ms;
@@ -137,15 +138,31 @@ void Minutes::note_removal(const std::string& name) {
   }
 }
 
-// Whoever is allowed back gets the kick itself, and what went before it.
-void Minutes::take_back_noted_removal(const std::string& name) {
-  const auto noted = std::ranges::find_if(lines_, [&](const Line& line) {
-    return line.time_ms == 0 && line.what.words == kRemoved && line.name == name;
+std::deque<Minutes::Line>::iterator Minutes::find_note(const std::string& name,
+                                                       std::string_view words) {
+  return std::ranges::find_if(lines_, [&](const Line& line) {
+    return line.time_ms == 0 && line.what.words == words && line.name == name;
   });
-  if (noted == lines_.end()) return;
-  bytes_ -= noted->bytes();
-  lines_.erase(noted);
-  const auto last = std::ranges::find(stays_.rbegin(), stays_.rend(), name, &Stay::name);
+}
+
+bool Minutes::note_held(const std::string& name) {
+  const bool is_new = find_note(name, kHeld) == lines_.end();
+  if (is_new) add({.name = name, .what = {"mute", kHeld}});
+  return is_new;
+}
+
+// A note gives way to its event, which even a removed member gets if it is allowed back.
+void Minutes::take_back_notes(const CallEvent& order) {
+  const auto take_back = [&](std::string_view words) {
+    const auto note = find_note(order.target, words);
+    if (note == lines_.end()) return false;
+    bytes_ -= note->bytes();
+    lines_.erase(note);
+    return true;
+  };
+  take_back(kHeld);
+  if (order.type != Type::kKick || !take_back(kRemoved)) return;
+  const auto last = std::ranges::find(stays_.rbegin(), stays_.rend(), order.target, &Stay::name);
   if (last != stays_.rend()) last->until_ms.reset();
 }
 

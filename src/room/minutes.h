@@ -26,6 +26,8 @@ class Minutes {
   void recall(const std::string& name, const std::string& text, bool is_lost);
   bool drop_recalled(const std::string& name, const std::string& text);
   void note_removal(const std::string& name);
+  // By a mute or kick that is not saved. False if the minutes say so already.
+  bool note_held(const std::string& name);
   void delete_chat();
 
   bool lacks_start() const { return lacks_start_; }
@@ -60,7 +62,8 @@ class Minutes {
 
   void follow_attendance(const CallEvent& event);
   void follow_unsaved(const CallEvent& event);
-  void take_back_noted_removal(const std::string& name);
+  void take_back_notes(const CallEvent& order);
+  std::deque<Line>::iterator find_note(const std::string& name, std::string_view words);
   Stay* open_stay(const std::string& name);
   void add(Line line);
   void for_each_line(const auto& visit) const;

@@ -48,7 +48,8 @@ void PageMember::on_event(const Event& event) {
   members_changed_ |= may_change_members(outer);
   media_.on_event(now(), outer);
   // A flood of joins would list the members once for each.
-  if (outer.type != Type::kMembers || outer.since_switched_on) room().on_event(outer);
+  if (outer.type != Type::kMembers || outer.since_switched_on || !outer.names.empty())
+    room().on_event(outer);
 }
 
 void PageMember::on_media(std::string_view speaker, const rtp::Delivery& delivery) {

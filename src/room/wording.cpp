@@ -24,6 +24,7 @@ constexpr auto kSentences = std::to_array<Sentence>({
      Topic::kName},
     {"under another name", "You are in this meeting under another name, so join with that one.",
      Topic::kName},
+    {"everyone has left the meeting", "The meeting is over. You can leave, or wait for the next."},
     {"it has gone on without events that",
      "The meeting was reopened without the last lines that you saw, so please join again."},
     {"the invite was replaced", "This invitation no longer works, so ask for the new one."},

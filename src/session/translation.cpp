@@ -87,7 +87,7 @@ struct Translator {
     return {kTypes.at(static_cast<size_t>(event.fate)), event.from, why, event.text, event.id};
   }
   CallEvent operator()(const UnsavedMutes& event) const {
-    return {.type = Type::kMembers, .since_switched_on = event.mutes_self};
+    return {.type = Type::kMembers, .since_switched_on = event.mutes_self, .names = event.names};
   }
   CallEvent operator()(const Forgotten& event) const { return translated(event); }
   CallEvent operator()(const OrderApplied& event) const { return translated(event); }

@@ -44,7 +44,7 @@ def vote_unread(call: Call) -> tuple[Peer, Peer, int]:
 def index_of_next_runs_vote(call: Call, bot: Peer) -> int:
     bot.run.process.wait(PATIENCE_S)
     call.restart(bot)
-    return acked(bot, VOTE)["index"]
+    return int(acked(bot, VOTE)["index"])
 
 
 @pytest.mark.parametrize("line", [VOTE, {"do": "chat", "request": 17, "text": "aye"}])
@@ -220,7 +220,7 @@ def test_a_retried_change_of_council_is_not_acknowledged_before_it_holds(call: C
 def test_a_retry_is_known_after_a_leave_that_could_not_print_the_answer(call: Call) -> None:
     (ada,) = call.gather(1)
     bot = call.add("bot", read_output=False)
-    ada.wait_for("applied", kind="join", **{"from": "bot"})
+    ada.wait_for("applied", kind="join", index=2)
     [ada.request("chat", text="x" * 900) for _ in range(100)][-1].acked(60)
     send(bot, VOTE)
     index = ada.wait_for("applied", kind="post")["index"]

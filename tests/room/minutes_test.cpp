@@ -56,6 +56,15 @@ TEST_F(MinutesTest, TellOfARemovalOnceThoughItsEventComesLater) {
   }
 }
 
+TEST_F(MinutesTest, TellOfAnOrderThatTookEffectUntilItIsSaved) {
+  happen(Type::kJoin, "ada");
+  book.on_event({.type = Type::kMembers, .names = {"bo"}});
+  book.on_event({.type = Type::kMembers, .names = {"bo", "cy"}});
+  happen(Type::kMute, "ada", "bo");
+  for (const std::string& text : {minutes.text(clock), after_a_reload()})
+    EXPECT_THAT(text, testing::AllOf(HasSubstr("cy was muted or"), Not(HasSubstr("bo was muted"))));
+}
+
 TEST_F(MinutesTest, KeepALostLineThoughItsAuthorSaysTheSameLater) {
   happen(Type::kJoin, "bo");
   show_unsaved("bo", "Aye");

@@ -45,6 +45,20 @@ class Door : public ChairedCall {
 
 INSTANTIATE_TEST_SUITE_P(Under, Door, kBothCouncils, name_of_council);
 
+TEST_P(Door, AVisitorIsToldThatTheMeetingIsOverButNotAfterAnOutage) {
+  const auto why = [&] { return call.diary("flo").all<StateChanged>().back().why; };
+  set_door("lobby");
+  wait("flo");
+  call.set_rendezvous_up(false);
+  call.run_for(20s);
+  call.set_rendezvous_up(true);
+  EXPECT_FALSE(call.run_until([&] { return why().starts_with("everyone has left"); }, 30s));
+  ask("ada", kEnd);
+  call.run_for(40s);
+  EXPECT_EQ(call.state("flo"), PeerState::kWaiting);
+  EXPECT_THAT(why(), HasSubstr("everyone has left"));
+}
+
 TEST_P(Door, ALongOutageCostsNoVisitorItsPlaceOrItsAdmission) {
   set_door("lobby");
   wait("flo");

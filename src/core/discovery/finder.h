@@ -31,6 +31,7 @@ class Finder {
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
   // For one who waits in the lobby.
   Time door_heard_at() const { return std::min(client_.heard_at(), knocker_.informed_at()); }
+  bool is_behind_door_empty() const { return knocker_.have_all_gone(); }
   // Its room, or whether it has a place there, is not what the log now asks for.
   bool is_misplaced() const {
     return code_ != context_.config.invite_code || only_looks_ != knocker_.is_outside();

@@ -36,6 +36,7 @@ int Knocker::vain_knocks_at(const Listed& member) const {
 }
 
 void Knocker::on_reply() {
+  empty_since_ = listed_.empty() ? std::min(empty_since_, context_.now) : kNever;
   if (listed_.empty()) return;
   inside_ = std::exchange(listed_, {});
   inside_as_of_ = context_.now;
@@ -72,6 +73,11 @@ void Knocker::on_answer(const LetterBody& letter) {
 Time Knocker::informed_at() const {
   const bool is_anyone_inside = context_.now - inside_as_of_ < rendezvous::kSeekerLifetime;
   return is_anyone_inside && !unanswered_.empty() ? answered_at_ : kNever;
+}
+
+// A server that has just restarted lists nobody either.
+bool Knocker::have_all_gone() const {
+  return !inside_.empty() && empty_since_ <= context_.now - 2 * rendezvous::kSeekerLifetime;
 }
 
 void Knocker::on_left() {

@@ -24,6 +24,7 @@ class Knocker {
   void on_left();
   // Up to when it would have heard of its admission, if the rendezvous has been in reach.
   Time informed_at() const;
+  bool have_all_gone() const;
 
  private:
   struct Listed {
@@ -40,6 +41,7 @@ class Knocker {
   std::vector<Listed> inside_;  // in the last reply that had any
   Time found_closed_at_ = kLongAgo;
   Time inside_as_of_ = kLongAgo;
+  Time empty_since_ = kNever;
   Time answered_at_ = kNever;
   Time knocked_at_ = kLongAgo;
   std::vector<BootId> unanswered_;  // the latest knocks since any answer
