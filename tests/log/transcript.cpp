@@ -42,7 +42,7 @@ struct Printer {
   void put(const Tenants& /*runs*/) {}
   void require(bool /*holds*/) {}
   void put(const control::UnnamedServers& servers) { out << servers.size() << " servers"; }
-  void put(const control::Knock::Mark& mark) { put(mark.position); }
+  void put(const control::LogMark& mark) { put(mark.position); }
   void put(auto value) { out << static_cast<uint64_t>(value); }
 
   std::ostringstream out;

@@ -476,6 +476,13 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
     }
     return {};
   }
+  return begin_reign(standing, base, was_empty);
+}
+
+Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base, bool was_empty) {
+  LogStore& store = replica_.store;
+  const keeper::Client& client = replica_.keeper.open();
+  const bool opens = keeper::opens(standing.purpose);
   store.set_vote(standing.reign.term, replica_.id());
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;

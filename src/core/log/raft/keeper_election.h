@@ -69,7 +69,7 @@ class KeeperElection {
   // kicks. If this is true, the keeper is asked, and poll() gives the verdict should it stand.
   bool appeals(std::optional<Verdict> verdict);
   // Of a log with a kick, until it has been compared with the call's.
-  std::optional<Knock::Mark> unchecked_end();
+  std::optional<LogMark> unchecked_end();
   // It waits for a moderator to replace the keeper's branch.
   bool holds_out() const { return obstacle_ == Obstacle::kForked; }
   void on_canvass(MemberId from, const Canvass& canvass);
@@ -200,6 +200,7 @@ class KeeperElection {
   void stand(keeper::Purpose purpose, Time out_of_turn_until);
   Outcome on_refusal(const Standing& standing);
   Outcome take_office(const Standing& standing);
+  Mandate begin_reign(const Standing& standing, const LogEnd& base, bool was_empty);
   void note_outage();
   bool finds_meeting_over() const;
   bool lets_members_go_first();

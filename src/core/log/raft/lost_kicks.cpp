@@ -23,9 +23,9 @@ bool KeeperElection::may_hold_out() {
                              [&](MemberId one) { return is_kicked(one, ledger); });
 }
 
-std::optional<Knock::Mark> KeeperElection::unchecked_end() {
+std::optional<LogMark> KeeperElection::unchecked_end() {
   if (!may_hold_out()) return std::nullopt;
-  return Knock::Mark{replica_.settled(), replica_.store.tag_at(replica_.settled())};
+  return LogMark{replica_.settled(), replica_.store.tag_at(replica_.settled())};
 }
 
 bool KeeperElection::is_usurped() const {

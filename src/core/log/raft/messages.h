@@ -117,16 +117,16 @@ struct AppendReply {
   }
 };
 
+struct LogMark {
+  Position position = 0;
+  TermTag tag{};
+
+  static void fields(auto& self, auto& codec) { codec(self.position, self.tag); }
+};
+
 // To any member, from a peer that is not in the call or has lost touch with its host.
 struct Knock {
   static constexpr MessageType kType = MessageType::kKnock;
-  struct Mark {
-    Position position = 0;
-    TermTag tag{};
-
-    static void fields(auto& self, auto& codec) { codec(self.position, self.tag); }
-  };
-
   std::string_view name;
   Position replaces = 0;
   Secret secret_pass{};                // see pass_for()
@@ -134,7 +134,7 @@ struct Knock {
   std::optional<MemberId> via;         // who first passed it on, and will pass a refusal back
   std::optional<Secret> folders_pass;  // for its folder's secret, if it was given another
   std::optional<Rejoin> rejoin;
-  std::optional<Mark> only_after;  // it joins no log that lacks this entry
+  std::optional<LogMark> only_after;  // it joins no log that lacks this entry
 
   bool shows(const Secret& its_secret_pass) const {
     return secret_pass == its_secret_pass || folders_pass == its_secret_pass;

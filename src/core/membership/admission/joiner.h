@@ -35,7 +35,7 @@ class Joiner {
   // While this run is left over from a meeting, and knows it.
   const std::optional<Rejoin>& rejoin() const { return rejoin_; }
   void set_rejoin(const std::optional<Rejoin>& rejoin);
-  void join_only_after(const std::optional<Knock::Mark>& mark) { only_after_ = mark; }
+  void join_only_after(const std::optional<LogMark>& mark) { only_after_ = mark; }
 
  private:
   bool has_turned_back() const;
@@ -44,7 +44,7 @@ class Joiner {
 
   Replica& replica_;
   GuestList& guests_;
-  std::optional<Knock::Mark> only_after_;
+  std::optional<LogMark> only_after_;
   std::optional<Rejoin> rejoin_;
   Time left_over_at_ = kNever;
   MemberId pointed_to_ = kNobody;
