@@ -1,6 +1,6 @@
 # A reopening gathers, and then appends
 
-Release 0.5.0 reopened a call from one member's log. It lost what others in the room held, and set the server's log aside whenever that member's did not reach back to it. `models/reopening.pml` came first, and breaks with each of its five rules taken out.
+Release 0.5.0 reopened a call from one member's log. It lost what others in the room held, and set the server's log aside whenever that member's did not reach back to it. `models/reopening.pml` came first. It and `models/taking_back.pml` break with each of their rules taken out.
 
 ## Whose log
 

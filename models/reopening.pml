@@ -3,7 +3,8 @@
  *
  * Three members each have a log, of which they know a prefix to be committed. Hosts come and go. Then
  * the server's log is cut short. The server knows that, or else goes on and may grant a term again.
- * Any of the members are present at the reopening, and the others return later.
+ * Any of the members are present at the reopening, and the others return later. taking_back.pml has
+ * what they do if the call has gone on without a kick of theirs.
  *
  * Each WITHOUT_ switch takes one rule out, and must break a promise. Release 0.5.0 had none of them.
  */
@@ -34,6 +35,22 @@
 #define TAGS 1
 #endif
 
+#ifdef WITHOUT_ASKING_UNTAGGED_LOGS
+#define ASKING_UNTAGGED_LOGS 0
+#else
+#define ASKING_UNTAGGED_LOGS 1
+#endif
+#ifdef WITHOUT_ATTESTING
+#define ATTESTING 0
+#else
+#define ATTESTING 1
+#endif
+#ifdef WITHOUT_THE_CANVASSERS_END
+#define THE_CANVASSERS_END 0
+#else
+#define THE_CANVASSERS_END 1
+#endif
+
 #define has(set, x) (((set) >> (x)) & 1)
 #define MEMBERS 3
 #define ENTRIES 4
@@ -52,7 +69,7 @@ bit has_lost, is_in_doubt, has_forked_unseen;
     (entry[a].term > entry[b].term || entry[a].term == entry[b].term && entry[a].position > entry[b].position)
 #define offer(m) (GATHERING_WHAT_IS_UNCONFIRMED -> log[m] : settled[m])
 
-hidden byte m, at, newest, confirmed;
+hidden byte m, at, given, newest, confirmed;
 
 inline write() {
   written++;
@@ -73,6 +90,20 @@ inline compare(member, last) {
   assert(holds(last, settled[member]) || entry[at].position != entry[settled[member]].position ||
          entry[at].term != entry[settled[member]].term ||
          TAGS && entry[at].tag != entry[settled[member]].tag)
+}
+
+/* The newest log may begin after this member's ends, and have no tag of it. Its snapshot still
+ * counts the entries of each run, which `tag` names here. */
+inline salvage_untagged(member) {
+  given = (ASKING_UNTAGGED_LOGS -> settled[member] : 0); at = newest;
+  do
+  :: ATTESTING && given && at &&
+     (entry[at].tag != entry[given].tag || entry[at].position < entry[given].position) -> at = entry[at].parent
+  :: ATTESTING && given && !at -> given = entry[given].parent; at = newest
+  :: else -> break
+  od;
+  /* 5. It gives all that the two logs share, and nothing of another branch. */
+  assert(entry[given].ancestors == (entry[settled[member]].ancestors & entry[newest].ancestors))
 }
 
 inline reopen(reopener, present) {
@@ -108,7 +139,12 @@ inline reopen(reopener, present) {
               fi } \
   :: d_step { is_in_doubt -> reopen(one, 1 << one) } \
   :: d_step { is_in_doubt -> reopen(one, 1 << one | 1 << (one + 1) % MEMBERS) } \
-  :: d_step { is_in_doubt -> reopen(one, 7) } \
+  :: d_step { is_in_doubt -> reopen(one, 7); salvage_untagged((one + 1) % MEMBERS) } \
+  /* The last host has canvassed and vanished, and this one finishes for it. */ \
+  :: d_step { is_in_doubt && !has_forked_unseen && last_host != one && last_host != NOBODY -> \
+              reopen(one, 7 & ~(1 << last_host)); \
+              assert(THE_CANVASSERS_END && is_newer(log[last_host], newest) || \
+                     (acknowledged & ~entry[newest].ancestors) == 0) } \
   /* Unasked and alone, by one whose own log says that it hosts. It may have slept since. */ \
   :: d_step { is_in_doubt && log[one] && (last_host == one || !A_LIVE_MEETING) -> \
               reopen(one, 1 << one); \
