@@ -86,6 +86,7 @@ class Load {
         read = position;
     }
     bool objects_to(const Holder& /*candidate*/, uint32_t /*hears*/) override { return true; }
+    Duration date() const override { return unix_time(); }
 
     Load& load;
     Call& call;

@@ -54,7 +54,8 @@ Duration Record::silence_through_stop(const Asker& asker) const {
   if (heard == Duration{} || (!goes_on && stopped - heard >= kMeetingEndsAfter))
     return kLongSilence;
   const Duration last = goes_on ? stopped : heard;
-  const auto since = [&](Duration date) { return asker.date - (date + (last - heard)); };
+  const Duration went_on_for = last - heard;
+  const auto since = [&](Duration date) { return asker.date - (date + went_on_for); };
   if (calendar.has_dated(last))
     return std::max(calendar.since(last), since(std::max(hosts_date, own_date)));
   // A stranger's date can show that a meeting is over, but not that it goes on.
