@@ -26,3 +26,9 @@ An epoch's last part was the root's incarnation, which such a run lacks. The pos
 old copy of the folder, so the count is raised to the clock's seconds. Only both faults at once repeat a generation.
 
 The root still names no such run as its backup, so it takes over by a roll call.
+
+## What the search checks
+
+`search --meetings` draws restarts, crashes, leaves, sleeps, orders and their lifting in an outage, and sometimes the chair's own going. Before the servers return,
+each member speaks and writes in turn. All must hear and read it, unless an order waits, which all must then obey. Afterwards every line's fate is compared with the log.
+It leaves out calls with tabs, since a tab that has lost all its connections has no way to exchange new ICE credentials without a server.
