@@ -24,6 +24,28 @@ In 300 calmer calls, audio on time rose from 0.959 to 0.962, and calls with an o
 
 **Cost.** Beside an upload that keeps over 400 ms of queue, video has less room until the trial ends.
 
-**Left.** Most of those calls. A bucket that has refilled lets trains raise the rate again, so each turn to speak can cost 2 to 4 s of audio. A member whose first datagrams to a contact came through the queue
-sees none on that path. And two thin members who send to each other take their two queues for a shared one, and start no trial.
-The expected failure is `TalkersOnThinLinesWithDeepQueuesAreHeardWithinSixSeconds`. There two thirds of the members have a bucket and 2.5 s of queue: 47 calls of 100 have an orphan, and 4 keep two roots too long.
+## A deep queue hides itself
+
+A trace showed round trips of 2.9 s and a queue of 0. The uplink's queue was what two thirds of the contacts saw, and a deep one spoils most of them. A contact who was first met through it sees none, another takes its
+onset for a stall, and a third's own queue cancels it. Now one contact's word for over 400 ms counts, unless another's whole round trip is shorter.
+
+Once it was seen, audio and control kept their 300 kbit/s, so 2.5 s of queue took 6 s to drain. Behind a second of queue the peer now sends a fifth of what the line carries.
+
+These are 200 calls in which two thirds of the members have a bucket and 2.5 s of queue. Each kept row adds to those above.
+
+| change | calls with an orphan | kept |
+| --- | --- | --- |
+| None | 118 | |
+| One contact's word counts | 75 | yes |
+| No trains to a contact with a queue | 80 | no |
+| Two fifths of the rate behind a second of queue | 67 | |
+| One fifth | 34 | yes |
+| A trial of 3 s | 31 | no |
+
+**Test.** `DeepQueues.AreDrainedInTimeInMostCalls`.
+
+**Cost.** A talker behind a second of queue loses most of its late audio during the trial, even if the queue is an upload's. In small runs of `homes`, `bottleneck`, `sudden-caps`, `blameless` and `thin-listeners`,
+audio and frames on time moved by under 0.001.
+
+**Left.** The train that finds a bucket's end can itself fill the queue, and a bucket that has refilled lets trains raise the rate again.
+The expected failure is `TalkersOnThinLinesWithDeepQueuesAreHeardWithinSixSeconds`.

@@ -36,8 +36,7 @@ events = [{at_s = 2, over_s = 3, do = "impair", who = "all", up_kbps = 1300, for
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overbookings, 0U), "");
 }
 
-TEST(KnownIssue, TalkersOnThinLinesWithDeepQueuesAreHeardWithinSixSeconds) {
-  const uint64_t orphans = first_violations(check::Violation::kOrphaned, 200, R"(
+constexpr const char* kDeepQueues = R"(
 name = "thin"
 warm_up_s = 6
 duration_s = 9
@@ -47,8 +46,18 @@ links = [
   {name = "cable", weight = 1, up_kbps = 12000, down_kbps = 60000, delay_ms = 8, jitter_ms = 3},
 ]
 calls = [{name = "a", count = 1, size = 6, speakers = 2, speaker_change_s = 10}]
-)");
+)";
+
+TEST(KnownIssue, TalkersOnThinLinesWithDeepQueuesAreHeardWithinSixSeconds) {
+  const uint64_t orphans = first_violations(check::Violation::kOrphaned, 200, kDeepQueues);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(orphans, 0U), "orphans");
+}
+
+// That issue strikes one such call in six. If the queue goes unseen or undrained, it is over half.
+TEST(DeepQueues, AreDrainedInTimeInMostCalls) {
+  scenario::Scenario scenario = scenario::parse(std::string("seed = 1") + kDeepQueues, "deep.toml");
+  scenario.groups.front().count = 80;
+  EXPECT_LT(sim::run_fleet(sim::scenario_fleet(scenario, 1, ""), 1, 1).failed_calls, 30U);
 }
 
 TEST(KnownIssue, AFalseClaimIsLoweredBehindABucketThatOutlastsEveryTrain) {

@@ -10,6 +10,7 @@ namespace lanternhall::flow {
 inline constexpr Duration kOverflowDelay = 16ms;
 // With the way itself, audio would be late.
 inline constexpr Duration kUnbearableQueue = 250ms;
+inline constexpr Duration kQueueThatLosesAudio = 400ms;
 // Loss this far above what is expected is more than chance.
 inline constexpr float kSuspectLoss = 0.12F;
 

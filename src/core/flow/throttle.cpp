@@ -17,7 +17,6 @@ constexpr double kThinKbps = 2 * Throttle::kLeastPaceKbps;
 constexpr double kThinUse = 0.7;  // so few datagrams tell a rate only roughly
 constexpr double kLeastDrainingShare = 1. / 3;
 constexpr Duration kQueueThatSpoilsAudio = 150ms;
-constexpr Duration kQueueThatLosesAudio = 400ms;
 constexpr double kBeyondCarried = 1.15;
 constexpr double kShareThatDrains = 0.4;
 constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
@@ -81,6 +80,12 @@ bool Throttle::Trial::drowned_audio() const {
 bool Throttle::Trial::needs_audio_held() const {
   return slowness >= 2 && queue >= kQueueThatSpoilsAudio &&
          sent_kbps > std::max<double>(kLeastPaceKbps, carried_kbps() * kBeyondCarried);
+}
+
+// Receipts tell of no more than a second. Nothing that joins such a queue is heard, so each byte
+// only puts off the first word that will be. On a slower line it would just fill again.
+bool Throttle::Trial::needs_all_held() const {
+  return queue >= kLongestDrain && carried_kbps() > kLeastPaceKbps;
 }
 
 bool Throttle::choked() const { return thin_.kbps() != kNoLimit && congested(); }
@@ -343,9 +348,13 @@ void Throttle::apply_pace(Time now) {
   uint32_t kbps = std::min(rate_.pace_kbps, crowd_.pace_kbps());
   if (sharing()) kbps = std::min(kbps, bounded(share_kbps_ * kPaceBeyondShare));
   if (trial_) kbps = std::min(kbps, bounded(trial_->pace_kbps()));
-  const bool drains = trial_ && trial_->needs_audio_held();
-  pacer_.set_rate(now, drains ? bounded(trial_->carried_kbps() * kShareThatDrains)
-                              : std::max(kbps, kLeastPaceKbps));
+  if (trial_ && trial_->needs_all_held()) {
+    pacer_.set_rate(now, bounded(trial_->carried_kbps() * kShareThatDrains / 2));
+  } else if (trial_ && trial_->needs_audio_held()) {
+    pacer_.set_rate(now, bounded(trial_->carried_kbps() * kShareThatDrains));
+  } else {
+    pacer_.set_rate(now, std::max(kbps, kLeastPaceKbps));
+  }
   const uint32_t lasting_kbps = std::min(kbps, rate_.kbps);
   const bool thin = lasting_kbps < kThinKbps && essential_.kbps() > lasting_kbps / 2.;
   thin_.set_rate(now, thin ? bounded(lasting_kbps * kThinUse) : kNoLimit);

@@ -104,6 +104,7 @@ class Throttle {
     bool gross() const;  // far more was sent than got through
     bool drowned_audio() const;
     bool needs_audio_held() const;
+    bool needs_all_held() const;
     double carried_kbps() const { return delivered_kbps / (1 - random_loss); }
   };
 

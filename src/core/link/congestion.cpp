@@ -54,7 +54,11 @@ void Congestion::review() {
   review_due_ = now + flow::Throttle::kReviewInterval;
   if (now >= housemates_due_) find_housemates();
   gather_witnesses();
-  const OwnQueues own = locate_queues();
+  OwnQueues own = locate_queues();
+  if (const Duration deep = deep_queue(); deep >= flow::kQueueThatLosesAudio) {
+    own.up = std::max(own.up.value_or(deep), deep);
+    own.up_delay = std::max(own.up_delay, deep);
+  }
   sender_.downlink().queue = own.down;
   const flow::Throttle& uplink = sender_.uplink().throttle;
   // Roles gain nothing by moving away from a queue that all share.
@@ -171,6 +175,20 @@ Congestion::OwnQueues Congestion::locate_queues() {
   }
   if (count > 1) own.down = common([](const Witness& one) { return one.back - *one.there; });
   return own;
+}
+
+// A deep queue spoils its own witnesses: their receipts are late, they take it for a stall, or they
+// have never known the path without it. So one is believed, unless another's whole trip is shorter.
+Duration Congestion::deep_queue() const {
+  Duration seen{};
+  Duration shortest_trip = Duration::max();
+  for (const Witness& one : witnesses_) {
+    if (!one.beyond_uplink || !one.there) continue;
+    seen = std::max(seen, *one.there - one.link->outflow.queue_at_receiver() - one.back);
+    const Duration least = directory_.contact(*one.link).least_round_trip;
+    if (least > Duration{}) shortest_trip = std::min(shortest_trip, least + *one.there + one.back);
+  }
+  return std::min(seen, shortest_trip);
 }
 
 // One path alone cannot show at which end its queue stands.

@@ -43,6 +43,7 @@ class Congestion {
   void find_housemates();
   void gather_witnesses();
   OwnQueues locate_queues();
+  Duration deep_queue() const;
   void call_second_witness();
   flow::Evidence path_evidence(const Witness& witness, const OwnQueues& own);
   flow::Evidence uplink_evidence(const OwnQueues& own);
