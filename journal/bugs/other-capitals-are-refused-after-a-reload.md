@@ -2,10 +2,10 @@
 
 **Found by** a test from outside, of the page.
 
-**How it showed.** Ed reloaded during a meeting and typed "ed". He was told that he was in the meeting under another name.
+**How it showed.** Ed reloaded during a meeting and typed "ed". He was sent back to the preview, and told that he was in the meeting under another name.
 
-**Cause.** The page loaded the same member, but joined under the new spelling, which the call takes only from a member that it no longer lists.
+**Cause.** The page loads the same member, but joins under the new spelling, which the call takes only from a member that it no longer lists.
 
-**Fix.** While its stored log still lists the member, the page keeps the listed spelling. That has no cost.
+**Tried.** Keeping the listed spelling while the stored log lists the member. A closed tab's log never has its leave, so its owner could not mend the capitals at any later visit. That was taken back.
 
-**Test.** `OneBrowser.GetsBackInUnderAnotherSpellingWhileTheCallStillListsIt`.
+**What stays.** It is the rule for any change of name, and the notice now speaks of the spelling too.

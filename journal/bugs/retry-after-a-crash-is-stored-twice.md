@@ -34,9 +34,9 @@ A second check found seven more:
 - Four refusals did not go through the queue, so a retried `delete_chat` was refused though it had wiped the chat.
 - A run that others had only vouched for refused a retry whose first entry was stored later. Until its own join it says `unknown`.
 - A retried `set_council` was acknowledged whenever its wait ended. Such a change now counts as done only once it holds, which removed three special cases.
-- A leave freed the ids although the reader never got the last answers.
+- A leave freed the ids although the reader never got the last answers. Keeping them for any backlog swallowed the next run's orders, so only an unwritten answer counts.
 - A hand's raising was done again, and its lowering was not.
-- A line that both runs had spread in an outage was called `lost`. It is `saved`, with no second `applied`.
+- A line that both runs had spread in an outage was called `lost`. Calling it `saved` at the retry's entry made readers skip the next line. An unsaved line now carries its token, and is `saved` before the first's event.
 - An old copy of a folder used a series again, so a new request 1 was refused. A series is now random.
 
 `move` and `transfer_host` are in no entry of their author, so a later run carries them out again. So it does with its own `hand` and `recording`, which end with a run.

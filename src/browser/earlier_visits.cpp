@@ -28,7 +28,6 @@ Recollection::Recollection(const KeptMember& kept, const std::string& name, size
       .on_doubt = [this] { minutes.current().note_doubt(); }};
   const auto own = replay.run(kept.state, kept.state.starts, through, kept.profile.member);
   is_moderator = own && own->member.appointed() && own->presence != control::Presence::kKicked;
-  if (own && own->presence == control::Presence::kPresent) listed_as = own->member.name;
 }
 
 std::string EarlierVisits::key_of(const Invite& invite, std::string_view name) {
@@ -47,13 +46,6 @@ std::string EarlierVisits::known_as(std::string_view name) const {
     if (control::alike_but_for_case(known, name)) return known;
   }
   return {};
-}
-
-std::string EarlierVisits::spelling_for(std::string_view name) const {
-  const auto known = members_.find(known_as(name));
-  if (known == members_.end() || known->second.profile.name == name) return std::string(name);
-  const Recollection past(known->second, known->first, 0);
-  return past.listed_as.empty() ? std::string(name) : past.listed_as;
 }
 
 std::string EarlierVisits::removed() const {

@@ -13,7 +13,6 @@ struct Recollection {
   room::MinuteBook minutes;
   std::vector<uint64_t> deletions;  // of chat, by their times
   bool is_moderator = false;
-  std::string listed_as;  // empty once it has left, or was dropped
 };
 
 // The members of one call that this browser has been. It is one for each name, so that housemates
@@ -28,8 +27,6 @@ class EarlierVisits {
 
   // The name under which that person is kept, whatever the spelling. Empty if they are new here.
   std::string known_as(std::string_view name) const;
-  // The call takes another spelling only from a member that it no longer lists.
-  std::string spelling_for(std::string_view name) const;
   // Each gives the name of such a member, or nothing.
   std::string removed() const;
   std::string moderator() const;

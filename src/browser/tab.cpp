@@ -147,7 +147,6 @@ void Tab::choose_member() {
     }
     moderator_here_ = visits.moderator();
   }
-  name_ = visits.spelling_for(name_);
   stage_ = Stage::kLoading;
   browser_.page.load(EarlierVisits::key_of(invite_, known.empty() ? name_ : known));
 }

@@ -224,7 +224,7 @@ void ChatView::show(const ParentChanged& event) {
 void ChatView::show(const Applied& event) {
   switch (event.kind) {
     case EventKind::kChat:
-      if (std::exchange(just_saved_, {}) == std::pair(event.from, event.text)) return;
+      if (std::exchange(next_line_is_shown_, false)) return;
       return screen_.print(fmt::format("<{}> {}", event.from, event.text));
     case EventKind::kJoin:
       return notice(event.from + " joined");
@@ -280,7 +280,7 @@ void ChatView::show(const UnsavedLine& event) {
       notice(fmt::format("this line of {} was refused: {}", event.from, event.text));
     return;
   }
-  just_saved_ = {event.from, event.text};
+  next_line_is_shown_ = true;
   if (unsaved_ == 0) notice("the lines that were waiting are saved");
 }
 

@@ -65,8 +65,8 @@ class ChatView final : public View {
   std::string root_;
   Showing showing_;
   MeetingState meeting_;
-  size_t unsaved_ = 0;                              // lines that are shown as such
-  std::pair<std::string, std::string> just_saved_;  // author and text, which have been shown
+  size_t unsaved_ = 0;  // lines that are shown as such
+  bool next_line_is_shown_ = false;
   bool roster_shown_ = false;
 };
 

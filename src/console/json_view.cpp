@@ -289,10 +289,12 @@ void JsonView::on_event(const Event& event) {
 
 void JsonView::show(const Acked& event) {
   print(json_of(event, id_value(book_.close(event.request, event))));
+  out_.note_answer();
 }
 
 void JsonView::show(const Refused& event) {
   print(json_of(event, id_value(book_.close(event.request, event))));
+  out_.note_answer();
 }
 
 void JsonView::show(const InviteReplaced& /*event*/) {

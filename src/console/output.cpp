@@ -144,10 +144,11 @@ bool Output::drain(Duration patience) {
   return true;
 }
 
-bool Output::drain_within(Duration limit) {
+bool Output::drain_answers(Duration limit) {
   std::unique_lock lock(backlog_->mutex);
-  return backlog_->changed.wait_for(lock, limit,
-                                    [&] { return backlog_->bytes == 0 || backlog_->failure != 0; });
+  return backlog_->changed.wait_for(lock, limit, [&] {
+    return backlog_->bytes <= bytes_after_answer_.value_or(SIZE_MAX) || backlog_->failure != 0;
+  });
 }
 
 void Output::write(std::string_view text) {
@@ -161,6 +162,7 @@ void Output::write(std::string_view text) {
   if (chunks.empty() || chunks.back().text.size() + text.size() > PIPE_BUF) chunks.emplace_back();
   chunks.back().text += text;
   backlog_->bytes += text.size();
+  if (bytes_after_answer_) *bytes_after_answer_ += text.size();
   backlog_->changed.notify_all();
 }
 

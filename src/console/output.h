@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "core/base/time.h"
@@ -30,8 +31,10 @@ class Output {
   bool overflowed() const { return overflowed_; }
   // Waits for the backlog. False if the reader takes nothing for that long.
   bool drain(Duration patience);
-  // False if a backlog is left after that long, however steadily the reader takes it.
-  bool drain_within(Duration limit);
+  // What has been written so far ends with an answer.
+  void note_answer() { bytes_after_answer_ = 0; }
+  // False if the backlog still has an answer after that long.
+  bool drain_answers(Duration limit);
   // The errno of a failure for good, or 0.
   int failure() const;
   // What is written from now on is not read.
@@ -48,6 +51,7 @@ class Output {
   int fd_;
   std::shared_ptr<Backlog> backlog_;
   size_t max_backlog_bytes_;
+  std::optional<size_t> bytes_after_answer_;
   bool inheriting_ = false;
   bool overflowed_ = false;
 };

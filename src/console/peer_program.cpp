@@ -19,7 +19,7 @@ constexpr size_t kMaxStderrBacklogBytes = 1 << 20;
 // After a leave, TimelyExit comes first.
 constexpr Duration kPatienceWithReader = 3s;
 constexpr Duration kLookAtReaderEvery = 10ms;
-constexpr Duration kLastAnswersTake = leave_budget::kLastWrite - leave_budget::kSignOff;
+constexpr Duration kForOneWrite = 100ms;
 
 enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
 
@@ -115,7 +115,9 @@ int PeerProgram::run() {
   loop_.run();
   const bool reader_crashed = leaving_ ? reader_went_first_ : out_.has_lost_reader();
   // A reader that lacks an answer will retry.
-  if (exit_.code() != kFailed && !reader_crashed && out_.drain_within(kLastAnswersTake))
+  const Duration left = session_.peer().departure().last_write_by() - kForOneWrite - boot_time();
+  if (exit_.code() != kFailed && !reader_crashed &&
+      out_.drain_answers(std::clamp(left, kLookAtReaderEvery, leave_budget::kSignOff)))
     session_.forget_requests();
   if (!native_.close()) log_.write(log_line("ending without waiting any longer for a slow disk"));
   if (!out_.drain(kPatienceWithReader)) {

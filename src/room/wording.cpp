@@ -22,7 +22,8 @@ struct Sentence {
 constexpr auto kSentences = std::to_array<Sentence>({
     {"the name is ", "Someone else in this meeting has that name, so choose another.",
      Topic::kName},
-    {"under another name", "You are in this meeting under another name, so join with that one.",
+    {"under another name",
+     "You are in this meeting under another name or spelling, so join with that one.",
      Topic::kName},
     {"everyone has left the meeting", "The meeting is over. You can leave, or wait for the next."},
     {"it has gone on without events that",

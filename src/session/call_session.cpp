@@ -142,7 +142,8 @@ void CallSession::submit(Time now, Request request) {
     return notify(Refused{request.id, "this request falls on everyone, and takes no target"});
   // These last no longer than their run, so a new run means them anew.
   const bool sets_own_hand = request.kind == RequestKind::kRaiseHand ||
-                             (request.kind == RequestKind::kLowerHand && request.target.empty());
+                             (request.kind == RequestKind::kLowerHand &&
+                              (request.target.empty() || request.target == name_));
   if (sets_own_hand || request.kind == RequestKind::kRecording) request.token = 0;
   peer_.submit(advance(now), request);
 }

@@ -228,9 +228,20 @@ def test_a_retry_is_known_after_a_leave_that_could_not_print_the_answer(call: Ca
     assert index_of_next_runs_vote(call, bot) == index
 
 
-def test_a_hand_stays_down_when_its_raising_and_lowering_are_both_retried(call: Call) -> None:
+def test_ids_are_free_again_though_the_reader_was_behind_on_chat(call: Call) -> None:
+    ada, bot, index = vote_unread(call)
+    [ada.request("chat", text="x" * 900) for _ in range(200)][-1].acked(60)
+    bot.stop()
+    assert index_of_next_runs_vote(call, bot) > index
+
+
+@pytest.mark.parametrize("whose", [{}, {"target": "bo"}])
+def test_a_hand_stays_down_when_its_raising_and_lowering_are_both_retried(
+    call: Call, whose: Event
+) -> None:
     ada, bot = call.gather(2)
     lines = [{"do": "hand", "request": str(up), "raised": up} for up in (True, False)]
+    lines[1] |= whose
     for line in lines:
         acked(bot, line)
     crash(call, bot)
@@ -251,6 +262,9 @@ def test_a_line_that_both_runs_sent_in_an_outage_is_not_called_lost(call: Call) 
     index = bot.wait_for("acked", since, request="aye")["index"]
     assert indexes(bo, bot, text="aye") == [index]
     assert not bo.events("unsaved", fate="lost")
+    saved_at = [event["at"] for event in bo.events("unsaved", fate="saved", text="aye")]
+    assert len(saved_at) == len(bo.events("unsaved", fate="waiting", text="aye"))
+    assert max(saved_at) <= bo.wait_for("applied", index=index)["at"]
 
 
 def test_a_count_from_one_is_new_in_an_old_copy_of_the_folder(call: Call, tmp_path: Path) -> None:

@@ -40,15 +40,6 @@ TEST_F(OneBrowser, KeepsAModeratorUnderAnotherSpellingAndWarnsOfANewName) {
   EXPECT_THAT(renamed.warnings, Contains(HasSubstr("ada is this browser's moderator")));
 }
 
-TEST_F(OneBrowser, GetsBackInUnderAnotherSpellingWhileTheCallStillListsIt) {
-  join("Ada");
-  FakeTab& first = join("Ed");
-  time.run_for(1s);
-  first.crash();
-  FakeTab& reloaded = site.open(profiles["Ed"], "ed", link);
-  EXPECT_TRUE(time.run_until([&] { return reloaded.is_connected(); }, 5s));
-}
-
 TEST_F(OneBrowser, StartsNoMeetingWhoseModeratorItCannotKeep) {
   profiles["ada"].is_full = true;
   EXPECT_THAT(failure_of(open("ada")), HasSubstr("storage is full"));

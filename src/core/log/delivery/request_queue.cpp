@@ -556,15 +556,17 @@ std::vector<Unsaved::MicrophoneMute> RequestQueue::waiting_microphone_mutes() co
   return mutes;
 }
 
-std::optional<std::string_view> RequestQueue::waiting_line(size_t ahead) const {
+std::optional<std::pair<std::string_view, RequestToken>> RequestQueue::waiting_line(
+    size_t ahead) const {
   for (const Waiting& request : waiting_) {
     if (request.order) continue;
     const Entry entry = decode_trusted(request.body);
-    if (entry.kind == EntryKind::kChat && ahead-- == 0) return entry.text;
+    if (entry.kind == EntryKind::kChat && ahead-- == 0) return {{entry.text, entry.token}};
   }
   if (kicks_someone_unseen_) return std::nullopt;
   for (const Unnumbered& line : chats_) {
-    if (line.request.kind == RequestKind::kChat && ahead-- == 0) return line.request.text;
+    if (line.request.kind == RequestKind::kChat && ahead-- == 0)
+      return {{line.request.text, line.request.token}};
   }
   return std::nullopt;
 }

@@ -60,7 +60,7 @@ class RequestQueue {
   // This peer has applied all that a neighbour has, and so knows whom its lines could reach.
   void on_level_with_neighbour();
   // The text of the unanswered line that has so many others ahead of it, if it may be shown.
-  std::optional<std::string_view> waiting_line(size_t ahead) const;
+  std::optional<std::pair<std::string_view, RequestToken>> waiting_line(size_t ahead) const;
   bool order_would_pass_chat() const {
     return !chats_.empty() && orders_.empty() && !by_name_ && !chat_is_held_;
   }

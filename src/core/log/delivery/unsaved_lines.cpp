@@ -100,6 +100,7 @@ void UnsavedLines::keep(const PresentRun& run, const SignedLine& line) {
 }
 
 void UnsavedLines::tell(const Author& author, const Line& line, Fate fate, Loss why) {
+  if (line.was_saved_before) return;
   replica_.context.driver.notify(
       UnsavedLine{line.id, fate, author.name, std::string(decoded(line.message).text), why});
 }
@@ -117,8 +118,23 @@ void UnsavedLines::doubt(Author& author) {
   }
 }
 
+// Now, since a line is called saved just before its event, and a retry has none of its own.
+void UnsavedLines::save_retries_of(const Entry& first) {
+  for (auto& [run, author] : authors_) {
+    if (run.member != first.author.member || run == first.author) continue;
+    for (Line& line : author.lines) {
+      if (decoded(line.message).token != first.token) continue;
+      tell(author, line, Fate::kSaved);
+      line.was_saved_before = true;
+    }
+  }
+}
+
 void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
   log_moved_at_ = replica_.now();
+  if (entry.kind == EntryKind::kChat && entry.token != 0 && verdict == Verdict::kAccepted &&
+      !entry.is_blank)
+    save_retries_of(entry);
   const auto found = authors_.find(entry.author);
   if (found != authors_.end() && entry.kind == EntryKind::kChat && verdict != Verdict::kOutOfTurn) {
     Author& author = found->second;
@@ -127,7 +143,9 @@ void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
       // A snapshot has passed over the earlier ones.
       if (author.saved + 1 < ordinal || entry.is_blank) {
         end_first(author, Fate::kLost, Loss::kForgotten);
-      } else if (verdict != Verdict::kAccepted && verdict != Verdict::kRepeated) {
+      } else if (verdict == Verdict::kRepeated) {  // told only if it came after the first's event
+        end_first(author, Fate::kUnknown);
+      } else if (verdict != Verdict::kAccepted) {
         end_first(author, Fate::kLost, Loss::kRefused);
       } else {
         end_first(author, Fate::kSaved);
@@ -204,10 +222,10 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
     line.kicked.push_back(member);
   }
   while (has_room_for(replica_.id())) {
-    const auto text = own.waiting_line(held_through(line.author, *self) - self->lines);
-    if (!text) return;
+    const auto waiting = own.waiting_line(held_through(line.author, *self) - self->lines);
+    if (!waiting) return;
     line.ordinal = held_through(line.author, *self) + 1;
-    line.text = *text;
+    std::tie(line.text, line.token) = *waiting;
     line.signature = replica_.transport.sign(signed_part(line));
     keep(*self, line);
   }

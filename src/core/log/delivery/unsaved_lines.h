@@ -40,6 +40,7 @@ class UnsavedLines {
     uint64_t id = 0;
     Bytes message;
     bool is_in_doubt = false;
+    bool was_saved_before = false;  // by an earlier run, which has been told
   };
   struct Neighbour {
     BootId boot{};
@@ -69,6 +70,7 @@ class UnsavedLines {
   void tell(const Author& author, const Line& line, UnsavedLine::Fate fate,
             UnsavedLine::Loss why = {});
   void end_first(Author& author, UnsavedLine::Fate fate, UnsavedLine::Loss why = {});
+  void save_retries_of(const Entry& first);
   void doubt(Author& author);
   void review();
   void pass_on(Author& author, MemberId to, Alarm& alarm);

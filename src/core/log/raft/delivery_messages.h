@@ -143,9 +143,11 @@ struct SignedLine {
   ShortList<MemberId, 12> kicked;
   std::string_view text;
   Signature signature{};
+  uint64_t token = 0;  // of its request, which an earlier run may have made too
 
   static void fields(auto& self, auto& codec) {
     codec(self.author, self.ordinal, self.after, self.kicked, self.text, self.signature);
+    codec.fixed(self.token);
     codec.require(self.text.size() <= kMaxChatBytes);
   }
 };
