@@ -10,4 +10,4 @@
 
 **Test.** `ReopeningUnasked.IsFinishedByAnotherIfTheReopenerVanishesHalfway` and `AnAbandonedReopening.*`.
 
-**Cost.** None. A host that dies before it has canvassed may hold events that nobody else has, so a moderator must still decide.
+**Cost.** None. A host that dies before it has canvassed may hold events that nobody else has, so a moderator must still decide. So she must at a restored server, if the host dies before its ballot and only guests are left: that server cannot tell them from a guest who comes alone with an old log.

@@ -451,6 +451,13 @@ TEST(ChatThatIsStoredAgain, IsAgedOnlyByDatesThatAKeeperHasChecked) {
   EXPECT_FALSE(is_served_after_a_newcomers_reopening(true, 25h));
 }
 
+// As is all chat of release 0.5.0. Its date may be old, or only that of a slow clock.
+TEST(KnownIssue, AReopeningStoresNoOldChatWhoseDateWasNeverChecked) {
+  const bool is_served = is_served_after_a_newcomers_reopening(false, 25h);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+}
+
 TEST(ACallOfOverSixty, IsReopenedWithAllOfThemListed) {
   Story call(with_a_lone_server());
   call.join("ada");
@@ -501,9 +508,12 @@ TEST_P(ACouncilOfMembers, RefillsTheServerWithWhatAnyonePresentHolds) {
   call.join("cy");
   call.restart("ada");
   say(call, "ada", "second meeting");
+  call.join("di");
+  call.run_for(3s);
+  ASSERT_EQ(call.voters().size(), 3);
   suffer(call, GetParam());
   call.run_for(15s);
-  leave_in_turn(call, {"ada", "cy"});
+  leave_in_turn(call, {"ada", "di", "cy"});
   call.restart("bo");
   say(call, "bo", "hello", 15s);
   EXPECT_THAT(call.chats("bo"), ElementsAre("carried", "second meeting", "hello"));
