@@ -6,7 +6,7 @@
 
 **Cause.** A sleeper vouched for a meeting only after 5 s with a host. The winner stood again at once, for the keeper's sake, and marked a second end.
 
-**Fix.** A run vouches from its join on.
+**Fix.** A run vouches from its join on. At first that held only for a join of the present term, so 1 call in 4,000 still failed when the winner stood again before the joins were applied.
 
 **Cost.** None.
 

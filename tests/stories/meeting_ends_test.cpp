@@ -112,6 +112,15 @@ class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {
   Story call{{.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = GetParam()}};
 };
 
+TEST_P(MeetingInAnOutage, IsNotEndedByOneWhoArrivesJustAsTheServersNetworkReturns) {
+  call.partition({"ada", "bo", "cy"}, 36s);
+  call.run_for(35s);
+  call.arrive("early");
+  call.run_for(3s);
+  expect_one_meeting();
+  EXPECT_THAT(call.chats("early"), ElementsAre("earlier", "later"));
+}
+
 TEST_P(MeetingInAnOutage, GoesOnThoughANewcomerReachesTheServersFirst) {
   call.partition({"ada", "bo", "cy"}, 38s);
   call.run_for(10s);

@@ -167,7 +167,8 @@ void ControlLog::on_join_applied(const Seat& run) {
       replica_.context.driver.notify(MicrophoneMuted{});
     caught_up_ = true;
     replica_.attendance.on_joined(position);
-    if (replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term())
+    if ((replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term()) ||
+        switched_off_at_ > solitude_.outlasted_at())
       solitude_.on_joined();
     // A host writes only to its roster, and those whom it has signed off may knock but seldom.
     for (const Contact& contact : replica_.transport.contacts()) {

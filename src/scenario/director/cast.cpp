@@ -107,7 +107,9 @@ void Cast::pause(Seat seat, Duration length) {
   actors_[seat].presence = Presence::kPaused;
   ++revision_;
   stage_.set_paused(seat, true);
-  in_this_run(seat, agenda_.now() + length, [this, seat] { resume(seat); });
+  in_this_run(seat, agenda_.now() + length, [this, seat, pause = ++actors_[seat].pauses] {
+    if (actors_[seat].pauses == pause) resume(seat);
+  });
 }
 
 void Cast::resume(Seat seat) {

@@ -19,6 +19,7 @@ struct Actor {
   uint32_t runs = 0;
   DiskFate disk = DiskFate::kIntact;
   bool was_member = false;
+  uint32_t pauses = 0;
   bool muted = false;
   bool kicked = false;
   bool unwanted = false;  // it has been told to leave, or someone has asked to kick it

@@ -28,6 +28,8 @@ constexpr Duration kLongestRead = 30s;
 // After an outage, those who have gone on meeting reach the keeper by then. With more,
 // recovery could pass its 6 s.
 constexpr Duration kMembersReturnWithin = 4500ms;
+constexpr Duration kHostReturnsWithin = 2s;  // it calls its servers about once a second
+constexpr Duration kLongestOutage = 1h;      // so that the first to come next week does not wait
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
 
@@ -518,6 +520,7 @@ void KeeperElection::note_outage() {
   const keeper::Client* client = replica_.keeper.client();
   const Time now = replica_.now();
   if (unanswered_since_ < now - kOwnKeeperWithin) outage_ended_at_ = now;
+  if (client && client->in_touch()) first_answered_at_ = std::min(first_answered_at_, now);
   unanswered_since_ = client && !client->in_touch() ? std::min(unanswered_since_, now) : kNever;
 }
 
@@ -548,10 +551,14 @@ bool KeeperElection::lets_members_go_first() {
   if (has_restarted && view.servers == 1) return false;
   const Time back =
       std::max(has_restarted ? now - view.uptime : outage_ended_at_, solitude_.woke_at());
-  if (now >= back + kMembersReturnWithin) return false;
+  Time turn = back + kMembersReturnWithin;
+  // Servers cannot tell that their own network was down, as it may have been until this run came.
+  if (view.host_silence < kLongestOutage && !ledger.roster().find(replica_.id()))
+    turn = std::max(turn, std::min(first_answered_at_, now) + kHostReturnsWithin);
+  if (now >= turn) return false;
   replica_.keeper.take_reading();
   replica_.keeper.open().stay_connected(true);
-  wait(Obstacle::kNone, back + kMembersReturnWithin - now);
+  wait(Obstacle::kNone, turn - now);
   return true;
 }
 

@@ -257,6 +257,7 @@ class KeeperElection {
       read_through_;  // the keeper's log, when it was last of no use
   bool meeting_is_over_ = false;
   Time unanswered_since_ = kNever;  // by the keeper
+  Time first_answered_at_ = kNever;
   Time outage_ended_at_ = kLongAgo;
   std::unique_ptr<Ledger> keepers_ledger_;  // while this peer waits as a stranger
 };
