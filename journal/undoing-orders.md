@@ -32,5 +32,5 @@ The entry itself was the small part. Everything else had taken a ban to be final
 
 The price of the second rule is that a kicked person who calls while there is no host is told so only once there is one. It gets nothing meanwhile.
 
-One case is left. A member whose folder ends between the kick and the unban makes no link to that person, until anyone else brings it up to date.
+A member whose log ends between the kick and the unban [needs the moderator's signature](bugs/unbanned-guest-is-kept-out-by-those-who-missed-it.md) to make a link.
 To trust the banned identity's own word that it was unbanned would be no ban.

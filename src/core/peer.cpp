@@ -184,6 +184,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     return log.knock_ahead(stranger, is_listed, message);
   }
 
+  void on_unban(MemberId member, Reader& proof) override { log.on_unban(member, proof); }
+
   bool stamp(MemberId child, bool brisk, Message& message) override {
     return tree.stamp(child, brisk, message);
   }

@@ -214,5 +214,40 @@ TEST_F(Unban, HoldsForAMemberThatLeftBeforeItAndFindsOnlyItsTarget) {
   EXPECT_TRUE(call[4].connects(30s));
 }
 
+TEST_F(Unban, HoldsInAnOutageForAMemberThatSleptThroughIt) {
+  Device& bo = kicked("bo");
+  call.run_for(2s);
+  call.tap = [&](const World::Datagram& datagram) {
+    return datagram.from != call[1].address() && datagram.to != call[1].address();
+  };
+  ASSERT_EQ(unban(call[0], "bo"), "");
+  bo.start();
+  ASSERT_TRUE(bo.connects());
+  call.run_for(2s);
+  const auto is_of_the_two = [&](const Address& one) {
+    return one == call[1].address() || one == bo.address();
+  };
+  call.tap = [&](const World::Datagram& datagram) {
+    return is_of_the_two(datagram.from) && is_of_the_two(datagram.to);
+  };
+  call.run_for(10s);
+  EXPECT_THAT(call[1].members(), Contains("bo"));
+}
+
+TEST_F(Unban, OpensNoLinkInAnOutageAfterAnotherKickThatItsTargetMissed) {
+  Device& bo = kicked("bo");
+  ASSERT_EQ(unban(call[0], "bo"), "");
+  ASSERT_TRUE(returns(bo));
+  call.tap = [&](const World::Datagram& datagram) { return datagram.to != bo.address(); };
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, "bo")));
+  call.run_for(2s);
+  call.tap = [](const World::Datagram& /*datagram*/) { return false; };
+  call.run_for(6s);
+  call.tap = [&](const World::Datagram& datagram) {
+    return std::minmax(datagram.from, datagram.to) == std::minmax(bo.address(), call[1].address());
+  };
+  EXPECT_TRUE(call.run_until([&] { return bo.kicked(); }));
+}
+
 }  // namespace
 }  // namespace lanternhall::access

@@ -242,6 +242,30 @@ TEST(StaleMembers, TwoWhoAreCutOffCannotTellAKickFromAnOutage) {
   EXPECT_EQ(heard(true), heard(false));
 }
 
+TEST(StaleKeeper, TellsNoGuestOfAKickThatMembersHaveUndone) {
+  for (const bool is_undone : {true, false}) {
+    play_unchecked(with_a_lone_server(CouncilPolicy::kMembers), [&](Story& call) {
+      const Names voters{"ada", "bo", "cy", "di", "ed"};
+      call.join_all(voters);
+      call.join("pest");
+      call.run_for(8s);
+      order(call, "ada", kKick, "pest");
+      call.run_for(3s);
+      call.set_rendezvous_up(false);
+      if (is_undone) order(call, "ada", kUnban, "pest");
+      for (const std::string& name : voters) call.kill(name);
+      call.set_rendezvous_up(true);
+      call.restart("pest");
+      call.run_for(6s);
+      EXPECT_TRUE(call.is_up("pest"));
+      for (const std::string& name : voters) call.restart(name);
+      call.run_for(15s);
+      EXPECT_EQ(call.diary("pest").all<StateChanged>().back().state,
+                is_undone ? PeerState::kConnected : PeerState::kKicked);
+    });
+  }
+}
+
 TEST(ClosedDoor, StrangersWhoComeToAnEmptyCallLearnNoAddressOfEachOther) {
   Story call({.video_kbps = 0, .first_invite = true});
   call.join("ada");

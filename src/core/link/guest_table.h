@@ -81,6 +81,9 @@ struct GuestTable {
   bool is_behind = false;       // the keeper
   bool doubts_hearsay = false;  // of bans, since others follow a branch that this peer disputes
 
+  // While no host can tell them, it shows members who missed it that this peer was unbanned.
+  std::vector<uint8_t> own_unban;
+
   bool shuns(MemberId member) const { return std::ranges::count(shunned, member) > 0; }
 
   const Row& of(MemberId member) const {

@@ -40,6 +40,8 @@ class LinkListener {
                                    Message& /*message*/) {
     return false;
   }
+  // From a member that is banned here. See GuestTable::own_unban.
+  virtual void on_unban(MemberId /*member*/, Reader& /*proof*/) {}
 };
 
 }  // namespace lanternhall

@@ -29,6 +29,7 @@ enum class Kind : uint8_t {
   kAskByName,     // members whose cards the sender lacks
   kChanges,       // of others' details
   kChangesWanted,
+  kUnban,  // see GuestTable::own_unban
 };
 
 // How a datagram is being relayed.

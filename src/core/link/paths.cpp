@@ -197,6 +197,11 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
     Encoder{message}(DemandNote{needs_direct, static_cast<uint32_t>(directory_.members())});
   sender_.send(link, route, message,
                may_not_know_us ? Sender::Wrapping::kHello : Sender::Wrapping::kPlain, *hops);
+  if (const Bytes& proof = directory_.guests().own_unban; may_not_know_us && !proof.empty()) {
+    LinkMessage unban(Kind::kUnban);
+    unban.blob(proof);
+    sender_.send(link, route, unban, Sender::Wrapping::kPlain, *hops);
+  }
   if (link.stage != Stage::kStranger || probe.echo != 0 || *hops != kAllTheWay) return;
   Message early(Channel::kLog);
   if (listener_.write_early_message(link.id, link.introducer == kNobody, early)) {

@@ -28,6 +28,12 @@ void ControlLog::check_on(MemberId stranger) {
   if (checked_on_.try_emplace(stranger, now).second) compare_with(stranger);
 }
 
+void ControlLog::on_unban(MemberId member, Reader& proof) {
+  if (stopped() || !guests_.on_unban(member, proof)) return;
+  fetcher_.note_ahead(member, replica_.commit() + 1);
+  alarm_.no_later_than(replica_.now());
+}
+
 bool ControlLog::handle(const Contact& from, const News& news) {
   if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
   adopt_term(news.commit.term);

@@ -146,9 +146,14 @@ bool Links::open(Link& link, const Route& route, std::span<uint8_t> datagram) {
     ++context_.counters.replayed_dropped;
   } else if (link.stage == Stage::kBanned) {
     ++context_.counters.foreign_dropped;
-    const bool is_notice = opened.text.size() > 1 && Channel{opened.text[0]} == Channel::kLink &&
-                           Kind{opened.text[1]} == Kind::kBanned;
-    if (!is_notice) sender_.tell_banned(link, route);
+    Reader body(opened.text);
+    const Kind kind = body.fixed<Channel>() == Channel::kLink ? body.fixed<Kind>() : Kind::kProbe;
+    if (kind == Kind::kUnban) {
+      Reader proof(body.blob());
+      listener_.on_unban(link.id, proof);
+    } else if (kind != Kind::kBanned) {
+      sender_.tell_banned(link, route);
+    }
   } else if (link.stage != Stage::kGone && !directory_.guests().shuns(link.id)) {
     on_opened(link, route, opened, datagram.size());
   }
@@ -256,6 +261,7 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
                             Reader& body) {
   const auto kind = body.fixed<Kind>();
   if (kind == Kind::kProbe) return on_probe(link, route, opened, body);
+  if (kind == Kind::kUnban) return;
   if (kind == Kind::kBanned) {
     const control::Position join = body.varint();
     // A keeper that lost its kick may have let the sender kick back.

@@ -124,8 +124,9 @@ void Quorum::review_log() {
                     std::max(view_.newest.term, report.promised.term)};
     if (report.certified > view_.certified) view_.host = {};
     view_.certified = std::max(view_.certified, report.certified);
-    if (report.certified == view_.certified && report.host != Holder{}) {
-      view_.host = report.host;
+    if (report.certified == view_.certified &&
+        (report.host != Holder{} || report.standing == Standing::kBanned)) {
+      if (report.host != Holder{}) view_.host = report.host;
       view_.host_silence = std::min(view_.host_silence, report.host_silence);
     }
     view_.has_missed_host |= report.has_missed_host;

@@ -185,6 +185,20 @@ bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& le
   return has_right(member);
 }
 
+bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
+                 const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  const auto is_same = [&](const Warrant& known) {
+    return known.consent.signature == order.consent.signature;
+  };
+  if (order.kind != EntryKind::kUnban || order.target != member ||
+      !moderates(suite.member_id(order.author), ledger) ||
+      std::ranges::any_of(ledger.warrants(), is_same))
+    return false;
+  const std::optional<Change> change = change_by(order, ledger, suite);
+  return change && keeper::is_endorsed(suite, record_of(config), *change);
+}
+
 bool moderates(MemberId member, const Ledger& ledger) {
   const Account* account = ledger.account(member);
   return account && account->member.appointed() && account->presence != Presence::kKicked;

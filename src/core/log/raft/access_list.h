@@ -37,6 +37,9 @@ Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuit
 // Whether that member moderates by the ledger, or would if it had not missed those orders.
 bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,
                  const PeerConfig& config);
+// Whether a moderator has signed that order to unban the member, and the ledger lacks it.
+bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
+                 const PeerConfig& config);
 
 // What a kVouch signs. Members who knew the call at another keeper follow it on that word.
 Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config);

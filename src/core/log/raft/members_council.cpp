@@ -97,8 +97,13 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
     next_look_ = now + std::clamp((now - look_at) / 8, kQuickestLook, kSlowestLook);
   }
   alarm.no_later_than(next_look_);
-  // The keeper may lag behind members who have lifted the ban, so they get time to say so.
-  if (view.standing == keeper::Standing::kBanned &&
+  // The keeper may lag behind members who have lifted the ban, so a host must have written to it
+  // since.
+  const bool is_final = view.host_silence == Duration{};
+  const bool is_fresh =
+      client.in_touch() &&
+      view.host_silence < std::min(now - look_at - 2 * kSlowestLook, kHostIsGoneAfter);
+  if (view.standing == keeper::Standing::kBanned && (is_final || is_fresh) &&
       now >= std::max(look_at, leader_named_at_) + kLookAfter)
     return Verdict::kKicked;
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
@@ -227,6 +232,8 @@ std::string KeeperElection::why_members_wait() const {
   const Time now = replica_.now();
   const keeper::Client* client = replica_.keeper.client();
   if (!client || replica_.leader.is_heard() || now - leader_named_at_ < kIdlePatience) return {};
+  if (client->view().standing == keeper::Standing::kBanned)
+    return "you were kicked, and the call has no host who could say whether that was undone";
   const Ledger& ledger = seats_members() ? replica_.whole_ledger() : *keepers_ledger_;
   const Seating& seating = ledger.seating();
   std::vector<std::string> absent;

@@ -1,5 +1,6 @@
 #include "core/membership/admission/guest_list.h"
 
+#include "core/log/raft/access_list.h"
 #include "core/membership/admission/join_policy.h"
 
 namespace lanternhall::control {
@@ -94,7 +95,7 @@ GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
                       .trust_after_a_ban = trust_in(member, caught_up, true)};
   if (const Account* account = replica_.ledger().account(member)) {
     row.banned = account->presence == Presence::kKicked && member != replica_.id() &&
-                 !is_let_back_in(member, known, replica_);
+                 !is_let_back_in(member, known, replica_) && !is_on_trial(member);
     row.newest_run = account->boot;
     row.last_join = account->incarnation;
     row.is_present = account->presence == Presence::kPresent;
@@ -154,7 +155,33 @@ void GuestList::fill_table(bool caught_up) {
   table_.reception = table_inputs_.reception;
 }
 
+bool GuestList::on_unban(MemberId member, Reader& proof) {
+  const Position applied = proof.varint();
+  const auto unban = read_as<Warrant>(proof);
+  if (!proof.ok() || applied <= replica_.commit() || replica_.host.age() < kHostIsGoneAfter ||
+      !is_unbanned(member, unban, replica_.ledger(), replica_.context.config))
+    return false;
+  knocks_ += trials_.emplace(member, replica_.now() + kIdlePatience).second;
+  return true;
+}
+
+void GuestList::review_unbans() {
+  const Ledger& ledger = replica_.ledger();
+  knocks_ += std::erase_if(trials_, [&](const auto& trial) {
+    const Account* account = ledger.account(trial.first);
+    return replica_.now() >= trial.second || !account || account->presence != Presence::kKicked;
+  });
+  table_.own_unban.clear();
+  if (replica_.host.age() < kHostIsGoneAfter) return;
+  for (const Warrant& order : ledger.warrants()) {
+    if (order.kind == EntryKind::kUnban && order.target == replica_.id() &&
+        ledger.may_read(order.target))
+      table_.own_unban = keeper::encode(ledger.applied(), order);
+  }
+}
+
 void GuestList::publish(bool caught_up) {
+  review_unbans();
   table_.kicks_known_at = replica_.currency.complete_at();
   table_.door_known_at = replica_.currency.door_known_at();
   table_.is_behind = replica_.currency.is_behind_keeper();

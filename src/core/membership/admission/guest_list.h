@@ -20,6 +20,10 @@ class GuestList {
   Trust trust_in(MemberId member, bool caught_up) const;
   // Strangers are in doubt, and no join of this one has been applied, or it has lapsed.
   bool is_unknown(MemberId member) const;
+  // True if a moderator has signed an unban that this peer lacks. Its target then gets a link for a
+  // moment, over which it is given nothing, but can give the log.
+  bool on_unban(MemberId member, Reader& proof);
+  bool is_on_trial(MemberId member) const { return trials_.contains(member); }
   OtherSecrets other_secrets(bool caught_up);
 
   // Brings the links' table up to date. It is cheap while nothing has changed.
@@ -58,6 +62,7 @@ class GuestList {
   Acquaintance acquaintance(MemberId member, bool caught_up) const;
   GuestTable::Row row_of(MemberId member, bool caught_up) const;
   DoorTable door() const;
+  void review_unbans();
   void fill_table(bool caught_up);
   std::vector<Secret> retired_in(const Ledger& ledger) const;
 
@@ -65,6 +70,7 @@ class GuestList {
   std::map<MemberId, std::pair<Secret, std::optional<Secret>>> invites_shown_;
   std::set<MemberId> joined_in_stored_log_;
   std::set<MemberId> claim_to_be_members_;
+  std::map<MemberId, Time> trials_;  // and their ends
   std::optional<OtherSecrets> stored_secrets_;
   GuestTable table_;
   Inputs table_inputs_{.revision = UINT64_MAX};
