@@ -90,6 +90,7 @@ struct View {
   MemberId kicker = kNobody;    // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
   bool has_missed_host = false;               // see Report. Of any server
+  bool is_closed = false;                     // see Report
 };
 
 enum class Office : uint8_t {

@@ -143,10 +143,11 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   // Its log may show that whoever is behind the ban had been kicked first.
   if (record && report.standing == Standing::kBanned)
     report.kicker = record->access().kicker_of(visitor.holder.member);
-  // Voters may have lifted the ban since the last host, unless the log ends with their leaving.
-  if (record && report.standing == Standing::kBanned &&
-      record->access().meeting_began() < record->log().node.end.position)
+  // Voters may have lifted the ban since the last host.
+  if (record && report.standing == Standing::kBanned)
     report.host_silence = std::min(record->host_silence(visitor.asker()), kMeetingEndsAfter);
+  if (record && (admitted || report.standing == Standing::kBanned))
+    report.is_closed = record->access().meeting_began() >= record->log().node.end.position;
   if (record && admitted) report.key = record->access().key_for(visitor.shown);
   if (record && report.standing == Standing::kAdmitted) {
     report.receipt = receipt_for(visitor, *record);

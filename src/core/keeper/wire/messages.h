@@ -248,6 +248,7 @@ struct Report {
   bool may_take_back = false;   // the record, from whoever reopened it
   // Since it last heard the host, the server has itself been awake for as long as ends a meeting.
   bool has_missed_host = false;
+  bool is_closed = false;      // the log ends where a meeting does
   bool wants_recalls = false;  // see Change::Kind::kRecall
 
   static void fields(auto& self, auto& codec) {
@@ -255,7 +256,7 @@ struct Report {
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
           self.answer, self.uptime, self.chat_days);
     if (self.chat_days > 0) codec(self.minutes_behind);
-    codec.flags(self.may_take_back, self.has_missed_host, self.wants_recalls);
+    codec.flags(self.may_take_back, self.has_missed_host, self.is_closed, self.wants_recalls);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
     if (self.standing == Standing::kBanned) codec(self.kicker);

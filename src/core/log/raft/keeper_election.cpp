@@ -213,6 +213,19 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
   return {};
 }
 
+// Servers cannot tell that their own network was down, as it may have been until this run came.
+bool KeeperElection::awaits_last_host(Alarm& alarm) {
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const Time turn = std::min(first_answered_at_, replica_.now()) + kHostReturnsWithin;
+  if (replica_.now() >= turn || view.is_closed || view.host_silence < kMeetingEndsAfter - 1s ||
+      view.host_silence >= kLongestOutage || replica_.whole_ledger().roster().find(replica_.id()))
+    return false;
+  client.refresh();
+  alarm.no_later_than(next_try_ = std::min(turn, replica_.now() + kBetweenBallots / 2));
+  return true;
+}
+
 // A peer that has yet to join may only be slow to find the host, and would read the log in vain.
 KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
@@ -251,7 +264,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   if (view.standing == keeper::Standing::kAdmitted &&
       (has_log || read_through_ != std::pair(view.history, view.end)) &&
       (view.host_silence >= kUnableFor || view.host.member == replica_.id() || is_locked_out)) {
-    stand(Purpose::kElect, kLongAgo);
+    if (!awaits_last_host(alarm)) stand(Purpose::kElect, kLongAgo);
     return {};
   }
   if (view.standing == keeper::Standing::kNoRecord && !has_log) {
@@ -551,14 +564,10 @@ bool KeeperElection::lets_members_go_first() {
   if (has_restarted && view.servers == 1) return false;
   const Time back =
       std::max(has_restarted ? now - view.uptime : outage_ended_at_, solitude_.woke_at());
-  Time turn = back + kMembersReturnWithin;
-  // Servers cannot tell that their own network was down, as it may have been until this run came.
-  if (view.host_silence < kLongestOutage && !ledger.roster().find(replica_.id()))
-    turn = std::max(turn, std::min(first_answered_at_, now) + kHostReturnsWithin);
-  if (now >= turn) return false;
+  if (now >= back + kMembersReturnWithin) return false;
   replica_.keeper.take_reading();
   replica_.keeper.open().stay_connected(true);
-  wait(Obstacle::kNone, turn - now);
+  wait(Obstacle::kNone, back + kMembersReturnWithin - now);
   return true;
 }
 

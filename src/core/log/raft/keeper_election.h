@@ -203,6 +203,7 @@ class KeeperElection {
   Mandate begin_reign(const Standing& standing, const LogEnd& base, bool was_empty);
   void note_outage();
   bool finds_meeting_over() const;
+  bool awaits_last_host(Alarm& alarm);
   bool lets_members_go_first();
   bool reads_as_latecomer();
   void skip_earlier_meetings(Position committed);

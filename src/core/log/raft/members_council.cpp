@@ -99,11 +99,10 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
   alarm.no_later_than(next_look_);
   // The keeper may lag behind members who have lifted the ban, so a host must have written to it
   // since.
-  const bool is_final = view.host_silence == Duration{};
   const bool is_fresh =
       client.in_touch() &&
       view.host_silence < std::min(now - look_at - 2 * kSlowestLook, kHostIsGoneAfter);
-  if (view.standing == keeper::Standing::kBanned && (is_final || is_fresh) &&
+  if (view.standing == keeper::Standing::kBanned && (view.is_closed || is_fresh) &&
       now >= std::max(look_at, leader_named_at_) + kLookAfter)
     return Verdict::kKicked;
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
