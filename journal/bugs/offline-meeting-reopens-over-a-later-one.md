@@ -6,7 +6,7 @@
 
 **Cause.** Members who hear each other took any silence of the keeper for its own outage, in which nobody else can host.
 
-**Fix.** Nobody reopens unasked who first hears the keeper 30 s after its start. If the office is back sooner, it [cannot tell](../reopening.md#what-cannot-be-had). A moderator whose kick it has undone then waits, and can `reopen` in its place.
+**Fix.** Nobody reopens unasked who first hears the keeper 30 s after its start, which of three servers is the latest one. If the office is back sooner, it [cannot tell](../reopening.md#what-cannot-be-had). A moderator whose kick it has undone then waits, and can `reopen` in its place.
 
 **Tried.** Letting every moderator wait, kick or not. But a member with later events is promised to stop and say so, and a tab could not get into the guests' branch.
 

@@ -482,16 +482,18 @@ TEST(ReopeningThreeServers, AMeetingGoesOnOnceTheSurvivorIsRestored) {
 }
 
 TEST(ReopeningThreeServers, NobodyWasCutOffBecauseTheSecondCameLate) {
-  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
-  call.join_all({"ada", "bo", "cy"});
-  for (const size_t server : {1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
-  call.set_server_up(0, false);
-  call.run_for(1min);
-  call.keeper_config().restore = true;
-  call.set_server_up(0, true);
-  call.run_for(2min);
-  call.set_server_up(1, true);
-  say(call, "bo", "after", 20s);
+  for (const size_t first : {0, 1}) {
+    Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+    call.join_all({"ada", "bo", "cy"});
+    for (const size_t server : {1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
+    call.set_server_up(0, false);
+    call.run_for(1min);
+    call.keeper_config().restore = true;
+    call.set_server_up(first, true);
+    call.run_for(2min);
+    call.set_server_up(1 - first, true);
+    say(call, "bo", "after", 20s);
+  }
 }
 
 class ACouncilOfMembers : public testing::TestWithParam<Loss> {
@@ -533,6 +535,20 @@ TEST_P(ACouncilOfMembers, RevivesNoMeetingThatLapsedBeforeTheLoss) {
   call.join("stranger");
   ASSERT_TRUE(call.settle());
   EXPECT_THAT(call.chats("stranger"), ElementsAre("hello"));
+}
+
+TEST_P(ACouncilOfMembers, EndsNoMeetingThatWroteJustBeforeAllCrashed) {
+  const Names all{"ada", "bo", "cy"};
+  call.join_all(all);
+  call.run_for(50s);
+  say(call, "ada", "before");
+  for (const std::string& name : all) call.kill(name);
+  suffer(call, GetParam());
+  for (const std::string& name : all) call.restart(name);
+  say(call, "ada", "after", 20s);
+  call.join("latecomer");
+  ASSERT_TRUE(call.settle());
+  EXPECT_THAT(call.chats("latecomer"), ElementsAre("before", "after"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, ACouncilOfMembers, testing::Values(Loss::kLogs, Loss::kRestored));

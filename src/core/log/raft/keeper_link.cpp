@@ -72,7 +72,7 @@ void KeeperLink::on_datagram(const Address& from, ByteView datagram) {
 
 bool KeeperLink::was_cut_off_since(Time time) const {
   return client_ && heard_again_at_ > time &&
-         heard_at_ - client_->view().uptime < heard_again_at_ - keeper::kMeetingEndsAfter;
+         heard_at_ - client_->view().least_uptime < heard_again_at_ - keeper::kMeetingEndsAfter;
 }
 
 void KeeperLink::poll(Alarm& alarm) {
