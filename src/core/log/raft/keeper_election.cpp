@@ -118,8 +118,11 @@ Time KeeperElection::turn() const {
   if (seats_members()) return replica_.leader.suspect_at();
   const MemberId self = replica_.id();
   const Time missed = missed_since();
-  if (!replica_.attendance.has_joined())
-    return std::max({missed, replica_.started, leader_named_at_ + kLookAfter}) + kLookAfter;
+  if (!replica_.attendance.has_joined()) {
+    // A member's long patience is for the deputies' turns, but nobody else may be left.
+    const Time silent = std::min(missed, replica_.leader.heard_at() + kPatience);
+    return std::max({silent, replica_.started, leader_named_at_ + kLookAfter}) + kLookAfter;
+  }
   const MemberList& succession = replica_.host.succession();
   const bool fit = replica_.attendance.fitness() == Fitness::kFit;
   if (fit && replica_.tree.root() == self) return missed;

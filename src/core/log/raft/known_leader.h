@@ -24,6 +24,7 @@ class KnownLeader {
   bool is_heard() const { return id_ != kNobody && context_.now < suspect_at_; }
   // The last leader sent this peer every heartbeat.
   bool is_close() const { return close_; }
+  Time heard_at() const { return heard_at_; }
   Time suspect_at() const { return suspect_at_; }
   // When it last said that it does not hear this peer.
   Time unheard_at() const { return unheard_at_; }
@@ -31,6 +32,7 @@ class KnownLeader {
   void on_heard(MemberId leader, bool close) {
     id_ = leader;
     close_ = close;
+    heard_at_ = context_.now;
     suspect_after(close ? kPatience : kIdlePatience);
   }
   void on_unheard() { unheard_at_ = context_.now; }
@@ -48,6 +50,7 @@ class KnownLeader {
   MemberId id_ = kNobody;
   bool close_ = false;
   Time suspect_at_;
+  Time heard_at_ = kLongAgo;
   Time unheard_at_ = kLongAgo;
 };
 
