@@ -319,6 +319,26 @@ TEST(NapInAnOutage, StrandsNobodyBehindAMissedLine) {
   EXPECT_EQ(call.diary("bo").all<Applied>().back().kind, EventKind::kMute);
 }
 
+TEST(NoticeOfRecording, WhoseFateALeaverNeverLearntIsWithdrawnByItsReturn) {
+  Story call({.video_kbps = 0, .fsync_ms = 150});
+  call.join_all({"ada", "bo"});
+  call.run_for(1s);
+  const Ticket notice = call.order("bo", kRecording, "on");
+  call.run_for(80ms);
+  call.pause("ada");
+  call.partition({"bo"});
+  call.leave("bo");
+  ASSERT_EQ(call.await(notice, 4s), Answer::kUnknown);
+  call.run_for(1s);
+  call.heal();
+  call.wake("ada");
+  call.restart("bo");
+  ASSERT_TRUE(call.settle());
+
+  const Applied last = call.diary("ada").all<Applied>().back();
+  EXPECT_EQ(std::tie(last.kind, last.text), std::tuple(EventKind::kRecording, "off"));
+}
+
 TEST(NoticeOfRecording, IsWithdrawnByARestartOnlyWithAnEvent) {
   Story call({.video_kbps = 0});
   call.join_all({"ada", "bo"});

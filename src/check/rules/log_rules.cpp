@@ -76,10 +76,10 @@ void LogRules::on_stopped(Seat seat) {
   state.stopped_as_voter = call_.is_voter(seat);
   state.last_index.reset();
   state.silenced.clear();
-  state.notices_outlived +=
-      state.records || std::ranges::any_of(state.pending, [](const auto& one) {
-        return one.second.entry.kind == EventKind::kRecording;
-      });
+  state.notices_outlived += std::exchange(state.notice_in_doubt, false) || state.records ||
+                            std::ranges::any_of(state.pending, [](const auto& one) {
+                              return one.second.entry.kind == EventKind::kRecording;
+                            });
   state.pending.clear();
   state.has_skipped = state.is_signed_off = false;
   state.given_up.reset();
@@ -263,6 +263,7 @@ void LogRules::on_refused(Seat seat, const Refused& refused) {
   const auto request = seats_[seat].pending.extract(refused.request);
   if (request.empty()) return;
   if (refused.may_have_applied) {
+    seats_[seat].notice_in_doubt |= request.mapped().entry.kind == EventKind::kRecording;
     if (!seats_[seat].has_skipped) seats_[seat].given_up = request.mapped().entry;
     return;
   }

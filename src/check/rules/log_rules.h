@@ -71,6 +71,7 @@ class LogRules {
     std::optional<uint64_t> join_index;
     uint64_t first_join_index = UINT64_MAX;
     bool records = false;
+    bool notice_in_doubt = false;
     int notices_outlived = 0;  // runs that stopped while one stood, or was on its way
     // In this run.
     bool has_skipped = false;
