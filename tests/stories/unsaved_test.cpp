@@ -37,6 +37,28 @@ class Unsaved : public testing::Test {
   Story call{kept_by_servers()};
 };
 
+TEST_F(Unsaved, ALostMuteEndsForANewcomerWhenItDoesForTheOthers) {
+  call.give_floor("cy");
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  call.order("bo", RequestKind::kMute, "cy");
+  call.run_for(2s);
+  call.kill("ada");
+  call.kill("bo");
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.run_until([&] { return !call.host().empty(); }));
+  call.run_for(4s);
+  call.join("flo");
+  call.run_for(3s);
+  call.give_floor("cy");
+  call.run_for(500ms);
+  call.mark();
+  call.run_for(1s);
+
+  EXPECT_LT(call.gap("di"), 100ms);
+  EXPECT_LT(call.gap("flo"), 100ms);
+}
+
 TEST_F(Unsaved, LinesAreShownEverywhereDespiteLossAndThenSavedOnceInOrder) {
   lose_servers_and_host();
   call.impair(survivors, {.loss = {0.15}});

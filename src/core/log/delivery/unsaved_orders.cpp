@@ -14,6 +14,7 @@ constexpr size_t kMostRunsOfAModerator = 16;
 
 Bytes signed_part(Unsaved unsaved) {
   unsaved.signature = {};
+  unsaved.spent = {};
   std::array<uint8_t, 2 * kMessageBudget> buffer;
   Writer out(buffer);
   Encoder{out}(std::string_view("lanternhall unsaved orders"), unsaved);
@@ -108,7 +109,8 @@ void UnsavedOrders::take(MemberId from, const Unsaved& unsaved) {
            });
   });
   const Time now = replica_.now();
-  list = {unsaved, std::move(earlier), now + kHoldsFor, now + 2 * kRepeatEvery};
+  const Duration left = kHoldsFor - std::clamp(unsaved.spent, Duration{}, kHoldsFor);
+  list = {unsaved, std::move(earlier), now + left, now + 2 * kRepeatEvery};
   pass_on(from, unsaved);
 }
 
@@ -217,6 +219,7 @@ void UnsavedOrders::poll(Alarm& alarm) {
   for (auto& [run, list] : lists_) {
     if (list.lapses_at == kLongAgo) continue;
     if (is_stalled) list.lapses_at = now + kHoldsFor;
+    list.latest.spent = kHoldsFor - (list.lapses_at - now);
     if (now >= list.lapses_at || (has_unheard_host && replica_.currency.is_in_doubt()))
       list.lapses_at = kLongAgo;
     if (!has_news(list)) continue;

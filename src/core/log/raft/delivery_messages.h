@@ -125,10 +125,11 @@ struct Unsaved {
   ShortList<Order, 64> orders;
   Signature signature{};
   ShortList<MicrophoneMute, 12> microphones;
+  Duration spent{};  // of the time that it holds under a working host. Not signed
 
   static void fields(auto& self, auto& codec) {
     codec(self.author, self.rank, self.round, self.after, self.last_number, self.orders,
-          self.signature, self.microphones);
+          self.signature, self.microphones, self.spent);
   }
 };
 
