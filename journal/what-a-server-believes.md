@@ -8,7 +8,7 @@ Expiry and `records --idle-days` need ages that span restarts, and both destroy 
 | Also correct earlier stamps at each step | That rewrites rows, and still does not say which side of the step was right. |
 | Count only running time | A server that runs two hours a week would keep 30 days' chat for seven years. |
 | Ask the kernel whether the clock is synchronised | Containers and many virtual machines never say so. |
-| Ask the members | Anyone could then erase other calls' chat. |
+| Ask the members | Anyone could then erase other calls' chat. If they could only dispute a stop, one slow clock would keep every call's expired chat. |
 
 **Chosen.** The server counts its running time, and asks the date only how long each stop was. These were reasoned, and only the choice was built.
 

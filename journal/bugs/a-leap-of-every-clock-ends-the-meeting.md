@@ -6,7 +6,7 @@
 
 **Cause.** A host took any leap of 30 s for an absence.
 
-**Fix.** [It first asks](../how-long-without-a-host.md) whether the servers and another member leapt too.
+**Fix.** [It first asks](../how-long-without-a-host.md) whether the servers and the other members leapt too.
 
 **Tests.** `BetweenMeetings.ALeapOfEveryClockEndsNoMeetingAndChangesNoHost`. `.AHostWhoSleepsWithItsServersIsNotVouchedForByOneWhoSleptLess` guards the other side.
 

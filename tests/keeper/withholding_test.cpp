@@ -8,6 +8,16 @@ namespace {
 
 using ::testing::ElementsAre;
 
+void cut_power_of(Bed& bed, size_t servers, Duration length, Duration date_lost) {
+  for (size_t server = 0; server < servers; ++server) bed.server(server).lose_power();
+  bed.run_for(length);
+  for (size_t server = 0; server < servers; ++server) {
+    bed.server(server).shift_date(bed.now, -date_lost);
+    bed.restart(server);
+  }
+  bed.run_for(6s);
+}
+
 class Withholding : public ::testing::TestWithParam<size_t> {
  protected:
   void SetUp() override { ASSERT_TRUE(ada.create()); }
@@ -29,13 +39,7 @@ class Withholding : public ::testing::TestWithParam<size_t> {
   }
 
   void cut_power(Duration length, Duration date_lost) {
-    for (size_t server = 0; server < GetParam(); ++server) bed.server(server).lose_power();
-    bed.run_for(length);
-    for (size_t server = 0; server < GetParam(); ++server) {
-      bed.server(server).shift_date(bed.now, -date_lost);
-      bed.restart(server);
-    }
-    bed.run_for(6s);
+    cut_power_of(bed, GetParam(), length, date_lost);
   }
 
   Bed bed{GetParam(), 1, {.record_bytes = 200'000, .chat_days = 1}};
@@ -227,8 +231,50 @@ TEST_P(Withholding, AHostWhoseDateIsBehindKeepsItsMeetingThroughAPowerCut) {
   chat(ada, "decision");
   bed.run_for(5s);
   ada.is_up = false;
-  cut_power(5s, {});
+  cut_power(5s, 2s);
   EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
+}
+
+TEST_P(Withholding, SoDoesAGuestWhoseDateIsAhead) {
+  Member& bo = bed.add(2);
+  bo.date_ahead = 1min;
+  ASSERT_TRUE(bo.look() && ada.say("join", {Change::admit(bo.id())}));
+  ada.is_up = false;
+  cut_power(3s, 2s);
+  Member& again = bed.add(2);
+  again.date_ahead = bo.date_ahead;
+  ASSERT_TRUE(again.look());
+  EXPECT_LT(again.client.view().host_silence, 15s);
+}
+
+TEST_P(Withholding, NoDateCountsIfOnlyTheProgramWasRestarted) {
+  chat(ada, "decision");
+  ada.is_up = false;
+  cut_power(1s, {});
+  Member& outsider = bed.add(2);
+  outsider.date_ahead = 1min;
+  ASSERT_TRUE(outsider.read());
+  EXPECT_EQ(outsider.texts().back(), ">decision");
+}
+
+// In the other story they were down for a minute longer, and booted with their dates as far behind.
+TEST_P(Withholding, ServersCannotTellAnOutsidersFastClockFromTheirOwnSlowOnes) {
+  chat(ada, "decision");
+  ada.is_up = false;
+  cut_power(3s, 2s);
+  Member& outsider = bed.add(2);
+  outsider.date_ahead = 1min;
+  ASSERT_TRUE(outsider.look());
+
+  Bed other{GetParam()};
+  Member& host = other.add(1);
+  ASSERT_TRUE(host.create() && host.say("decision"));
+  host.is_up = false;
+  cut_power_of(other, GetParam(), 63s, 62s);
+  Member& stranger = other.add(2);
+  ASSERT_TRUE(stranger.look());
+  EXPECT_GT(stranger.client.view().host_silence, 1min);
+  EXPECT_EQ(outsider.client.view().host_silence / 1s, stranger.client.view().host_silence / 1s);
 }
 
 TEST_P(Withholding, AServerThatWasFrozenRevivesNoMeeting) {

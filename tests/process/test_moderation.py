@@ -4,6 +4,8 @@ import json
 import shutil
 import time
 
+import pytest
+
 from harness import Call, Peer, now, wait_until
 from harness.meeting import Meeting
 
@@ -32,6 +34,17 @@ def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call
 
     moderator.request("unmute", target=speaker.name).acked()
     meeting.assert_whole()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the peer cannot see when the reader of its output has reacted")
+def test_a_program_has_a_moment_to_react_to_a_mute_that_is_lifted_at_once(call: Call) -> None:
+    meeting = Meeting(call)
+    for order in "mute", "unmute":
+        index = meeting.moderator.request(order, target=meeting.speaker.name).acked()["index"]
+    unmuted_at = applied_everywhere(call, index)
+    time.sleep(2)
+    assert not meeting.moderator.arrivals(meeting.floor, since=unmuted_at)
 
 
 def test_a_kicked_member_gets_and_sends_nothing_even_after_a_restart(call: Call) -> None:

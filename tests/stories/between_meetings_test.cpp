@@ -292,6 +292,26 @@ TEST_P(BetweenMeetings, AHostWhoSleepsWithItsServersIsNotVouchedForByOneWhoSlept
   EXPECT_THAT(call.chats("stranger"), IsEmpty());
 }
 
+TEST_P(BetweenMeetings, NorByOneOnItsMachineWhileAGuestElsewhereStayedAwake) {
+  meet({"ada", "bot", "cy"});
+  for (const char* name : {"ada", "bot"}) call.pause(name, 1min);
+  call.pause_servers(1min);
+  call.run_for(3s);
+  call.kill("cy");
+  call.run_for(65s);
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
+TEST_P(BetweenMeetings, NorByAnyoneAfterANight) {
+  meet({"ada", "bot"});
+  for (const char* name : {"ada", "bot"}) call.pause(name, 8h);
+  call.pause_servers(8h);
+  call.run_for(8h + 8s);
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(, BetweenMeetings,
                          testing::Combine(testing::Values(CouncilPolicy::kServers,
                                                           CouncilPolicy::kMembers),

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stories/lost_calls.h"
 #include "stories/open_microphones.h"
 
@@ -88,6 +90,37 @@ TEST(StaleMembers, ANapperHandsOnALineOnceEveryModeratorHasShownThatItStands) {
     call.run_for(3s);
     EXPECT_EQ(call.diary("bo").arrivals.size(), heard) << "the mute holds either way";
   }
+}
+
+TEST(StaleMembers, WaitForNoModeratorWhoHadLeft) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "di"});
+  order(call, "ada", kPromote, "di");
+  leave_in_turn(call, {"di"});
+  call.partition({"bo"}, 9s);
+  say(call, "ada", "item two");
+  call.set_rendezvous_up(false);
+  call.run_for(15s);
+  EXPECT_EQ(call.chats("bo"), Names{"item two"});
+}
+
+TEST(KnownIssue, ANapperHandsOnNoChatThatAModeratorCameBackToDelete) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  leave_in_turn(call, {"ada"});
+  call.partition({"bo"});
+  say(call, "cy", kSecret);
+  call.pause("cy");
+  call.restart("ada");
+  say(call, "ada", "back");
+  order(call, "ada", kDeleteChat, "");
+  call.run_for(7s);
+  call.set_rendezvous_up(false);
+  call.kill("ada");
+  call.heal();
+  call.wake("cy");
+  call.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call.chats("bo"), IsEmpty()), kSecret);
 }
 
 TEST(StaleMembers, OneWhoMissedADeletionAndRestartsInAnOutageHearsTheCall) {

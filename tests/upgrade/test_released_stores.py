@@ -178,16 +178,15 @@ def lines_at(peer: Peer) -> int:
 
 
 @pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])
-@pytest.mark.parametrize(("seconds_later", "stopped_after", "goes_on"),
-                         [(5, 0, True), (3600, 3595, True), (3600, 3500, False)])
+@pytest.mark.parametrize(("seconds_later", "goes_on"), [(5, True), (60, False)])
 def test_a_latecomer_gets_the_chat_only_of_a_meeting_that_went_on_until_the_upgrade(
     call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch,
-    story: str, seconds_later: int, stopped_after: int, goes_on: bool
+    story: str, seconds_later: int, goes_on: bool
 ) -> None:
     notes = upgrade(story, call)
-    stopped = notes["events"][-1]["time_ms"] / 1000 + stopped_after
+    copied = notes["events"][-1]["time_ms"] / 1000 + seconds_later
     for file in call.folder.glob("*/state.db"):
-        os.utime(file, (stopped, stopped))
+        os.utime(file, (copied, copied))
     date_members(seconds_later, notes, call, monkeypatch)
     resume(call, notes)
 
@@ -208,6 +207,15 @@ def test_a_newcomer_who_is_first_after_the_upgrade_ends_only_a_meeting_that_has_
     lines_at(peer)
 
     assert bool(peer.events("applied", kind="unmute")) != goes_on
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a store of 0.5.0 cannot show a stranger that the meeting goes on")
+def test_a_newcomer_who_is_first_after_the_upgrade_gets_the_meetings_chat(
+    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    date_members(5, upgrade("orders", call), call, monkeypatch)
+    assert lines_at(add_stranger(call)) > 1
 
 
 def test_a_reopening_after_the_upgrade_begins_a_meeting(

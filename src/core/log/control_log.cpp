@@ -174,7 +174,8 @@ bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
 }
 
 bool ControlLog::handle(const Contact& from, const Woken& woken) {
-  if (replica_.ledger().present({from.id, from.boot})) waking_.on_members_leap(woken.seconds * 1s);
+  if (replica_.ledger().present({from.id, from.boot}))
+    waking_.on_members_leap(from.id, woken.seconds * 1s);
   return true;
 }
 

@@ -136,12 +136,10 @@ StateFolder::StateFolder(const std::filesystem::path& folder)
     // SQLite gives its other files this one's permissions.
     make_private(file);
     lock_.emplace(file);
-    const auto closed = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(file));
     check_journal(file);
     database_.emplace(file);
     database_->execute(kSettings);
     check_tables();
-    if (version_ < kFormatVersion) written_ = floor<Duration>(closed.time_since_epoch());
   });
 }
 
@@ -168,8 +166,7 @@ StoredState StateFolder::load() {
     StoredState state{.header = get(kHeaderPosition),
                       .snapshot = {covers, get(kSnapshotPosition)},
                       .missing = last_gap_within(covers),
-                      .left_out = covers,
-                      .written = written_};
+                      .left_out = covers};
     auto position = static_cast<int64_t>(covers);
     auto rows = database_->prepare(kRecordsFrom);
     for (rows.bind(position); rows.step();) state.records.push_back(verified(position++, rows));

@@ -68,7 +68,6 @@ class StateFolder {
   std::optional<FileLock> lock_;  // outlives the database, which writes as it closes
   std::optional<Database> database_;
   int64_t version_ = 0;
-  Duration written_{};
   size_t damaged_records_ = 0;
 };
 

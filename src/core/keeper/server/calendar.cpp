@@ -31,10 +31,12 @@ std::optional<Duration> Calendar::end_of_run_at(Duration stamp) const {
   return end == ends_.begin() || end == ends_.end() ? std::nullopt : std::optional(*end);
 }
 
-void Calendar::start(Duration date) {
+void Calendar::start(Duration date, Duration boot_clock) {
   if (ends_.size() == kMostEnds) ends_.erase(ends_.begin());
   ends_.push_back(now_);
   Duration length = date - std::exchange(date_, date).value_or(date);
+  const Duration timed = boot_clock - std::exchange(boot_clock_, boot_clock);
+  if (timed < Duration{} || std::chrono::abs(length - timed) > 1s) untimed_ = now_;
   if (length <= -kLeastStep) undated_ = now_;
   if (length < Duration{}) return go_back(-length);
   // A date that is nearer to the one from before it was set back has been put right.
@@ -63,6 +65,7 @@ void Calendar::share_doubt(Duration length) {
 
 void Calendar::advance(Duration time, Duration asleep) {
   now_ += time;
+  boot_clock_ += time;
   slept_ += asleep;
   undisputed_ += time;
   if (undisputed_ >= kDateIsSetWithin) doubted_ = {};

@@ -24,6 +24,8 @@ class Calendar {
   std::optional<Duration> end_of_run_at(Duration stamp) const;
   // False if the server has since started with its date behind, after a stop of unknown length.
   bool has_dated(Duration stamp) const { return stamp > undated_; }
+  // The boot clock has borne out the length of every stop since, so the machine did not restart.
+  bool has_timed(Duration stamp) const { return stamp > untimed_; }
   // How much of this run has passed while the server was frozen or its machine slept.
   Duration slept() const { return slept_; }
 
@@ -36,17 +38,18 @@ class Calendar {
   void share_doubt(Duration length);
   Duration date() const { return date_.value_or(Duration{}); }
 
-  void start(Duration date);
+  void start(Duration date, Duration boot_clock);
   void advance(Duration time, Duration asleep);
   // False if the date is as expected.
   bool set_date(Duration date);
 
   static void fields(auto& self, auto& codec) {
-    codec(self.now_, self.date_, self.set_back_, self.doubted_, self.undated_);
+    codec(self.now_, self.date_, self.set_back_, self.doubted_, self.undated_, self.untimed_,
+          self.boot_clock_);
     list(codec, self.stops_, kMostStops);
     list(codec, self.ends_, kMostEnds);
   }
-  static constexpr size_t kMostBytes = 640;
+  static constexpr size_t kMostBytes = 672;
 
  private:
   static constexpr size_t kMostStops = 16;
@@ -68,6 +71,8 @@ class Calendar {
   Duration doubted_{};
   Duration undisputed_{};
   Duration undated_{};
+  Duration untimed_{};
+  Duration boot_clock_{};
   Duration slept_{};
   std::vector<Stop> stops_;     // the longest, in their order
   std::vector<Duration> ends_;  // of the latest runs, as far as they were written

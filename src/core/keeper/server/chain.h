@@ -135,13 +135,13 @@ inline constexpr Reign kLastReign{uint64_t{1} << 56, uint64_t{1} << 56};  // the
 
 // A host has begun to be heard, or has fallen silent. So heartbeats need not be written.
 struct Hosting {
-  Duration heard{};       // see Calendar. 0 if never
-  bool goes_on = false;   // until another such row, or the end of the server's run
-  Duration hosts_date{};  // at that time
-  Duration own_date{};
+  Duration heard{};        // see Calendar. 0 if never
+  bool goes_on = false;    // until another such row, or the end of the server's run
+  Duration hosts_date{};   // at that time
+  Duration latest_date{};  // by any clock of the server or of a guest
 
   static void fields(auto& self, auto& codec) {
-    codec(self.heard, self.goes_on, self.hosts_date, self.own_date);
+    codec(self.heard, self.goes_on, self.hosts_date, self.latest_date);
   }
 };
 

@@ -19,9 +19,18 @@ void Record::hear_host(Duration age, Duration hosts_date) {
   const Duration sent = calendar.now() - age;
   if (host_heard_ && sent < host_heard_->heard) return;
   const bool is_first = !host_heard_;
-  host_heard_ = {sent, age <= kSilentAfter, hosts_date, calendar.date() - age};
+  const Duration latest =
+      host_heard_ ? host_heard_->latest_date + (sent - host_heard_->heard) : Duration{};
+  host_heard_ = {sent, age <= kSilentAfter, hosts_date, std::max(calendar.date() - age, latest)};
   if (host_heard_->goes_on) slept_before_host_ = calendar.slept();
   if (is_first || (host_heard_->goes_on && !head_.hosting.goes_on)) set_hosting(*host_heard_);
+}
+
+void Record::hear_date(Duration date) {
+  if (!host_heard_) return;
+  const Duration then = date - (journal_.meta().calendar.now() - host_heard_->heard);
+  host_heard_->latest_date = std::max(host_heard_->latest_date, then);
+  review_hosting();
 }
 
 void Record::hear_of_host(const HostHeard& word) {
@@ -46,18 +55,19 @@ Duration Record::host_silence(const Asker& asker) const {
   return std::min(own, known ? known->silence : kLongSilence);
 }
 
-// Only dates tell how long a stop was, and a machine may boot with the one at which it stopped.
+// Only dates tell how long a machine was off, and it may boot with the one at which it stopped.
 Duration Record::silence_through_stop(const Asker& asker) const {
   const Calendar& calendar = journal_.meta().calendar;
-  const auto [heard, goes_on, hosts_date, own_date] = head_.hosting;
+  const auto [heard, goes_on, hosts_date, latest_date] = head_.hosting;
   const Duration stopped = calendar.end_of_run_at(heard).value_or(heard);
   if (heard == Duration{} || (!goes_on && stopped - heard >= kMeetingEndsAfter))
     return kLongSilence;
   const Duration last = goes_on ? stopped : heard;
   const Duration went_on_for = last - heard;
+  if (calendar.has_timed(last)) return calendar.since(last);
   const auto since = [&](Duration date) { return asker.date - (date + went_on_for); };
   if (calendar.has_dated(last))
-    return std::max(calendar.since(last), since(std::max(hosts_date, own_date)));
+    return std::max(calendar.since(last), since(std::max(hosts_date, latest_date)));
   // A stranger's date can show that a meeting is over, but not that it goes on.
   if (!access().reads_after(asker.member) || since(hosts_date) < -kSilentAfter) return kLongSilence;
   return std::max(calendar.since(last), since(hosts_date));
@@ -78,7 +88,7 @@ bool Record::review_hosting() {
   const auto has_stepped = [&](Duration Hosting::*date) {
     return std::chrono::abs(last.*date - noted.*date - (last.heard - noted.heard)) > kSilentAfter;
   };
-  if (!last.goes_on || has_stepped(&Hosting::hosts_date) || has_stepped(&Hosting::own_date))
+  if (!last.goes_on || has_stepped(&Hosting::hosts_date) || has_stepped(&Hosting::latest_date))
     set_hosting(last);
   return last.goes_on;
 }

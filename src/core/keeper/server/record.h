@@ -116,6 +116,8 @@ class Record {
   std::optional<Link> reached() const;
 
   void hear_host(Duration age, Duration hosts_date);
+  // Of a guest, whose clock must not later pass for a sign of a long stop.
+  void hear_date(Duration date);
   void hear_of_host(const HostHeard& word);
   // For partners. Nothing if the meeting is over, or if only a date says that it is not.
   std::optional<HostHeard> host_heard() const;

@@ -40,7 +40,7 @@ class Server::Parts {
     journal.chat_days = config.limits.chat_days;
     journal.begin_run(date, config.run_step);
     if (journal.meta().is_of_store_2) migrate_store_2(journal, context.records, now);
-    journal.edit_meta().calendar.start(date);
+    journal.edit_meta().calendar.start(date, now.time_since_epoch());
     set_time(now);
     context.runs.of[config.server] = journal.run();
     Meta& meta = journal.commit_meta();
@@ -255,7 +255,9 @@ class Server::Parts {
     } else if (const auto* append = std::get_if<Append>(&request.body)) {
       answer = on_append(visitor, *append, request.sent);
     }
-    const Record* record = record_of(visitor);
+    Record* record = record_of(visitor);
+    if (record && request.serial == 0 && desk_.standing_of(visitor, record) == Standing::kAdmitted)
+      record->hear_date(visitor.date);
     if (const auto* read = std::get_if<Read>(&request.body)) {
       return desk_.answer_read(visitor, record, request.serial, *read);
     }

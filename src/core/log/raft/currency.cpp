@@ -1,6 +1,5 @@
 #include "core/log/raft/currency.h"
 
-#include "core/log/raft/access_list.h"
 #include "core/log/raft/replica.h"
 
 namespace lanternhall::control {
@@ -14,9 +13,9 @@ void Currency::on_woken() {
 void Currency::begin_doubt() {
   doubted_since_ = replica_.now();
   company_since_ = kNever;
-  for (const auto& [id, account] : replica_.ledger().accounts()) {
-    if (id != replica_.id() && replica_.store.is_kept() && moderates(id, replica_.ledger()))
-      unheard_moderators_.insert(id);
+  for (const Member& member : replica_.ledger().roster().members()) {
+    if (member.id != replica_.id() && member.appointed() && replica_.store.is_kept())
+      unheard_moderators_.insert(member.id);
   }
 }
 

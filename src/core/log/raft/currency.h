@@ -32,8 +32,8 @@ class Currency {
   bool is_in_doubt() const { return doubted_since_ != kNever; }
   // No host has been known to work since it woke, so it vouches for nothing.
   bool has_slept() const;
-  // Each moderator who may have deleted the chat while this peer was away, by all that it has heard
-  // since.
+  // Each moderator in the meeting who may have deleted the chat while this peer was away, by all
+  // that it has heard since.
   const std::set<MemberId>& unheard_moderators() const { return unheard_moderators_; }
   // The keeper has committed entries that this peer lacks.
   bool is_behind_keeper() const;

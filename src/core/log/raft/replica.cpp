@@ -7,11 +7,7 @@
 namespace lanternhall::control {
 
 Replica::Replica(Context& shared, Transport& links, const StoredState& stored)
-    : context(shared),
-      transport(links),
-      started(shared.now),
-      last_ran(stored.written),
-      store(shared, stored) {
+    : context(shared), transport(links), started(shared.now), store(shared, stored) {
   for (const StoredSnapshot& start : stored.starts) snapshots.add_start(start);
   context.holds_log = store.last() > 0;
 }

@@ -106,7 +106,6 @@ class Replica {
   Context& context;
   Transport& transport;
   const Time started;
-  const Duration last_ran;  // see StoredState::written
   Revision revision;
   LogStore store;
   OlderEntries older_entries{store};

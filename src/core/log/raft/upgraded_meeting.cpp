@@ -28,8 +28,7 @@ Carryover carryover_at_upgrade(Replica& replica) {
   if (!own || own->presence != Presence::kPresent || own->incarnation < ended)
     return had_host && ended == 0 ? Carryover::kOrders : Carryover::kNothing;
   const bool servers_are_new = replica.keeper.open().view().uptime < kMeetingEndsAfter;
-  if (had_host || (servers_are_new && is_within(kMeetingEndsAfter, replica.last_ran)))
-    return ended == 0 ? Carryover::kOrdersAndChat : Carryover::kOrders;
+  if (had_host) return ended == 0 ? Carryover::kOrdersAndChat : Carryover::kOrders;
   // A quiet meeting whose members were killed left the same files as one that had ended.
   return servers_are_new && is_within(kLongestLull, last_entry) ? Carryover::kOrders
                                                                 : Carryover::kNothing;

@@ -4,6 +4,9 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kAlikeWithin = 3s;
+constexpr Duration kMembersAnswerEvery = 3s;
+// One laptop may run the server and all who are left, and be shut until the next meeting.
+constexpr Duration kLongestSharedLeap = 2h;
 
 }  // namespace
 
@@ -21,6 +24,18 @@ bool Waking::awaits_host(Alarm& alarm) {
 void Waking::ask(Duration leap) {
   own_ = {leap, replica_.now()};
   replica_.keeper.open().doubt_meeting(true);
+  awaited_.clear();
+  has_company_ = false;
+  for (const Contact& contact : replica_.transport.contacts()) {
+    if (replica_.ledger().present({contact.id, contact.boot}) &&
+        contact.last_heard > replica_.now() - leap - kMembersAnswerEvery)
+      awaited_.insert(contact.id);
+  }
+}
+
+void Waking::on_members_leap(MemberId member, Duration leap) {
+  if (own_ && std::chrono::abs(leap - own_->length) < kAlikeWithin)
+    has_company_ |= awaited_.erase(member) > 0;
 }
 
 void Waking::cancel() {
@@ -36,10 +51,8 @@ Waking::Finding Waking::poll(Alarm& alarm) {
   if (view.standing != keeper::Standing::kUnknown) {
     if (view.host != keeper::Holder{replica_.id(), replica_.seat().boot}) return kWasAway;
     if (view.host_silence < keeper::kMeetingEndsAfter) return kWentOn;
-    if (view.has_missed_host) return kWasAway;
-    if (members_.at > own.at - kAlikeWithin &&
-        std::chrono::abs(members_.length - own.length) < kAlikeWithin)
-      return kWentOn;
+    if (view.has_missed_host || own.length > kLongestSharedLeap) return kWasAway;
+    if (has_company_ && awaited_.empty()) return kWentOn;
   }
   const Time patience = own.at + Currency::kServersAnswerWithin;
   if (replica_.now() >= patience) return kWasAway;

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <set>
+
 #include "core/log/raft/replica.h"
 
 namespace lanternhall::control {
 
 // A host whose clock has leapt by as much as ends a meeting has either been away from that meeting,
-// or has not: the leap was only its clock's, or the servers and another member made it too. It does
-// nothing as host until it knows which.
+// or has not: the leap was only its clock's, or the servers and all other members made it too. It
+// does nothing as host until it knows which.
 class Waking {
  public:
   enum class Finding : uint8_t { kNoneYet, kWentOn, kWasAway };
@@ -18,7 +20,7 @@ class Waking {
   bool awaits_host(Alarm& alarm);
 
   void ask(Duration leap);
-  void on_members_leap(Duration leap) { members_ = {leap, replica_.now()}; }
+  void on_members_leap(MemberId member, Duration leap);
   void cancel();
   bool is_asking() const { return own_.has_value(); }
   Finding poll(Alarm& alarm);
@@ -31,7 +33,8 @@ class Waking {
 
   Replica& replica_;
   std::optional<Leap> own_;
-  Leap members_;
+  std::set<MemberId> awaited_;  // those whom it heard until the leap
+  bool has_company_ = false;
   Leap told_;
   Time tell_at_;
 };
