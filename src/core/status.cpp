@@ -145,7 +145,7 @@ void Status::announce(PeerState next) {
   explain_at_ = context_.now + kExplainEvery;
   std::string why(next == PeerState::kDisconnected ? why_disconnected() : "");
   if (next == PeerState::kWaiting && links_.is_behind_door_empty())
-    why = "everyone has left the meeting, so this peer waits for the next";
+    why = "the rendezvous knows of nobody in the meeting, which may be over";
   if (std::exchange(why_, why) == why && repeated) return;
   state_ = next;
   context_.driver.notify(StateChanged{

@@ -25,7 +25,7 @@ constexpr auto kSentences = std::to_array<Sentence>({
     {"under another name",
      "You are in this meeting under another name or spelling, so join with that one.",
      Topic::kName},
-    {"everyone has left the meeting", "The meeting is over. You can leave, or wait for the next."},
+    {"knows of nobody in the meeting", "Nobody is found in the meeting, so it may be over."},
     {"it has gone on without events that",
      "The meeting was reopened without the last lines that you saw, so please join again."},
     {"the invite was replaced", "This invitation no longer works, so ask for the new one."},

@@ -28,7 +28,10 @@ void UnitGate::take(uint64_t run, bool is_h264, ByteView datagram,
   }
   const bool is_newest = !newest_ || steps_from(*newest_, packet->sequence) > 0;
   if (is_newest) newest_ = packet->sequence;
-  if (is_h264 && is_newest && held_.size() < kMostHeld && leaves_unit_open(*packet)) {
+  if (held_.empty()) first_held_ = packet->sequence;
+  if (steps_from(first_held_, packet->sequence) < 0) return play(datagram);  // of an earlier unit
+  const bool waits = is_newest || !held_.empty();
+  if (is_h264 && waits && held_.size() < kMostHeld && leaves_unit_open(*packet)) {
     held_.emplace_back(datagram.begin(), datagram.end());
     return;
   }

@@ -18,6 +18,7 @@ class UnitGate {
  private:
   uint64_t run_ = 0;
   std::optional<uint16_t> newest_;
+  uint16_t first_held_ = 0;
   std::vector<Bytes> held_;
 };
 

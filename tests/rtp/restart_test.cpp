@@ -88,13 +88,14 @@ TEST_F(Restart, ItsFirstPacketMayBeRepairedLate) {
 }
 
 struct TornUnit : Restart {
-  bool is_played(size_t fragments) {
+  bool is_played(size_t fragments, bool is_reordered = false) {
     const Payloads key{kH264Parameters, kH264PictureParameters, {0x65, 0x88}};
     Payloads unit(fragments, {0x5c, 0x01, 1});
     unit.front() = {0x5c, 0x81, 0x9a};
     unit.back() = {0x5c, 0x41, 1};
     film(key, kH264Delta, 10);
-    const std::vector<Bytes> packets = frame(unit);
+    std::vector<Bytes> packets = frame(unit);
+    if (is_reordered) std::swap(packets[1], packets[2]);
     arrive({packets.begin(), packets.end() - 1});
     ++ssrc;
     now += 500ms;
@@ -105,6 +106,8 @@ struct TornUnit : Restart {
 };
 
 TEST_F(TornUnit, IsNotPlayed) { EXPECT_FALSE(is_played(2)); }
+
+TEST_F(TornUnit, IsNotPlayedThoughOneOfItsFragmentsCameLate) { EXPECT_FALSE(is_played(4, true)); }
 
 TEST_F(TornUnit, KnownIssueALongTornUnitIsNotPlayed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_played(100)), "is_played");

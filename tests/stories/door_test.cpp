@@ -52,11 +52,11 @@ TEST_P(Door, AVisitorIsToldThatTheMeetingIsOverButNotAfterAnOutage) {
   call.set_rendezvous_up(false);
   call.run_for(20s);
   call.set_rendezvous_up(true);
-  EXPECT_FALSE(call.run_until([&] { return why().starts_with("everyone has left"); }, 30s));
+  EXPECT_FALSE(call.run_until([&] { return why().ends_with("may be over"); }, 30s));
   ask("ada", kEnd);
   call.run_for(40s);
   EXPECT_EQ(call.state("flo"), PeerState::kWaiting);
-  EXPECT_THAT(why(), HasSubstr("everyone has left"));
+  EXPECT_THAT(why(), HasSubstr("may be over"));
 }
 
 TEST_P(Door, ALongOutageCostsNoVisitorItsPlaceOrItsAdmission) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tab/meeting.h"
 
 namespace lanternhall::browser {
@@ -38,6 +40,16 @@ TEST_F(OneBrowser, KeepsAModeratorUnderAnotherSpellingAndWarnsOfANewName) {
   time.run_for(5s);
   EXPECT_NE(respelled.view["moderator_link"], "");
   EXPECT_THAT(renamed.warnings, Contains(HasSubstr("ada is this browser's moderator")));
+}
+
+TEST_F(OneBrowser, KnownIssueGetsBackInAtOnceUnderAnotherSpelling) {
+  join("Ada");
+  FakeTab& first = join("Ed");
+  time.run_for(1s);
+  first.crash();
+  FakeTab& reloaded = site.open(profiles["Ed"], "ed", link);
+  const bool is_back = time.run_until([&] { return reloaded.is_connected(); }, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_back), "is_back");
 }
 
 TEST_F(OneBrowser, StartsNoMeetingWhoseModeratorItCannotKeep) {
