@@ -299,6 +299,18 @@ TEST(StaleKeeper, TellsNoGuestOfAKickThatMembersHaveUndone) {
   }
 }
 
+TEST(StaleKeeper, TellsOfAKickAtOnceAfterAnEnd) {
+  Story call(with_a_lone_server(CouncilPolicy::kMembers));
+  call.join_all({"ada", "bo", "cy", "pest"});
+  call.run_for(4s);
+  order(call, "ada", kKick, "pest");
+  call.run_for(3s);
+  order(call, "ada", kEnd, "");
+  call.run_for(20s);
+  call.restart("pest");
+  EXPECT_TRUE(call.run_until([&] { return !call.is_up("pest"); }, 2s));
+}
+
 TEST(ClosedDoor, StrangersWhoComeToAnEmptyCallLearnNoAddressOfEachOther) {
   Story call({.video_kbps = 0, .first_invite = true});
   call.join("ada");

@@ -75,6 +75,8 @@ bool AccessList::needs_endorsement(const Change& change) const {
 
 void AccessList::apply(const Change& change, Position position, const CipherSuite& suite,
                        const RecordId& record) {
+  if (change.kind == Change::Kind::kMeeting || change.kind == Change::Kind::kAdmit)
+    additions.is_closed = change.kind == Change::Kind::kMeeting;
   if (needs_endorsement(change)) {
     if (!change.endorsement) return;
     const Endorsement& by = *change.endorsement;

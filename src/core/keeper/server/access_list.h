@@ -13,7 +13,7 @@ class AccessList {
   static constexpr size_t kMostEndorsements = 4096;
   static constexpr size_t kMostKicks = 256;
   static constexpr size_t kMostBytes = 19 * kMostPeople + sizeof(WrappedKey) * kMostSecrets +
-                                       8 * kMostEndorsements + 16 * kMostKicks + 180;
+                                       8 * kMostEndorsements + 16 * kMostKicks + 181;
 
   Role role_of(MemberId member) const;
   // Of these keys' owner, if it is a stranger.
@@ -63,10 +63,11 @@ class AccessList {
     };
     std::vector<Kick> kicks;
     std::optional<Position> recalled_after;
+    bool is_closed = false;  // nobody has been admitted since a meeting ended
 
     static void fields(auto& self, auto& codec) {
       list(codec, self.kicks, kMostKicks);
-      codec(self.recalled_after);
+      codec(self.recalled_after, self.is_closed);
     }
   };
   Additions additions;

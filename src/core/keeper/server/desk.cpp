@@ -147,7 +147,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   if (record && report.standing == Standing::kBanned)
     report.host_silence = std::min(record->host_silence(visitor.asker()), kMeetingEndsAfter);
   if (record && (admitted || report.standing == Standing::kBanned))
-    report.is_closed = record->access().meeting_began() >= record->log().node.end.position;
+    report.is_closed = record->access().additions.is_closed;
   if (record && admitted) report.key = record->access().key_for(visitor.shown);
   if (record && report.standing == Standing::kAdmitted) {
     report.receipt = receipt_for(visitor, *record);

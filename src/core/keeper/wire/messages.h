@@ -248,7 +248,7 @@ struct Report {
   bool may_take_back = false;   // the record, from whoever reopened it
   // Since it last heard the host, the server has itself been awake for as long as ends a meeting.
   bool has_missed_host = false;
-  bool is_closed = false;      // the log ends where a meeting does
+  bool is_closed = false;      // nobody has joined since the log ended a meeting
   bool wants_recalls = false;  // see Change::Kind::kRecall
 
   static void fields(auto& self, auto& codec) {
