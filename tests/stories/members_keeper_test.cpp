@@ -55,6 +55,39 @@ TEST_P(MembersAndKeeper, AModeratorWhoWaitsForVotersIsToldThatSheCanReopen) {
   reopen_when_told(call, "ada");
 }
 
+TEST_P(MembersAndKeeper, AServerThatMayHaveMissedAnUnbanTellsNobodyThatTheyAreKicked) {
+  const bool is_unbanned = GetParam() % 2 == 0;
+  const Names voters{"ada", "bo", "cy"};
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(3s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kKick, "di")), Answer::kAcked);
+  call.run_for(3s);
+  call.set_server_up(0, false);
+  if (is_unbanned)
+    ASSERT_EQ(call.await(call.order("ada", RequestKind::kUnban, "di")), Answer::kAcked);
+  for (const std::string& name : voters) call.kill(name);
+  call.set_server_up(0, true);
+  call.restart("di");
+  call.run_for(6s);
+  ASSERT_TRUE(call.is_up("di"));
+
+  for (const std::string& name : voters) call.restart(name);
+  say(call, "ada", "back");
+  call.run_for(5s);
+  ASSERT_EQ(call.is_up("di"), is_unbanned);
+  if (is_unbanned) EXPECT_EQ(call.state("di"), PeerState::kConnected);
+}
+
+TEST_P(MembersAndKeeper, OneThatHasAllTheSeatsTellsThemAtOnce) {
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kKick, "cy")), Answer::kAcked);
+  end_for({"ada", "bo"});
+  call.run_for(1min);
+  call.restart("cy");
+  EXPECT_TRUE(call.run_until([&] { return !call.is_up("cy"); }, 3s));
+}
+
 TEST(MembersAndThreeServers, EmptiedOnesAreGivenTheLogInALaterMeetingToo) {
   Story call(seated_members({.video_kbps = 0}));
   call.join("ada");
