@@ -320,7 +320,7 @@ TEST(CrowdedLobby, IsAdmittedAllAtOnceThroughLoss) {
   const auto is_in = [&](const std::string& name) {
     return call.state(name) == PeerState::kConnected;
   };
-  EXPECT_TRUE(call.run_until([&] { return std::ranges::all_of(crowd, is_in); }, 30s));
+  EXPECT_TRUE(call.run_until([&] { return std::ranges::all_of(crowd, is_in); }, 6s));
 }
 
 }  // namespace
