@@ -57,7 +57,8 @@ class CallObserver::Parts {
           call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
       }
       // Until there is a host, nobody can tell that its author has gone.
-      if (call.members[seat].shunned && !call.can_acknowledge(call.host()))
+      if (call.members[seat].shunned && !pardoned.contains(seat) &&
+          !call.can_acknowledge(call.host()))
         call.members[seat].shunned_until = call.now + kOutlastsItsAuthor;
       const bool shunned =
           call.now < call.members[seat].shunned_until && !call.members[seat].outside;
@@ -125,6 +126,7 @@ class CallObserver::Parts {
 
   CallState call;
   std::set<Seat> moderators;  // each by its own report
+  std::set<Seat> pardoned;    // an unban has been asked for since the last kick
   TreeRules tree{call};
   SlotRules slots{call};
   UplinkRules uplinks{call, slots};
@@ -261,6 +263,10 @@ void CallObserver::struck(Time now, uint32_t event, Seat victim, Blow blow, uint
 
 void CallObserver::requested(Time now, Seat seat, const Request& request) {
   parts_->at(now).log.on_request(seat, request);
+  if (request.kind == RequestKind::kKick)
+    parts_->pardoned.erase(parts_->call.seat_named(request.target));
+  if (request.kind == RequestKind::kUnban)
+    parts_->pardoned.insert(parts_->call.seat_named(request.target));
   parts_->chair.on_request(request);
   parts_->meetings.on_request(seat, request);
   if (request.kind == RequestKind::kTransferHost) parts_->hostless.on_transfer_ordered();

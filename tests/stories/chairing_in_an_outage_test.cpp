@@ -307,6 +307,27 @@ TEST(HandsThatWaited, NobodyCanTellWhetherOneWhoIsCutOffHasRaisedAHand) {
   EXPECT_EQ(acknowledged_at(true), acknowledged_at(false));
 }
 
+// To Bo and Cy, Ada has died in the outage. A restart neither gives nor takes anything.
+TEST(RestartInAnOutage, TwoWhoStayCutOffAfterItCannotTellThatOneWasMuted) {
+  for (const bool restarts : {false, true}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo", "cy"});
+    call.set_rendezvous_up(false);
+    call.run_for(9s);
+    call.partition({"bo", "cy"});
+    call.set_rendezvous_up(true);
+    ASSERT_EQ(call.await(call.order("ada", kMute, "bo"), 20s), Answer::kAcked);
+    if (restarts) call.kill("bo");
+    call.restart("bo");
+    call.run_for(6s);
+    EXPECT_TRUE(call.peer("bo").may_send()) << restarts;
+    call.heal();
+    ASSERT_TRUE(call.settle(20s));
+    EXPECT_EQ(std::ranges::count(call.diary("bo").all<Applied>(), EventKind::kMute, &Applied::kind),
+              1);
+  }
+}
+
 TEST(NapInAnOutage, StrandsNobodyBehindAMissedLine) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo"});

@@ -14,6 +14,7 @@ TEST(MoveInAnOutage, MembersBehindNatsCannotTellItFromADeath) {
       call.run_for(5s);
       call.set_rendezvous_up(false);
       call.run_for(5s);
+      ASSERT_GT(voice_in_time(call, "cy", call.now() - 5s), 0.5);
       call.roam("cy", 100ms);
       call.run_for(1s);
       const uint64_t received = call.stats("ada").counters.datagrams_received;

@@ -197,9 +197,10 @@ class Episodes : private Committee {
   }
 
   void sit_through_an_outage() {
-    if (const auto standing = play_outage(call_, *this, random_))
-      return expect_same_meeting(*standing);
+    const StandingOrders standing = play_outage(call_, *this, random_);
+    if (standing.are_all) return expect_same_meeting(standing.names);
     gather();
+    expect(std::ranges::includes(orders(), standing.names), "an order is lost");
     expect(meetings() == before_, "a live meeting is split");
   }
 

@@ -17,7 +17,7 @@ class Outage {
   Outage(SimulatedCall& call, Committee& people, Random& random)
       : call_(call), people_(people), random_(random), standing_(people.orders()) {}
 
-  std::optional<std::vector<std::string>> play() {
+  StandingOrders play() {
     restless_ = guests();
     std::erase(restless_, one_of(restless_));
     call_.set_rendezvous_up(false);
@@ -45,7 +45,9 @@ class Outage {
     kicked_.merge(unbanned_);
     for (const Seat seat : kicked_) std::erase(standing_, cast().name(seat));
     std::ranges::sort(standing_);
-    return chair_goes ? std::nullopt : std::optional(standing_);
+    std::erase_if(standing_,
+                  [&](const std::string& name) { return chair_goes && ordered_.contains(name); });
+    return {standing_, !chair_goes};
   }
 
  private:
@@ -92,7 +94,9 @@ class Outage {
     kind == kChat        ? people_.chat(guest)
     : kind == kRaiseHand ? people_.ask(guest, kind)
                          : people_.ask(kChair, kind, guest);
-    if (kind == kMute || kind == kUnmute) std::erase(standing_, name);
+    if (kind != kMute && kind != kUnmute) return;
+    ordered_.insert(name);
+    std::erase(standing_, name);
     if (kind == kMute) standing_.push_back(name);
   }
 
@@ -168,6 +172,7 @@ class Outage {
   Time began_ = call_.now();
   std::vector<std::string> standing_;
   std::vector<std::string> stored_ = standing_;
+  std::set<std::string> ordered_;  // muted or unmuted in this outage
   Seats restless_;
   std::set<Seat> kicked_;  // or about to be
   std::set<Seat> unbanned_;
@@ -176,8 +181,7 @@ class Outage {
 
 }  // namespace
 
-std::optional<std::vector<std::string>> play_outage(SimulatedCall& call, Committee& people,
-                                                    Random& random) {
+StandingOrders play_outage(SimulatedCall& call, Committee& people, Random& random) {
   return Outage(call, people, random).play();
 }
 
