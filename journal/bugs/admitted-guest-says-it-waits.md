@@ -1,4 +1,4 @@
-# An admitted guest goes on saying that it waits
+# An admitted guest goes on saying that it waits (open)
 
 **Found by** the search.
 
@@ -6,8 +6,6 @@
 
 **Cause.** It dated its wait by the last word of the rendezvous, which knows nothing of admissions.
 
-**Fix.** While a knock is unanswered, the wait is dated by a member's last answer.
+**Tried and undone.** While a knock was unanswered, the wait was dated by a member's last answer. That mended two searched calls. But knocks are 3.5 s apart, to spare the server, so a blip of 2 s or a lossy line made a visitor say `disconnected`. A fix needs knocks that are cheap enough to send more often.
 
-**Tests.** `Door.OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits`.
-
-**Cost.** A visitor whose knocks go unanswered for 1.5 s says `disconnected` until the next answer.
+**Test.** `KnownIssue.OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits` is an expected failure.

@@ -24,8 +24,7 @@ void Status::begin() {
 
 void Status::review() {
   if (call_.waits) {
-    waits_since_ = std::min(waits_since_, started_);
-    started_ = in_touch_at_ = std::max(waits_since_, links_.door_heard_at());
+    started_ = in_touch_at_ = std::max(started_, links_.rendezvous_heard_at());
     if (!is_overdue(started_)) return announce(PeerState::kWaiting);
   }
   if (state_ == PeerState::kWaiting)

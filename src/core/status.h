@@ -52,7 +52,6 @@ class Status {
   media::LateSpeech& late_speech_;
 
   Time started_ = context_.now;  // or it last waited in the lobby
-  Time waits_since_ = kNever;
   Time fresh_at_ = kLongAgo;     // the last fresh packet came
   Time fresh_since_ = kLongAgo;  // without a break
   Time fed_at_ = kLongAgo;       // the root sent the last packet of a steady flow

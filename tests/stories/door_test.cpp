@@ -133,16 +133,6 @@ TEST_P(Door, OneWhoIsCutOffWhileItWaitsSaysSoAndKeepsItsPlace) {
   EXPECT_THAT(lobby(), ElementsAre("flo", "gus"));
 }
 
-TEST_P(Door, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
-  set_door("lobby");
-  wait("flo");
-  call.partition({"flo"}, 1s);
-  ask("ada", kAdmit, "flo");
-  for (const char* name : {"ada", "bo", "cy", "di", "ed"}) call.pause(name, 5200ms);
-  EXPECT_TRUE(comes_to("flo", PeerState::kDisconnected, 6s));
-  EXPECT_TRUE(comes_to("flo", PeerState::kConnected, 15s));
-}
-
 TEST(DoorBehindANat, APhoneThatWasSentBackToWaitNeedsNoSecondHunt) {
   Story call({.video_kbps = 0, .first_invite = true});
   call.join("ada", {.nat = NatKind::kCone});

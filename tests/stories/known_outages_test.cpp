@@ -51,5 +51,21 @@ TEST(KnownIssue, OneWhoMissedAnUnbanHearsItsTargetWithNobodyElseThere) {
   }
 }
 
+TEST(KnownIssue, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
+  play_unchecked({.video_kbps = 0, .first_invite = true}, [](Story& call) {
+    call.join("ada");
+    ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+    call.run_for(3s);
+    call.arrive("flo");
+    ASSERT_TRUE(call.run_until([&] { return !call.peer("ada").meeting().waiting.empty(); }));
+    call.run_for(200ms);
+    call.partition({"flo"}, 1s);
+    ASSERT_EQ(call.await(call.order("ada", kAdmit, "flo")), Answer::kAcked);
+    call.pause("ada");
+    call.run_for(6s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.state("flo"), PeerState::kDisconnected), "flo");
+  });
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -29,8 +29,7 @@ class Finder {
   bool is_anchor() const { return role_.anchor; }
   // It is one of the first two anchors, or hears nobody who could be.
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
-  // For one who waits in the lobby.
-  Time door_heard_at() const { return std::min(client_.heard_at(), knocker_.informed_at()); }
+  Time rendezvous_heard_at() const { return client_.heard_at(); }
   bool is_behind_door_empty() const { return knocker_.have_all_gone(); }
   // Its room, or whether it has a place there, is not what the log now asks for.
   bool is_misplaced() const {

@@ -67,12 +67,6 @@ void Knocker::on_answer(const LetterBody& letter) {
   if (!must_wait && letter.kind != LetterBody::Kind::kOffer) return;
   rest_ = must_wait ? kSlowestKnock : kBetweenOffers;
   unanswered_.clear();
-  answered_at_ = context_.now;
-}
-
-Time Knocker::informed_at() const {
-  const bool is_anyone_inside = context_.now - inside_as_of_ < rendezvous::kSeekerLifetime;
-  return is_anyone_inside && !unanswered_.empty() ? answered_at_ : kNever;
 }
 
 // A server that has just restarted lists nobody either.

@@ -22,8 +22,6 @@ class Knocker {
   void knock_if_due();
   void on_answer(const LetterBody& letter);
   void on_left();
-  // Up to when it would have heard of its admission, if the rendezvous has been in reach.
-  Time informed_at() const;
   bool have_all_gone() const;
 
  private:
@@ -42,7 +40,6 @@ class Knocker {
   Time found_closed_at_ = kLongAgo;
   Time inside_as_of_ = kLongAgo;
   Time empty_since_ = kNever;
-  Time answered_at_ = kNever;
   Time knocked_at_ = kLongAgo;
   std::vector<BootId> unanswered_;  // the latest knocks since any answer
   Duration rest_{};                 // after a knock that was answered

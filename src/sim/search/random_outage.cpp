@@ -128,7 +128,13 @@ class Outage {
     people_.run_for(12s);
     Seats present = people_.members();
     std::erase_if(present, [this](Seat seat) { return !cast()[seat].is_active(); });
-    for (const Seat speaker : present) examine_turn(speaker, present);
+    // Or the turns of several who are muted would add up to one long silence.
+    const Seat talker = call_.director().floors().holder(0);
+    for (const Seat speaker : present) {
+      examine_turn(speaker, present);
+      call_.director().floors().give(0, talker);
+      people_.run_for(1s);
+    }
   }
 
   // A stored mute stays until its unmute is stored too.
