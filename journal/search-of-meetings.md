@@ -21,7 +21,9 @@ That the keeper and the ledger admit the same people is checked by its effects, 
 Three old bugs are planted in `tests/planted`. Of 100 calls, an `end` that marks no boundary shows in 12, a newcomer who ends a live meeting in 7, and a promotion that the keeper misses in 5.
 
 Seeds 901 to 908, with 500 calls each, were run once, after the fixes. They had no leak and no wrong order. Eight calls had a member without a host or audio for over 6 s. One meeting was split by a sleeper who woke as the
-server returned (903, call 498). One failure is the script's own: the timer of an earlier nap woke its sleeper (902, call 113). The aim of 20,000 calls with no breach is not met.
+server returned (903, call 498). One failure is the script's own: the timer of an earlier nap woke its sleeper (902, call 113). That timer is mended, and call 498 no longer fails, though its cause was never traced. Of 4,000 later calls, one [ended a meeting twice](bugs/woken-voters-end-two-meetings.md).
+
+With `--pages`, 18 of 400 calls [left a device on](bugs/sleepers-who-talk-on-are-heard-in-the-next-meeting.md). Others were the script's fault: it restarted the pair who were to hear each other through an outage, but no link to a page opens without a server.
 
 Three findings of the first family were the checker's mistakes. It kept an admission after `turn_away`. It blamed a stranger for applying the log that opened the door. And it bound a newcomer by a mute whose end, with its
 meeting, nobody had been shown.

@@ -112,6 +112,18 @@ class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {
   Story call{{.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = GetParam()}};
 };
 
+TEST_P(MeetingInAnOutage, IsNotEndedByAGuestWhoseFolderLacksItsOwnSigningOff) {
+  call.join("ed");
+  call.run_for(3s);
+  call.kill("ed");
+  call.run_for(35s);
+  call.partition({"ada", "bo", "cy"}, 36s);
+  call.run_for(35s);
+  call.restart("ed");
+  call.run_for(3s);
+  expect_one_meeting();
+}
+
 TEST_P(MeetingInAnOutage, IsNotEndedByOneWhoArrivesJustAsTheServersNetworkReturns) {
   call.partition({"ada", "bo", "cy"}, 36s);
   call.run_for(35s);

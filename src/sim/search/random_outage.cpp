@@ -21,7 +21,7 @@ class Outage {
     restless_ = guests();
     std::erase(restless_, one_of(restless_));
     call_.set_rendezvous_up(false);
-    if (random_.chance(0.3)) people_.reload(programs());
+    if (random_.chance(0.3) && programs() == people_.members()) people_.reload(programs());
     for (const Time ends = call_.now() + random_.between(10s, 70s); call_.now() < ends;) {
       people_.run_for(random_.between({}, 9s));
       restless_.empty() || random_.chance(0.5) ? give_an_order() : disturb(one_of(restless_));

@@ -221,8 +221,10 @@ bool KeeperElection::awaits_last_host(Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const Time turn = std::min(first_answered_at_, replica_.now()) + kHostReturnsWithin;
+  const bool is_listed = replica_.store.last() >= view.end.position &&
+                         replica_.whole_ledger().roster().find(replica_.id());
   if (replica_.now() >= turn || view.is_closed || view.host_silence < kMeetingEndsAfter - 1s ||
-      view.host_silence >= kLongestOutage || replica_.whole_ledger().roster().find(replica_.id()))
+      view.host_silence >= kLongestOutage || is_listed)
     return false;
   client.refresh();
   alarm.no_later_than(next_try_ = std::min(turn, replica_.now() + kBetweenBallots / 2));
