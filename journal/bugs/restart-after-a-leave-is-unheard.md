@@ -6,12 +6,10 @@
 
 **Cause.** It needed a witness from every member on the roster, which cannot change in an outage, and from every absent moderator.
 
-**Fix.** Members bear witness to their neighbours in the tree once they have had no host for 3 s, and pass on each other's. Any one of them then speaks for those who have gone. An absent moderator is not needed if the member's own earlier run bore witness.
+**Fix.** Members bear witness to their neighbours in the tree once they have had no host for 3 s, and pass on each other's. Any one of them then speaks for guests who have said farewell, and for all whom it has heard since the new run first knocked.
 
-A leaver's farewell alone would have been simpler, but covers no crash. Merely having heard a member proves nothing, since it may hold an order that it had no time to tell.
+**Tried and undone.** At first a witness counted for the whole outage, which also covered crashes and absent moderators. A test from outside then split the call, and had the other side store a mute. The member was heard after its restart. Its side cannot tell that from a crash, so that part stays open.
 
-A witness can grow old. If the call splits later, and only the other side reaches the servers and mutes the member, its own side still hears it. That is so without the restart too.
-
-**Tests.** `ServerDown.OneWhoRestartsAfterAnotherHasLeftIsHeard` and the three after it.
+**Tests.** `ServerDown.OneWhoRestartsAfterAnotherHasLeftIsHeard`, `.TwoWhoRestartTogetherAreHeard` and `RestartInAnOutage.OneWhoIsMutedBeyondALaterSplitIsNotHeard`.
 
 **Cost.** In an outage, a datagram to each neighbour at doubling intervals. It names up to 128 members.

@@ -8,6 +8,6 @@
 
 **Fix.** The witness that its listed run bore shows the same. A judgement that a leader once allowed also stands.
 
-**Tests.** `RestartInAnOutage.OneWhoHasRestartedTwiceIsHeardOnceTheHostHasGone`.
+**Tests.** `RestartInAnOutage.OneWhoHasRestartedTwiceGetsChatOnceTheHostHasGone`.
 
 **Cost.** None.

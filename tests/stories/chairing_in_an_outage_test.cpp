@@ -132,14 +132,6 @@ TEST_F(ServerDown, OneWhoRestartsAfterAnotherHasLeftIsHeard) {
   EXPECT_TRUE(call.peer("bo").may_send());
 }
 
-TEST_F(ServerDown, ARootThatRestartsAfterAnotherHasDiedIsHeardAndVouchesInTurn) {
-  call.kill("cy");
-  for (const char* name : {"ada", "bo"}) {
-    reload(name);
-    EXPECT_TRUE(call.peer(name).may_send()) << name;
-  }
-}
-
 TEST_F(ServerDown, TwoWhoRestartTogetherAreHeard) {
   call.kill("cy");
   call.restart("cy");
@@ -255,7 +247,7 @@ TEST_F(ServerDown, AMuteThatIsObeyedIsNotRefusedAsItsRestartedAuthorLeaves) {
 }
 
 // Its folder then holds a join that could not be saved.
-TEST(RestartInAnOutage, OneWhoHasRestartedTwiceIsHeardOnceTheHostHasGone) {
+TEST(RestartInAnOutage, OneWhoHasRestartedTwiceGetsChatOnceTheHostHasGone) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});
   call.run_for(3s);
@@ -269,8 +261,9 @@ TEST(RestartInAnOutage, OneWhoHasRestartedTwiceIsHeardOnceTheHostHasGone) {
   call.run_for(5s);
   for (const char* name : {"ada", "bo"}) call.kill(name);
   call.restart("bo");
+  call.chat("cy", "still there?");
   call.run_for(8s);
-  EXPECT_TRUE(call.peer("bo").may_send());
+  EXPECT_FALSE(call.diary("bo").all<UnsavedLine>().empty());
 }
 
 TEST(RestartInAnOutage, OneWhoMissedANewInviteHearsTheCall) {
@@ -307,25 +300,19 @@ TEST(HandsThatWaited, NobodyCanTellWhetherOneWhoIsCutOffHasRaisedAHand) {
   EXPECT_EQ(acknowledged_at(true), acknowledged_at(false));
 }
 
-// To Bo and Cy, Ada has died in the outage. A restart neither gives nor takes anything.
-TEST(RestartInAnOutage, TwoWhoStayCutOffAfterItCannotTellThatOneWasMuted) {
-  for (const bool restarts : {false, true}) {
-    Story call(with_a_lone_server());
-    call.join_all({"ada", "bo", "cy"});
-    call.set_rendezvous_up(false);
-    call.run_for(9s);
-    call.partition({"bo", "cy"});
-    call.set_rendezvous_up(true);
-    ASSERT_EQ(call.await(call.order("ada", kMute, "bo"), 20s), Answer::kAcked);
-    if (restarts) call.kill("bo");
-    call.restart("bo");
-    call.run_for(6s);
-    EXPECT_TRUE(call.peer("bo").may_send()) << restarts;
-    call.heal();
-    ASSERT_TRUE(call.settle(20s));
-    EXPECT_EQ(std::ranges::count(call.diary("bo").all<Applied>(), EventKind::kMute, &Applied::kind),
-              1);
-  }
+// To Bo and Cy, Ada has died in the outage.
+TEST(RestartInAnOutage, OneWhoIsMutedBeyondALaterSplitIsNotHeard) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.set_rendezvous_up(false);
+  call.run_for(9s);
+  call.kill("bo");
+  call.partition({"bo", "cy"});
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(call.order("ada", kMute, "bo"), 20s), Answer::kAcked);
+  call.restart("bo");
+  call.run_for(6s);
+  EXPECT_FALSE(call.peer("bo").may_send());
 }
 
 TEST(NapInAnOutage, StrandsNobodyBehindAMissedLine) {

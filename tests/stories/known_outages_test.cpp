@@ -67,5 +67,16 @@ TEST(KnownIssue, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
   });
 }
 
+TEST(KnownIssue, OneWhoRestartsInAnOutageAfterAnotherHasDiedIsHeard) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  for (const char* name : {"bo", "cy"}) call.kill(name);
+  call.restart("bo");
+  call.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.peer("bo").may_send()), "may_send");
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -15,6 +15,7 @@ class Farewells {
   // Tells everyone that this run ends now.
   void say();
   void on_submit(const Contact& from, const Submit& submit);
+  bool has(MemberId member) const { return kept_.contains(member); }
   void poll(Leader* leader);
 
  private:

@@ -12,7 +12,8 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
   date_unmute_for(from.id);
   if (roster().find(from.id)) unsaved_orders_.tell(from.id);
   if ((caught_up_ || reentry_.may_speak()) && !waiting_orders_.kicks(from.id))
-    reentry_.on_knock(from, view_.silences(from.id) && !roster().silenced(from.id));
+    reentry_.on_knock(from, view_.silences(from.id) && !roster().silenced(from.id),
+                      [this](MemberId member) { return farewells_.has(member); });
   if (!leader()) joiner_.direct(from);
   answer_knock(from, knock);
   if (!leader() && trust_in(from.id) == Trust::kStranger) check_on(from.id);

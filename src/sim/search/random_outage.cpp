@@ -146,6 +146,12 @@ class Outage {
     return call_.machine(seat).peer()->stats().counters.packets_delivered;
   }
 
+  // One who has restarted must allow for whoever is missing having muted it.
+  bool can_rule_out_orders(Seat speaker, const Seats& present) {
+    return cast()[speaker].has_connected ||
+           (!has_one_vanished_ && kicked_.empty() && present == people_.members());
+  }
+
   void examine_turn(Seat speaker, const Seats& present) {
     const bool may_chat = speaker == kChair || std::ranges::count(standing_, "a limit") == 0;
     if (may_chat) people_.chat(speaker);
@@ -166,7 +172,7 @@ class Outage {
       people_.expect(reads || !may_chat, "is not shown an unsaved line", seat);
       if (is_muted(speaker)) {
         people_.expect(!hears, "a waiting mute is not obeyed", seat);
-      } else if (has_floor && !has_one_vanished_) {
+      } else if (has_floor && can_rule_out_orders(speaker, present)) {
         people_.expect(hears, "does not hear another in an outage", seat);
       }
     }

@@ -15,18 +15,29 @@ bool Reentry::may_bear_witness() const {
   return replica_.host.age() >= kStalledAfter && !replica_.currency.has_slept();
 }
 
-Witness Reentry::testimony(bool mute_waits) const {
+Witness Reentry::testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const {
   Witness witness{replica_.news().commit, mute_waits};
   for (const MemberId member : witnesses_) {
-    if (!witness.hostless.full()) witness.hostless.push_back(member);
+    if (!witness.hostless.full() && counts(member)) witness.hostless.push_back(member);
   }
   return witness;
 }
 
-void Reentry::on_knock(const Contact& from, bool mute_waits) {
+void Reentry::on_knock(const Contact& from, bool mute_waits,
+                       const std::function<bool(MemberId)>& has_left) {
   const Ledger& ledger = replica_.ledger();
-  if (may_bear_witness() && ledger.roster().find(from.id) && !ledger.present({from.id, from.boot}))
-    replica_.post.send(from.id, testimony(mute_waits));
+  if (!may_bear_witness() || !ledger.roster().find(from.id) || ledger.present({from.id, from.boot}))
+    return;
+  auto& [run, since] = first_knocks_[from.id];
+  if (std::exchange(run, from.boot) != from.boot) since = replica_.now();
+  // One who has fallen silent may have found a host since, and a moderator may have come back.
+  const auto counts = [&, since = since](MemberId id) {
+    const Contact* contact = replica_.transport.find(id);
+    const Member* member = ledger.roster().find(id);
+    return id == from.id || (contact && contact->last_heard >= since) ||
+           (member && !member->appointed() && has_left(id));
+  };
+  replica_.post.send(from.id, testimony(mute_waits, counts));
 }
 
 void Reentry::tell_neighbours(Alarm& alarm) {
@@ -41,7 +52,7 @@ void Reentry::tell_neighbours(Alarm& alarm) {
     for (const MemberId to : neighbours) {
       const Contact* contact = replica_.transport.find(to);
       if (contact && replica_.ledger().present({to, contact->boot}))
-        replica_.post.send(to, testimony(false));
+        replica_.post.send(to, testimony(false, [](MemberId) { return true; }));
     }
     next_round_ = replica_.now() + std::max(kBetweenRounds, replica_.now() - grew_at_);
   }
@@ -72,16 +83,14 @@ void Reentry::on_witness(MemberId from, const Witness& witness) {
     witnesses_.insert(witness.hostless.begin(), witness.hostless.end());
 }
 
-// Any member may have hosted or stood in meanwhile. A moderator may have come back too, but one who
-// did so unknown to this member's own earlier run would not have silenced that either.
+// Any member may have hosted or stood in meanwhile, and a moderator may have come back.
 void Reentry::ask_missing_witnesses(Alarm& alarm) {
   if (replica_.now() < next_round_) return alarm.no_later_than(next_round_);
   const Ledger& ledger = replica_.ledger();
   size_t missing = 0;
   for (const auto& [id, account] : ledger.accounts()) {
     const bool could_know = ledger.roster().find(id) ||
-                            (account.member.appointed() && account.presence != Presence::kKicked &&
-                             !witnesses_.contains(replica_.id()));
+                            (account.member.appointed() && account.presence != Presence::kKicked);
     if (!could_know || id == replica_.id() || witnesses_.contains(id)) continue;
     if (++missing <= kAskedPerRound) replica_.post.send(id, joiner_.knock());
   }
