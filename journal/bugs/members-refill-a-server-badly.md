@@ -9,4 +9,4 @@
 
 **Test.** `Losses/ACouncilOfMembers.*`.
 
-**Cost.** The refill waits for a canvass. If the server is emptied just as all members restart, a meeting that had logged nothing for 30 s ends.
+**Cost.** The refill waits for a canvass. If the server is emptied just as all members restart, a meeting that had logged nothing for 30 s ends. It leaves the same folders as one that had lapsed, so a cure needs them to note when they last had a host.

@@ -537,18 +537,32 @@ TEST_P(ACouncilOfMembers, RevivesNoMeetingThatLapsedBeforeTheLoss) {
   EXPECT_THAT(call.chats("stranger"), ElementsAre("hello"));
 }
 
-TEST_P(ACouncilOfMembers, EndsNoMeetingThatWroteJustBeforeAllCrashed) {
+Names latecomers_chat_after_all_crash(Story& call, Loss loss, Duration lull) {
   const Names all{"ada", "bo", "cy"};
   call.join_all(all);
   call.run_for(50s);
   say(call, "ada", "before");
+  call.run_for(lull);
   for (const std::string& name : all) call.kill(name);
-  suffer(call, GetParam());
+  suffer(call, loss);
   for (const std::string& name : all) call.restart(name);
   say(call, "ada", "after", 20s);
   call.join("latecomer");
-  ASSERT_TRUE(call.settle());
-  EXPECT_THAT(call.chats("latecomer"), ElementsAre("before", "after"));
+  EXPECT_TRUE(call.settle());
+  return call.chats("latecomer");
+}
+
+TEST_P(ACouncilOfMembers, EndsNoMeetingThatWroteJustBeforeAllCrashed) {
+  EXPECT_THAT(latecomers_chat_after_all_crash(call, GetParam(), 0s),
+              ElementsAre("before", "after"));
+}
+
+// No folder says when it last had a host.
+TEST(KnownIssue, AQuietMeetingOutlastsACrashOfAllThatEmptiesTheServer) {
+  Story call(with_a_lone_server(CouncilPolicy::kMembers));
+  const Names chat = latecomers_chat_after_all_crash(call, Loss::kLogs, 35s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat, Contains("before")), R"({ "after" })");
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, ACouncilOfMembers, testing::Values(Loss::kLogs, Loss::kRestored));
