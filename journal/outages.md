@@ -30,5 +30,5 @@ The root still names no such run as its backup, so it takes over by a roll call.
 ## What the search checks
 
 `search --meetings` draws restarts, crashes, leaves, sleeps, orders and their lifting in an outage, and sometimes the chair's own going. Before the servers return,
-each member speaks and writes in turn. All must hear and read it, unless an order waits, which all must then obey. Afterwards every line's fate is compared with the log.
+each member speaks and writes in turn. All must hear and read it, unless an order waits, which all must then obey. One who has restarted need only be heard if nobody is missing. Afterwards every line's fate is compared with the log.
 It leaves out calls with tabs, since a tab that has lost all its connections has no way to exchange new ICE credentials without a server.
