@@ -47,5 +47,7 @@ These are 200 calls in which two thirds of the members have a bucket and 2.5 s o
 **Cost.** A talker behind a second of queue loses most of its late audio during the trial, even if the queue is an upload's. In small runs of `homes`, `bottleneck`, `sudden-caps`, `blameless` and `thin-listeners`,
 audio and frames on time moved by under 0.001.
 
+With a later change of timing, `ChokedTalker` then found a root that said `connected` through 6 s of stale speech. Once speech has been stale, only speech that is in time, or a pause, now ends that.
+
 **Left.** The train that finds a bucket's end can itself fill the queue, and a bucket that has refilled lets trains raise the rate again.
 The expected failure is `TalkersOnThinLinesWithDeepQueuesAreHeardWithinSixSeconds`.
