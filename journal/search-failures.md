@@ -161,3 +161,23 @@ introductions, which name other newcomers too. These were tried on 30 such calls
 
 Handing over from a root as soon as its own queue passed 250 ms changed nothing in 900 searched calls. Probing a page through a relay only every 400 ms took their joins' p99 from 5.7 to 4.7 s, and was kept.
 A limit on the connections that a hub makes at once has not been tried.
+
+## The search of 0.5.1
+
+| search | failing calls at a66c4b88 | at a8d79d1a |
+| --- | --- | --- |
+| 10,000 calls | 12 on seed 660113, and 12 on 90210771 | 6 on seed 481516 |
+| 1,000 with pages, seed 7 | 15 | 14 |
+| 500 meetings, seed 908 | 3 | 0 |
+
+Counts this small move by chance, and many other fixes came between the builds. These were mended: [a joiner's patience](bugs/joiner-waits-for-a-dead-host.md), [a lost mute that newcomers prolonged](bugs/newcomer-prolongs-a-lost-mute.md),
+and [a false `duplicate`](bugs/checker-doubts-a-withdrawn-notice.md). These are open, as seed:call at a66c4b88:
+
+| mechanism | calls |
+| --- | --- |
+| A crowd of pages fills a thin downlink, or a crowd fills its founder's uplink. No kind of message makes up a third of it | 7:140 and 55123:510 with pages; 660113:364 |
+| A lone server holds ballots for 4 s after its start | 660113:42, 90210771:2009 |
+| A page moves or loses TURN while no server can pass on its offer. The checker seems to count a known address as a path | 7:860 and 7:947 with pages |
+| With pages and no TURN, a newcomer behind a symmetric NAT stays out. Listing a program among the anchors did not help | 7:739 and 7:388 with pages |
+
+In 60 calls of 16 to 30 pages with houses on 1 Mbit/s, 43 had an orphan. Sending no trains to a contact with a queue made that 39, slowing a page's greetings from the first retry 42, and both 43. Neither was kept.

@@ -30,6 +30,9 @@ Video passes from one surplus child to another, and both are booked. And behind 
 
 None was kept. The last is close to what cost video under bursts before, and still leaves half.
 
+**A third attempt** kept loss behind a queue under suspicion through its dips, so that a trial starts sooner. Of 160 calls on the shallow link, 11 failed before and 4 after. With the rule for children too it was 8, and with that rule alone 6.
+That is no cure, and its cost under bursts was not measured, so it was not kept.
+
 **Test.** `KnownIssue.ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce`, an expected failure.
 
 The shipped scenario's test played one such call, so any change of timing could fail it, and twice did. Of 200 calls, 17 fail in 0.4.0 and 12 in 0.5.0.
