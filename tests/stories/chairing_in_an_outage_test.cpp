@@ -363,5 +363,30 @@ TEST(NoticeOfRecording, IsWithdrawnByARestartOnlyWithAnEvent) {
   EXPECT_EQ(call.peer("ada").meeting().recording, Names{});
 }
 
+TEST(OneWhoMissedAnUnban, HearsItsTargetWithNobodyElseThere) {
+  for (const bool chair_stays : {true, false}) {
+    play_unchecked(with_a_lone_server(), [&](Story& call) {
+      call.join_all({"ada", "bo", "cy"});
+      ASSERT_EQ(call.await(call.order("ada", kKick, "cy")), Answer::kAcked);
+      call.run_for(3s);
+      call.partition({"bo"});
+      ASSERT_EQ(call.await(call.order("ada", kUnban, "cy")), Answer::kAcked);
+      call.restart("cy");
+      ASSERT_TRUE(call.run_until([&] { return call.state("cy") == PeerState::kConnected; }));
+      call.run_for(2s);
+      call.set_rendezvous_up(false);
+      if (!chair_stays) call.kill("ada");
+      call.heal();
+      call.run_for(10s);
+      call.give_floor("cy");
+      call.run_for(1s);
+      const size_t before = call.diary("bo").arrivals.size();
+      call.run_for(2s);
+      EXPECT_GT(call.diary("bo").arrivals.size(), before);
+      EXPECT_TRUE(call.is_up("cy"));
+    });
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

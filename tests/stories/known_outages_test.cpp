@@ -21,36 +21,6 @@ TEST(KnownIssue, ADoorClosedOutOfTheServersReachShowsAStrangerNoAddress) {
   });
 }
 
-TEST(KnownIssue, OneWhoMissedAnUnbanHearsItsTargetWithNobodyElseThere) {
-  for (const bool chair_stays : {true, false}) {
-    play_unchecked(with_a_lone_server(), [&](Story& call) {
-      call.join_all({"ada", "bo", "cy"});
-      ASSERT_EQ(call.await(call.order("ada", kKick, "cy")), Answer::kAcked);
-      call.run_for(3s);
-      call.partition({"bo"});
-      ASSERT_EQ(call.await(call.order("ada", kUnban, "cy")), Answer::kAcked);
-      call.restart("cy");
-      ASSERT_TRUE(call.run_until([&] { return call.state("cy") == PeerState::kConnected; }));
-      call.run_for(2s);
-      call.set_rendezvous_up(false);
-      if (!chair_stays) call.kill("ada");
-      call.heal();
-      call.run_for(10s);
-      call.give_floor("cy");
-      call.run_for(1s);
-      const size_t before = call.diary("bo").arrivals.size();
-      call.run_for(2s);
-      const bool hears = call.diary("bo").arrivals.size() > before;
-      if (chair_stays) {
-        EXPECT_TRUE(hears);
-      } else {
-        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hears), "hears");
-      }
-      EXPECT_TRUE(call.is_up("cy"));
-    });
-  }
-}
-
 TEST(KnownIssue, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
   play_unchecked({.video_kbps = 0, .first_invite = true}, [](Story& call) {
     call.join("ada");

@@ -1,0 +1,22 @@
+# What no program can tell from a harmless case
+
+Each of these looks, to those who must decide, like a case that needs the opposite answer. The test or entry that is named shows that. None is a fix.
+
+- A lone server loses what nobody present holds, trusts a reopener once it is empty, and undoes a kick if it is rolled back in place. A meeting that was offline until just after a restore reopens over a later one: `TwinStories.*`.
+- An outsider splits a meeting that has been offline for 30 s: `AnOutsiderCannotTellMembersWhoAreOfflineFromMembersWhoHaveGone`.
+- A hand that went up out of everyone's reach shows after those that were acknowledged meanwhile: `NobodyCanTellWhetherOneWhoIsCutOffHasRaisedAHand`.
+- A meeting of 0.5.0 with no event for 30 s leaves the same records as one that has lapsed. Within six hours the upgrade keeps its mutes, but gives latecomers none of its chat. [The journal](bugs/upgrade-ends-a-meeting.md) lists what those files hold.
+- With every server down, one who moves is lost to members who are all behind NATs: `MembersBehindNatsCannotTellItFromADeath`.
+- A still screen that changed out of reach waits for a keyframe if there is no host and a member has vanished: `ASlideFromAnOutageStaysPrivate*`.
+- A visitor whose page has gone stays in the lobby for 28 s, as in `OneWhoIsCutOffWhileItWaitsSaysSoAndKeepsItsPlace`.
+- An outsider whose clock is 30 s fast ends a meeting if it is first after a power cut of the servers and all members: `ServersCannotTellAnOutsidersFastClockFromTheirOwnSlowOnes`.
+- A machine that runs the server and all remaining members, if those are two or more, keeps their meeting through a sleep of up to two hours: `ALeapOfEveryClockEndsNoMeetingAndChangesNoHost`.
+- If a moderator vanishes in an outage, a line that only nappers hold may have been deleted, so whoever lacks it gets no more chat until the servers return: `ANapperHandsOnALineOnceEveryModeratorHasShownThatItStands`.
+- Under `members`, a kicked person who calls after everyone vanished does not exit until there is a host, since the kick may have been undone: `TellsNoGuestOfAKickThatMembersHaveUndone`.
+- A kicked person hears a member who is cut off with them: `TwoWhoAreCutOffCannotTellAKickFromAnOutage`.
+- Under `members`, a meeting that ended while the servers were down is followed only once one of its last voters comes: `CannotTellWhetherTheOthersWroteOnInAnOutage`.
+- Under `members`, one of three who naps for 2 s lends the servers its seat. If another dies before it has that back, events need the servers: `ANapCannotBeToldFromADeath`.
+- Under `members`, a death and a restart within 3 s, or in an outage, leave the call waiting for the dead voter: `TwoDisksOfThreeDoNotResumeEvenIfEveryOtherMemberAgreesWithThem`.
+- A newcomer who cannot reach a guest who hosts alone waits for a third member: `CannotTellWhoseNetworkIsAtFault`.
+- Events wait for all three servers if a second loses power within a minute of the first, or fails later and only the first returns: `TwoStories`.
+- A server that is restored to go on alone forks calls that its partners still serve out of its reach: `ASplit`.
