@@ -18,4 +18,20 @@ That is 400 calls, run in turn three times for each commit on 32 AMD EPYC cores.
 | violations | 0 | 0 |
 | CPU s of each run | 610, 596, 593 | 597, 623, 605 |
 
+Later, on seed 913377, with 2,000 calls of `handoff.toml` (`--scale 0.05`) besides:
+
+| | a5fcafb5 | 21eea636 |
+| --- | --- | --- |
+| audio gap at the host's death | 96 / 557 | 98 / 471 |
+| time without a host | 414 / 754 | 414 / 852 |
+| audio gap at a relay's death | 87 / 582 | 89 / 631 |
+| listeners who missed sound at those two | 8.4%, 10.1% | 6.9%, 13.6% |
+| acknowledgement | 130 / 315 | 133 / 360 |
+| `handoff`: p99 and worst gap at a move | 96, 224 | 97, 197 |
+| the same at a transfer | 95, 213 | 95, 183 |
+| violations | 0 | 0 |
+| CPU s of each run | 3,205, 2,941, 2,480 | 3,542, 2,768, 2,556 |
+
+The machine's noise hides any change in CPU. With the new code, some members lacked a host for up to 5.8 s after a relay's death, and with the old none did. That was not traced.
+
 An earlier comparison, of 9f1d35d9 on seed 771203, had delay, acknowledgement and join no worse within 1%. Each fix's cost in availability is in its own file, and the largest is in [pledges](pledges.md).

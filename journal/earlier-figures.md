@@ -161,3 +161,5 @@ At 20% loss:
 Ten machines of two cores played a hundredth of `bench/swarm/full-size.toml`, which is 400 calls and 2,469 peers, through tunnels with an MTU of 60,000. None fell behind. When hosts and a server were killed, the gap was 98 / 207, against the simulator's 94 / 205. [Of two later runs](fleet-at-full-size.md), both had machines behind and one had violations. Another run cut the power of members and of all three servers, and lost none of 23,054 acknowledged events. [The journal](fleet-rehearsals.md) has the runs that failed.
 
 In `make bench-wake-ups`, a leaf wakes 17 times a second while nobody sends, 33 times among eight quiet microphones, and 98 to 115 times with a talker.
+
+In 0.4.0, on 4,000 calls of `handoff`, the audio gap's p99 was 102 for a move and 92 for a transfer, and none passed 221. In `variants/phones` and `variants/far-regions` the p99 was up to 217, and the worst gaps were **322 to 399**. Those came at a change of speaker, which in a deep or far tree is also a change of delay.
