@@ -62,6 +62,32 @@ TEST(KnownIssue, TheLastToLeaveGetsInThoughAReopeningLostItsLeave) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_in), "is_in");
 }
 
+Answer chat_in_the_meeting_after_a_reopening(const std::string& who_might) {
+  Answer answer = Answer::kNone;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kWhoMayChat, who_might)), Answer::kAcked);
+    call.run_for(3s);
+    call.set_server_up(0, false, DiskFate::kEmpty);
+    leave_in_turn(call, {"bo", "ada"});
+    for (const char* name : {"bo", "ada"}) call.restart(name);
+    call.run_for(1s);
+    leave_in_turn(call, {"cy"});
+    call.set_server_up(0, true);
+    reopen_when_told(call, "ada");
+    call.run_for(10s);
+    answer = call.await(call.submit("bo", {.kind = RequestKind::kChat, .text = "hello"}));
+  });
+  return answer;
+}
+
+TEST(KnownIssue, ALimitEndsWithAMeetingThatAllLeftBeforeItsReopening) {
+  EXPECT_EQ(chat_in_the_meeting_after_a_reopening("everyone"), Answer::kAcked);
+  const Answer answer = chat_in_the_meeting_after_a_reopening("moderators");
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+}
+
 // Bo reopens after the loss that Ada misses. Then the server gets a new key, and Ada reopens.
 std::string refusals_of_a_second_reopening(Loss missed) {
   std::string refusals;
