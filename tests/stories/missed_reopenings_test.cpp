@@ -69,13 +69,22 @@ Answer chat_in_the_meeting_after_a_reopening(const std::string& who_might) {
     EXPECT_EQ(call.await(call.order("ada", RequestKind::kWhoMayChat, who_might)), Answer::kAcked);
     call.run_for(3s);
     call.set_server_up(0, false, DiskFate::kEmpty);
-    leave_in_turn(call, {"bo", "ada"});
-    for (const char* name : {"bo", "ada"}) call.restart(name);
-    call.run_for(1s);
-    leave_in_turn(call, {"cy"});
+    call.leave("bo");
+    call.run_for(400ms);
+    call.leave("ada");
+    call.run_for(1500ms);
+    call.leave("cy");
+    for (const char* name : {"bo", "ada"}) {
+      EXPECT_TRUE(call.run_until([&] { return !call.is_up(name); }));
+      call.restart(name);
+    }
+    call.run_for(4s);
     call.set_server_up(0, true);
     reopen_when_told(call, "ada");
     call.run_for(10s);
+    EXPECT_TRUE(std::ranges::any_of(call.diary("ada").all<Applied>(), [](const Applied& event) {
+      return event.begins_meeting && event.index > 1;
+    }));
     answer = call.await(call.submit("bo", {.kind = RequestKind::kChat, .text = "hello"}));
   });
   return answer;
