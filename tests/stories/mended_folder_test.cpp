@@ -50,5 +50,20 @@ TEST_P(MendedFolder, GetsThatTooSomeMeetingsLater) {
 
 INSTANTIATE_TEST_SUITE_P(DroppedOrLeft, MendedFolder, testing::Bool());
 
+// Its restart is then an event, which ends its notice, but no join.
+TEST(ARecorderWhoLosesItsFolderAgainAndAgain, GetsEveryEventSinceItsJoin) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "clerk"});
+  for (int loss = 0; loss < 3; ++loss) {
+    ASSERT_EQ(call.await(call.order("clerk", RequestKind::kRecording, "on")), Answer::kAcked);
+    for (int line = 0; line < 50; ++line) say(call, "ada", std::string(800, '.'));
+    const size_t earlier = call.diary("clerk").all<Applied>().size();
+    call.kill("clerk", DiskFate::kEmpty);
+    call.restart("clerk");
+    ASSERT_TRUE(call.settle());
+    EXPECT_LE(call.diary("clerk").all<Applied>().at(earlier).index, 3U) << loss;
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

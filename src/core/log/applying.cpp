@@ -160,7 +160,7 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     begin_leaving();
     requests_.refuse_queued(explain(Verdict::kMeetingOver));
   }
-  if (entry.kind == EntryKind::kJoin && outcome.event)
+  if (outcome.event && outcome.event->kind == EventKind::kJoin)
     replica_.snapshots.on_arrival(outcome.subject, outcome.is_first_join);
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     // A kick from before this run may have been undone. If not, this peer is told so.
