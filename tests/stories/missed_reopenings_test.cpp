@@ -90,11 +90,9 @@ Answer chat_in_the_meeting_after_a_reopening(const std::string& who_might) {
   return answer;
 }
 
-TEST(KnownIssue, ALimitEndsWithAMeetingThatAllLeftBeforeItsReopening) {
+TEST(ALimit, EndsWithAMeetingThatAllLeftBeforeItsReopening) {
   EXPECT_EQ(chat_in_the_meeting_after_a_reopening("everyone"), Answer::kAcked);
-  const Answer answer = chat_in_the_meeting_after_a_reopening("moderators");
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  EXPECT_EQ(chat_in_the_meeting_after_a_reopening("moderators"), Answer::kAcked);
 }
 
 // Bo reopens after the loss that Ada misses. Then the server gets a new key, and Ada reopens.
@@ -157,6 +155,31 @@ bool cy_follows_a_new_key(bool saw_bo_kicked) {
 TEST(AServersNewKey, IsFollowedByAGuestWhoMissedItsSignersUnban) {
   EXPECT_TRUE(cy_follows_a_new_key(false));
   EXPECT_TRUE(cy_follows_a_new_key(true));
+}
+
+// Bo is far away, so his ballot can come after all of her reopening.
+TEST(TwoModeratorsWhoReopenAtOnce, BeginOneHistory) {
+  for (const Loss loss : {Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored}) {
+    for (Duration lead = 0ms; lead < 5s; lead += 150ms) {
+      Story call(with_a_lone_server());
+      call.join_all({"ada", "bo"});
+      ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+      call.run_for(12s);
+      for (const char* name : {"ada", "bo"}) call.kill(name);
+      suffer(call, loss);
+      for (const char* name : {"ada", "bo"}) call.restart(name);
+      call.run_for(8s);
+      call.impair({"bo"}, {.delay_ms = 200});
+      const Ticket first = call.submit("bo", {.kind = RequestKind::kReopen});
+      call.run_for(lead);
+      const Ticket second = call.submit("ada", {.kind = RequestKind::kReopen});
+      EXPECT_THAT((std::array{call.await(first, 20s), call.await(second, 20s)}),
+                  testing::UnorderedElementsAre(Answer::kAcked, Answer::kRefused))
+          << lead / 1ms;
+      call.heal();
+      for (const char* name : {"ada", "bo"}) say(call, name, "hello", 10s);
+    }
+  }
 }
 
 }  // namespace

@@ -154,7 +154,7 @@ class Ledger {
   Position meeting_ended() const { return meeting_ended_; }
   // The meeting that this run last joined is over.
   bool is_left_over(const Seat& run) const;
-  // Those of the meeting that the member last joined. Null if there are none.
+  // Those of the meeting that the member last joined. Null if there are none, or it said goodbye.
   const SuspendedOrders* suspended_for(MemberId member) const;
   Position deleted_through() const { return deleted_through_; }
   // No member sends that one an entry up to here. It may be chat that it must not read, or whose

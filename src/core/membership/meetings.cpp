@@ -14,8 +14,9 @@ bool Ledger::is_left_over(const Seat& run) const {
 
 const SuspendedOrders* Ledger::suspended_for(MemberId member) const {
   const Account* found = account(member);
+  if (!found || found->presence == Presence::kLeft) return nullptr;
   const auto orders = std::ranges::find_if(suspended_, [&](const SuspendedOrders& each) {
-    return found && each.began < found->incarnation && found->incarnation < each.ended;
+    return each.began < found->incarnation && found->incarnation < each.ended;
   });
   return orders == suspended_.end() ? nullptr : &*orders;
 }

@@ -130,6 +130,7 @@ class Client {
     uint32_t hears = 0;       // members
     bool is_meeting = false;  // see Ballot
     Duration patience{};      // likewise
+    uint64_t follows = UINT64_MAX;  // likewise
   };
 
   Client(ClientConfig config, Listener& listener);

@@ -28,7 +28,8 @@ Refusal judge_reign(const Record* record, const Ballot& ballot) {
   const bool has_log = record && record->has_log();
   if (!opens(ballot.purpose)) {
     if (asked.history != record->tip().reign.history) return Refusal::kOtherHistory;
-  } else if (has_log && asked.history <= record->tip().reign.history) {
+  } else if (has_log && (asked.history <= record->tip().reign.history ||
+                         ballot.follows < record->tip().reign.history)) {
     return Refusal::kOtherHistory;
   }
   if (asked <= promised || asked.term <= promised.term) return Refusal::kTermTaken;

@@ -119,11 +119,14 @@ struct Ballot {
   bool is_meeting = false;  // the candidate has gone on meeting with others, and so goes first
   Duration patience{};      // for so long, the call's bursts of loss may hide a living host
   bool has_a_vote = false;  // of another server
+  // To reopen: the newest history that the candidate has looked at, and so may follow.
+  uint64_t follows = UINT64_MAX;
 
   static void fields(auto& self, auto& codec) {
     codec(self.purpose, self.reign, self.hears, self.patience);
     codec.flags(self.is_meeting, self.has_a_vote);
     if (opens(self.purpose)) codec.fixed(self.permit);
+    if (self.purpose == Purpose::kReopen) codec.fixed(self.follows);
     codec.require(self.purpose <= Purpose::kReopen);
   }
 };

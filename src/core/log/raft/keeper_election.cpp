@@ -325,7 +325,8 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   const Position after = purpose == Purpose::kElect || shared_through_ != 0 ? resume_after()
                          : is_shorter                                       ? view.end.position - 1
                                                                             : read_after();
-  client.stand({purpose, reign, after, supporters(), solitude_.is_meeting(), bursts_last_});
+  client.stand({purpose, reign, after, supporters(), solitude_.is_meeting(), bursts_last_,
+                examined_history_});
   if (purpose != Purpose::kReopen) gathering_.reset();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   stood_at_ = replica_.now();
@@ -374,6 +375,11 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   if (refusal == Refusal::kTermTaken && standing.purpose == Purpose::kElect &&
       client.view().newest > client.view().certified) {
     let_rival_finish();
+    return {};
+  }
+  if (standing.purpose == Purpose::kReopen && was_forestalled()) {
+    reopening_failure_ = "another member hosts it";
+    wait(Obstacle::kNone, {});
     return {};
   }
   if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {

@@ -186,6 +186,8 @@ class KeeperElection {
   bool tries_unasked(Alarm& alarm);
   bool whole_meeting_answers(const std::map<MemberId, Holdings>& answers);
   void decide_to_reopen();
+  // Another member has reopened the call since this peer looked, and hosts it. True once.
+  bool was_forestalled();
   Outcome give_up_reopening(std::string_view why, Alarm& alarm);
 
   // One short of what is committed, so that a fork shows.
@@ -227,6 +229,7 @@ class KeeperElection {
   std::optional<Gathering> gathering_;
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;
+  HistoryId examined_history_ = 0;  // the keeper's, as this peer set about reopening
   std::map<MemberId, Time> supporters_;
   std::vector<MemberId> shunned_;
   std::vector<MemberId> joined_other_branch_;

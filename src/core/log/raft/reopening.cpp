@@ -64,6 +64,7 @@ KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& al
   if (is_admitted && seats_members() && obstacle_ != Obstacle::kForked &&
       view.host.member != replica_.id() && view.host_silence < kOwnKeeperWithin)
     return give_up_reopening("another member hosts it", alarm);
+  examined_history_ = view.history;
   // It may be one of several branches that release 0.3 left, which no tags tell apart.
   if (replica_.store.imported()) {
     stand(keeper::Purpose::kReopen, replica_.now() + kReopenWithin);
@@ -128,6 +129,7 @@ bool KeeperElection::tries_unasked(Alarm& alarm) {
   if (!takes_turn_to_try()) return false;
   client->stay_connected(true);
   obstacle_ = client->view().may_take_back ? Obstacle::kForked : Obstacle::kMustReopen;
+  examined_history_ = client->view().history;
   gathering_.emplace(replica_);
   state_ = Salvaging{};
   alarm.no_later_than(replica_.now());
@@ -162,6 +164,12 @@ void KeeperElection::decide_to_reopen() {
       client.view().history == store.seating().history && client.view().end.position > store.last())
     client.read(read_after());
   state_ = Salvaging{true};
+}
+
+bool KeeperElection::was_forestalled() {
+  const keeper::View& view = replica_.keeper.open().view();
+  return std::exchange(examined_history_, view.history) < view.history && !view.may_take_back &&
+         view.host.member != replica_.id() && view.host_silence < kOwnKeeperWithin;
 }
 
 KeeperElection::Outcome KeeperElection::step(const Salvaging& salvaging, Alarm& alarm) {
