@@ -1,11 +1,13 @@
-# A limit outlasts a meeting that everyone left before its reopening (open)
+# A limit outlasted a meeting that everyone left before its reopening
 
 **Found by** a test from outside, of recorded calls.
 
 **How it showed.** A lone server lost its disk, all three members left during the outage, and two came back and reopened. A new meeting began, in which guests still could not chat or share.
 
-**Cause,** by reading. `ControlLog::on_left_over` leaves `stayed` set although the meeting was not split, and the ledger then brings the limits back.
+**Cause.** One of them came back while the last was still leaving, and was vouched for. The reopening then stored all three leaves, which ended the meeting. His new run said that it had stayed, so the ledger brought the limits back.
 
-**Test.** `KnownIssue.ALimitEndsWithAMeetingThatAllLeftBeforeItsReopening`, an expected failure. No fix has been tried.
+**Fix.** A meeting's orders are kept for nobody whose leave is in the log.
 
-**Seen once in the same check,** and not traced: after a restore, one author's `saved` came after its `applied`; a second start with an empty folder began past its last join, with no `forgotten`; and a second `reopen` that overlapped the first began another history.
+**Test.** `ALimit.EndsWithAMeetingThatAllLeftBeforeItsReopening`.
+
+**Cost.** None.
