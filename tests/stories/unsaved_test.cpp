@@ -373,5 +373,29 @@ TEST_P(UnsavedKick, ShutsItsTargetOutOfMediaAndLines) {
 
 INSTANTIATE_TEST_SUITE_P(Targets, UnsavedKick, testing::Values("ada", "di", "ed"));
 
+// Cy's retry waits behind long lines, and Cy has been dropped when it learns of the first try.
+TEST_F(Unsaved, ARetryThatWasShownKeepsItsPlaceAmongItsAuthorsLines) {
+  const Request line{.kind = RequestKind::kChat, .text = "again", .token = 7, .may_be_retry = true};
+  call.set_rendezvous_up(false);
+  call.submit("cy", line);
+  call.run_for(500ms);
+  call.kill("cy");
+  call.restart("cy");
+  call.run_for(10s);
+  for (const char filler : {'a', 'b'}) call.chat("cy", std::string(kMaxChatBytes, filler));
+  const Ticket retry = call.submit("cy", line);
+  call.chat("cy", "last");
+  call.run_for(6s);
+  call.partition({"cy"}, 40s);
+  call.partition({"cy"}, 42s, false, true);  // the servers tell it first
+  call.partition({"bo", "di", "ed"}, 5s);    // so that the host who holds the first try stays
+  call.set_rendezvous_up(true);
+  call.run_for(50s);
+
+  EXPECT_EQ(call.answer(retry), Answer::kAcked);
+  EXPECT_THAT(call.chats("di"), ElementsAre("ok", "again", testing::_, testing::_, "last"));
+  EXPECT_THAT(lines("di", kSaved), ElementsAre("again", testing::_, testing::_, "last"));
+}
+
 }  // namespace
 }  // namespace lanternhall::story

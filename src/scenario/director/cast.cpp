@@ -74,6 +74,7 @@ void Cast::start(Seat seat) {
     stage_.narrate(fmt::format("{} restarts, disk {}", name(seat), word(kDiskWords, actor.disk)));
   }
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
+  config.may_retry = true;
   config.wall_clock = agenda_.now().time_since_epoch() + actor.plan.date_ahead;
   config.call_secret = actor.secret.value_or(config.call_secret);
   config.invite_code = config.folders_code = actor.code = code_for(actor);

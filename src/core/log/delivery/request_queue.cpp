@@ -277,7 +277,8 @@ void RequestQueue::note_effect(const AppliedRequests::Effect& effect) {
     return each.request.token == effect.token && answer_if_retry(each.request.id);
   };
   orders_.remove_if(is_answered);
-  if (!has_caught_up()) chats_.remove_if(is_answered);
+  // A run that was ever vouched for may have shown the line, and others count its lines.
+  if (!has_caught_up() && !replica_.attendance.has_reentered()) chats_.remove_if(is_answered);
 }
 
 // False if the order is refused. An unknown or former name may be a newcomer's. A first entry
