@@ -12,7 +12,7 @@ set(slow_tests
     "HostLoss.AStallOfAnyLength"
     "Shipped"
     "BusyChat"
-    "Random(Copies|Meetings)|DevicesAtRandom|ACappedUplink.DrainsAQueue|DeepQueues"
+    "Random(Copies|Meetings)|DevicesAtRandom|ACappedUplink.DrainsAQueue|DeepQueues|UnheardMembers"
     "SilentCrowd"
     "ALargeCall.OfTabs|ALargeGallery|ASharedLink.IsNotOverfilled"
     "HomeLinks.ACallBehindOneBottleneck"

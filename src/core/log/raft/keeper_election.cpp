@@ -150,12 +150,12 @@ void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicio
   // Support needs less proof than a ballot: one heartbeat that is overdue.
   const Duration sooner = replica_.leader.is_close() ? Duration{} : kIdlePatience / 2;
   if (!suspicion.is_reply && replica_.now() + sooner >= missed_since())
-    replica_.post.send(from.id, Suspicion{.is_reply = true});
+    replica_.post.send_urgently(from.id, Suspicion{.is_reply = true});
 }
 
 void KeeperElection::ask_for_support() {
   for (const Contact& contact : replica_.transport.contacts())
-    replica_.post.send(contact.id, Suspicion{});
+    replica_.post.send_urgently(contact.id, Suspicion{});
 }
 
 uint32_t KeeperElection::supporters() const {

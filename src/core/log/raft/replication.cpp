@@ -476,7 +476,9 @@ void Replication::serve(Progress& member) {
   member.last_sent = now;
   member.silent_since = std::min(member.silent_since, now);
   if (!member.close) {
-    member.due = now + std::max(timeout, std::min(silence / 2, kIdleInterval));
+    // Word that it is not heard must reach it in time to replace this host, though some is lost.
+    const Duration longest = silence < kUnheardAfter ? kPatience / 2 : kIdleInterval;
+    member.due = now + std::max(timeout, std::min(silence / 2, longest));
     return;
   }
   // Heartbeats share a grid, so that they cost the host one wake-up.
