@@ -32,6 +32,6 @@ Later, on seed 913377, with 2,000 calls of `handoff.toml` (`--scale 0.05`) besid
 | violations | 0 | 0 |
 | CPU s of each run | 3,205, 2,941, 2,480 | 3,542, 2,768, 2,556 |
 
-The machine's noise hides any change in CPU. With the new code, some members lacked a host for up to 5.8 s after a relay's death, and with the old none did. That was not traced.
+The machine's noise hides any change in CPU. With the new code, the report shows up to 5.8 s without a host after a relay's death. [The traces show at most 149 ms](bugs/relay-death-seems-to-cost-the-host.md).
 
 An earlier comparison, of 9f1d35d9 on seed 771203, had delay, acknowledgement and join no worse within 1%. Each fix's cost in availability is in its own file, and the largest is in [pledges](pledges.md).
