@@ -10,6 +10,16 @@ It slowed down towards silent members, so that word left at about 2.3, 3.4 and 5
 **Tests.** `UnheardMembers.AreToldSoWithinFiveSecondsThoughThreeWordsAreLost` and `FindSupportThoughALossyPathTakesTheFirstCopyOfEachAsk` each fail without their half of the fix.
 `ReplaceTheirHostInTimeInNearlyEveryCall` counts late calls under random loss.
 
-**Cost.** About seven more small datagrams to each member who dies.
+**Cost.** About seven more small datagrams to each member who dies. These calls of the search fail:
+
+| search | before | after |
+| --- | --- | --- |
+| `--seed 481516 --calls 2000` | 1802, 1812 | 1648, 1802 |
+| `--pages --council servers --seed 7 --calls 400` | 130, 215, 391, 396 | 123, 130, 215, 391 |
+
+In 1648 a link is full, and a guest from the lobby says only `waiting` and `joining`, as in the known issue of a missed admission. Neither it nor 123 was traced to its cause.
+
+About 16 calls of each scenario but `cellular`, on seed 640217, had no violation. Timely frames moved most in `host-loss-bursts`, from 95.7% to 94.7%, and timely audio in `all-phones`, from 99.08% to 98.85%.
+So few calls cannot tell that from chance.
 
 **Left.** A host that loses touch with the keeper meanwhile can be elected again, and its 1.5 s begin anew. `KnownIssue.AHostThatHearsNobodyIsReplacedWithinSixSecondsThroughLoss` plays at 40% loss, so that it always fails.
