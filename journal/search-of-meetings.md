@@ -23,6 +23,13 @@ Three old bugs are planted in `tests/planted`. Of 100 calls, an `end` that marks
 Seeds 901 to 908, with 500 calls each, were run once, after the fixes. They had no leak and no wrong order. Eight calls had a member without a host or audio for over 6 s. One meeting was split by a sleeper who woke as the
 server returned (903, call 498). One failure is the script's own: the timer of an earlier nap woke its sleeper (902, call 113). That timer is mended, and call 498 no longer fails, though its cause was never traced. Of 4,000 later calls, one [ended a meeting twice](bugs/woken-voters-end-two-meetings.md).
 
+Seeds 77001 to 77080, with 250 calls each and no pages, were run once on d62ee89e. None of the 20,000 broke a rule of meetings. In 78, a member went over 6 s without a host (28) or media (50, of which 7 did not say so).
+None is mended. Eight traces were read, and they show three situations:
+
+- All members wake and regain their network over some seconds, and no election succeeds in time (77001, call 4).
+- In an outage, a member leaves or restarts, and the others then hear nothing (77003, calls 74 and 223).
+- A newcomer arrives 3 s before all the sleepers wake, is elected, and hears nobody while it says `connected` (77006, call 81).
+
 With `--pages`, 18 of 400 calls [left a device on](bugs/sleepers-who-talk-on-are-heard-in-the-next-meeting.md). Others were the script's fault: it restarted the pair who were to hear each other through an outage, but no link to a page opens without a server.
 
 Three findings of the first family were the checker's mistakes. It kept an admission after `turn_away`. It blamed a stranger for applying the log that opened the door. And it bound a newcomer by a mute whose end, with its
