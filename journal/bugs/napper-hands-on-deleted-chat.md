@@ -12,6 +12,10 @@
 
 **Tried.** Waiting for moderators who had left too, since one may have come and deleted meanwhile. A guest's blip then stopped its chat for a whole outage, in any call that had a second moderator.
 
-**Cost.** If a moderator has vanished, and all who hold a line have napped or been alone, whoever lacks it gets no later event or line until the servers return.
+**A second fix.** That list was taken from the roster as the doubt began, and any run's word struck a name from it. It is now read from the log as that stands, so it has a moderator whose promotion is learnt later. Only a run whose join is applied counts, since another may have lost its folder. And one who has really slept waits for moderators who had left too.
 
-**Tests.** `StaleMembers.NorToOneWhoMissedTheLineWhileTheServersAreDown` and `.ANapperHandsOnALineOnceEveryModeratorHasShownThatItStands`.
+**What is left.** One who stayed awake but heard nobody does not wait for those. It sees the same in a blip during an outage, after which chat must go on: `StaleMembers.OneWhoHeardNobodyCannotTellWhetherAModeratorCameAndWent` plays both, the leak as an expected failure.
+
+**Cost.** If a moderator has vanished or restarted (or, for sleepers, has left), and all who hold a line have napped or been alone, whoever lacks it gets no later event or line until the servers return.
+
+**Tests.** `StaleMembers.NorToOneWhoMissedTheLineWhileTheServersAreDown` and `StaleMembers.ANapper*`.

@@ -104,23 +104,88 @@ TEST(StaleMembers, WaitForNoModeratorWhoHadLeft) {
   EXPECT_EQ(call.chats("bo"), Names{"item two"});
 }
 
-TEST(KnownIssue, ANapperHandsOnNoChatThatAModeratorCameBackToDelete) {
+// Bo misses a line, and cy is away while ada, who had left, comes back to delete it.
+Names chat_handed_on_after_an_absence(bool sleeps, bool deletes) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});
   leave_in_turn(call, {"ada"});
   call.partition({"bo"});
   say(call, "cy", kSecret);
-  call.pause("cy");
-  call.restart("ada");
-  say(call, "ada", "back");
-  order(call, "ada", kDeleteChat, "");
-  call.run_for(7s);
+  sleeps ? call.pause("cy") : call.partition({"cy"});
+  const Time back_at = call.now() + 15s;
+  if (deletes) {
+    call.restart("ada");
+    say(call, "ada", "back");
+    order(call, "ada", kDeleteChat, "");
+  }
+  call.run_for(back_at - call.now());
   call.set_rendezvous_up(false);
-  call.kill("ada");
+  if (deletes) call.kill("ada");
+  call.run_for(100ms);
   call.heal();
   call.wake("cy");
   call.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call.chats("bo"), IsEmpty()), kSecret);
+  Names in_outage = call.chats("bo");
+  call.set_rendezvous_up(true);
+  call.run_for(15s);
+  if (!deletes) {
+    EXPECT_EQ(call.chats("bo"), Names{kSecret});
+  }
+  return in_outage;
+}
+
+TEST(StaleMembers, ANapperHandsOnNoChatThatAModeratorCameBackToDelete) {
+  for (const bool deletes : {true, false})
+    EXPECT_THAT(chat_handed_on_after_an_absence(true, deletes), IsEmpty());
+}
+
+// To hear nobody is how a plain blip in an outage looks, and chat must go on after that.
+TEST(StaleMembers, OneWhoHeardNobodyCannotTellWhetherAModeratorCameAndWent) {
+  EXPECT_EQ(chat_handed_on_after_an_absence(false, false), Names{kSecret});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat_handed_on_after_an_absence(false, true), IsEmpty()),
+                          kSecret);
+}
+
+TEST(StaleMembers, ANapperTakesNoWordFromAModeratorWhoHasLostItsFolder) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    call.partition({"bo"});
+    say(call, "ada", kSecret);
+    call.run_for(1s);
+    call.partition({"cy"});
+    call.pause("cy");
+    order(call, "ada", kDeleteChat, "");
+    call.run_for(7s);
+    call.set_rendezvous_up(false);
+    call.kill("ada", DiskFate::kEmpty);
+    call.heal();
+    call.wake("cy");
+    call.restart("ada");
+    call.run_for(15s);
+    EXPECT_THAT(call.chats("bo"), IsEmpty());
+  });
+}
+
+TEST(StaleMembers, ANapperWaitsForAModeratorWhoWasMadeDuringItsNap) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.partition({"bo"});
+  say(call, "ada", kSecret);
+  call.run_for(1s);
+  call.partition({"cy"});
+  call.pause("cy");
+  order(call, "ada", kPromote, "di");
+  call.run_for(1s);
+  call.partition({"ada"});
+  say(call, "di", "mine now");
+  order(call, "di", kDeleteChat, "");
+  call.run_for(7s);
+  call.set_rendezvous_up(false);
+  call.kill("di");
+  call.heal();
+  call.wake("cy");
+  call.run_for(15s);
+  EXPECT_THAT(call.chats("bo"), IsEmpty());
 }
 
 TEST(StaleMembers, OneWhoMissedADeletionAndRestartsInAnOutageHearsTheCall) {

@@ -50,7 +50,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
     replica_.yield_to(news.previous, news.previous_tag());
   }
   event_push_.note_commit(from.id, news.commit.position);
-  replica_.currency.on_members_word(from.id, news.commit.position);
+  replica_.currency.on_members_word({from.id, from.boot}, news.commit.position);
   if (from.id == replica_.tree.parent()) event_push_.set_sparing_above(news.sparing);
   if (news.muted) event_push_.on_muted(news.commit.position, *news.muted);
   const Position before = replica_.commit();
@@ -75,7 +75,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
 bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
   if (fetch.purpose == Fetch::Purpose::kCatchUp) event_push_.leave_to_fetches(from.id);
   if (fetch.purpose == Fetch::Purpose::kCatchUp || fetch.purpose == Fetch::Purpose::kOrder)
-    replica_.currency.on_members_word(from.id, fetch.wanted[0].after);
+    replica_.currency.on_members_word({from.id, from.boot}, fetch.wanted[0].after);
   // A mute must not wait behind a line that is withheld.
   if (!replica_.currency.unheard_moderators().empty() && roster().find(from.id))
     event_push_.tell_muted(from.id);

@@ -13,14 +13,27 @@ void Currency::on_woken() {
 void Currency::begin_doubt() {
   doubted_since_ = replica_.now();
   company_since_ = kNever;
-  for (const Member& member : replica_.ledger().roster().members()) {
-    if (member.id != replica_.id() && member.appointed() && replica_.store.is_kept())
-      unheard_moderators_.insert(member.id);
-  }
+  level_with_.emplace();
 }
 
-void Currency::on_members_word(MemberId member, Position commit) {
-  if (commit <= replica_.ledger().applied()) unheard_moderators_.erase(member);
+// A run that has yet to join may have lost its folder, and with it a deletion of its own.
+void Currency::on_members_word(const Seat& run, Position commit) {
+  const Ledger& ledger = replica_.ledger();
+  if (level_with_ && commit <= ledger.applied() && ledger.present(run))
+    level_with_->insert(run.member);
+}
+
+// Behind a sleeper's back the call has most likely had a host, who would let any moderator in.
+std::vector<MemberId> Currency::unheard_moderators() const {
+  std::vector<MemberId> unheard;
+  if (!level_with_ || !replica_.store.is_kept()) return unheard;
+  for (const auto& [id, account] : replica_.ledger().accounts()) {
+    if (!account.member.appointed() || id == replica_.id() || level_with_->contains(id)) continue;
+    if (replica_.ledger().roster().find(id) ||
+        (has_slept() && account.presence != Presence::kKicked))
+      unheard.push_back(id);
+  }
+  return unheard;
 }
 
 void Currency::on_host_word(Position commit, Time as_of) {
@@ -35,7 +48,7 @@ void Currency::review(bool is_meeting, Alarm& alarm) {
   unserved_since_ = is_unserved ? std::min(unserved_since_, now) : kNever;
   if (now - replica_.host.current_at() < kHostIsGoneAfter || !replica_.attendance.has_attended()) {
     doubted_since_ = company_since_ = kNever;
-    unheard_moderators_.clear();
+    level_with_.reset();
     return;
   }
   const Time heard_at = replica_.transport.anyone_heard_at();

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "core/boundary/context.h"
 #include "core/log/raft/messages.h"
@@ -22,7 +24,7 @@ class Currency {
   // The host had committed no more than this at that time.
   void on_host_word(Position commit, Time as_of);
   // That member has committed no more than this.
-  void on_members_word(MemberId member, Position commit);
+  void on_members_word(const Seat& run, Position commit);
   // After entries have been applied, and before anything is sent.
   void review(bool is_meeting, Alarm& alarm);
 
@@ -32,9 +34,9 @@ class Currency {
   bool is_in_doubt() const { return doubted_since_ != kNever; }
   // No host has been known to work since it woke, so it vouches for nothing.
   bool has_slept() const;
-  // Each moderator in the meeting who may have deleted the chat while this peer was away, by all
-  // that it has heard since.
-  const std::set<MemberId>& unheard_moderators() const { return unheard_moderators_; }
+  // Each moderator who may have deleted the chat while this peer was away, by all that it has heard
+  // since.
+  std::vector<MemberId> unheard_moderators() const;
   // The keeper has committed entries that this peer lacks.
   bool is_behind_keeper() const;
   bool keeper_hears_host() const;
@@ -59,7 +61,8 @@ class Currency {
   Time doubted_since_ = kNever;
   Time company_since_ = kNever;  // in that doubt
   Time unserved_since_ = kNever;
-  std::set<MemberId> unheard_moderators_;
+  // From a doubt until a host's word: those who have shown that this peer missed nothing of theirs.
+  std::optional<std::set<MemberId>> level_with_;
 };
 
 }  // namespace lanternhall::control
