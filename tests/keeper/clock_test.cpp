@@ -142,14 +142,13 @@ TEST_F(WrongDate, AFutureOneMakesNoCallIdleOnceItIsSet) {
   EXPECT_EQ(idle_days(), 2);
 }
 
-// Its last rows are replayed twice, and take the date of the short run.
-TEST_F(WrongDate, KnownIssueTwoEarlyStopsLeaveACallAsIdleAsItWas) {
+TEST_F(WrongDate, TwoEarlyStopsLeaveACallAsIdleAsItWas) {
   ASSERT_TRUE(ada.create());
   ada.is_up = false;
   stop_for(200 * kDay);
   stop_for(0s);
   bed.run_for(3min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(idle_days(), 200), "idle_days");
+  EXPECT_EQ(idle_days(), 200);
 }
 
 TEST_F(WrongDate, ALeapWhileItRunsErasesNothing) {

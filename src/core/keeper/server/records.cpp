@@ -11,6 +11,7 @@ constexpr Duration kReviewHostingEvery = 2s;
 constexpr size_t kReviewsAtOnce = 16;
 constexpr Duration kBetweenReviews = 5ms;
 constexpr size_t kMostUnwrittenHeads = 64;
+constexpr Duration kLongStop = 1h;
 constexpr Duration kLookAheadEvery = 1h;
 constexpr size_t kRowsExpiredAtOnce = 256;
 constexpr size_t kMostUnwrittenBytes =
@@ -82,6 +83,15 @@ void Records::save(const RecordId& id) {
   journal_.save_head(id, encode_in(scratch_, loaded.record.head()));
   loaded.saved_through = loaded.record.head().through;
   loaded.saved_in = journal_.open_batch();
+}
+
+// Replayed rows are dated by the end of the last run, so a second replay would make them young.
+// After a short stop that hardly matters, and live calls must not wait for so many heads.
+void Records::save_the_idle() {
+  for (const auto& [id, loaded] : loaded_) {
+    const Head& head = loaded.record.head();
+    if (head.through != loaded.saved_through && journal_.age_of(head.minute) >= kLongStop) save(id);
+  }
 }
 
 // Rows lie in the order of their age, so one cursor serves all records. Only those that were copied

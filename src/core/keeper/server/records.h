@@ -36,6 +36,8 @@ class Records {
   std::vector<RecordId> meetings() const;
   // Of one that is loaded, with the next batch.
   void save(const RecordId& id);
+  // At a start, once the calendar has counted the stop.
+  void save_the_idle();
   void expire(Time now, Alarm& alarm);
 
  private:

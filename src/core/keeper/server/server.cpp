@@ -42,6 +42,7 @@ class Server::Parts {
     if (journal.meta().is_of_store_2) migrate_store_2(journal, context.records, now);
     journal.edit_meta().calendar.start(date, now.time_since_epoch());
     set_time(now);
+    context.records.save_the_idle();
     context.runs.of[config.server] = journal.run();
     Meta& meta = journal.commit_meta();
     meta.left_three = context.is_lone() && (meta.left_three || meta.servers == kMaxServers);
