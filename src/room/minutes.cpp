@@ -134,6 +134,7 @@ bool Minutes::drop_recalled(const std::string& name, const std::string& text) {
 void Minutes::note_removal(const std::string& name) {
   if (Stay* stay = open_stay(name)) {
     stay->until_ms = 0;
+    take_back(name, kHeld);
     add({.name = name, .what = {"kick", kRemoved}});
   }
 }
@@ -151,17 +152,18 @@ bool Minutes::note_held(const std::string& name) {
   return is_new;
 }
 
+bool Minutes::take_back(const std::string& name, std::string_view words) {
+  const auto note = find_note(name, words);
+  if (note == lines_.end()) return false;
+  bytes_ -= note->bytes();
+  lines_.erase(note);
+  return true;
+}
+
 // A note gives way to its event, which even a removed member gets if it is allowed back.
 void Minutes::take_back_notes(const CallEvent& order) {
-  const auto take_back = [&](std::string_view words) {
-    const auto note = find_note(order.target, words);
-    if (note == lines_.end()) return false;
-    bytes_ -= note->bytes();
-    lines_.erase(note);
-    return true;
-  };
-  take_back(kHeld);
-  if (order.type != Type::kKick || !take_back(kRemoved)) return;
+  take_back(order.target, kHeld);
+  if (order.type != Type::kKick || !take_back(order.target, kRemoved)) return;
   const auto last = std::ranges::find(stays_.rbegin(), stays_.rend(), order.target, &Stay::name);
   if (last != stays_.rend()) last->until_ms.reset();
 }

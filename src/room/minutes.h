@@ -62,6 +62,7 @@ class Minutes {
 
   void follow_attendance(const CallEvent& event);
   void follow_unsaved(const CallEvent& event);
+  bool take_back(const std::string& name, std::string_view words);
   void take_back_notes(const CallEvent& order);
   std::deque<Line>::iterator find_note(const std::string& name, std::string_view words);
   Stay* open_stay(const std::string& name);

@@ -65,6 +65,14 @@ TEST_F(MinutesTest, TellOfAnOrderThatTookEffectUntilItIsSaved) {
     EXPECT_THAT(text, testing::AllOf(HasSubstr("cy was muted or"), Not(HasSubstr("bo was muted"))));
 }
 
+TEST_F(MinutesTest, TellOfARemovalOnceThoughItFirstWaited) {
+  happen(Type::kJoin, "ada");
+  book.on_event({.type = Type::kMembers, .names = {"ada"}});
+  book.note_removal();
+  for (const std::string& text : {minutes.text(clock), after_a_reload()})
+    EXPECT_THAT(text, testing::AllOf(HasSubstr("ada was removed"), Not(HasSubstr("may not be"))));
+}
+
 TEST_F(MinutesTest, KeepALostLineThoughItsAuthorSaysTheSameLater) {
   happen(Type::kJoin, "bo");
   show_unsaved("bo", "Aye");

@@ -58,6 +58,18 @@ TEST_F(RoomTest, TheMemberIsAwayUntilAPageComesAndSoonAfterItGoes) {
   EXPECT_EQ(view()["pins"], json{"bo"});
 }
 
+TEST_F(RoomTest, MinutesOfAMeetingThatIsCaughtUpOnListNobodyOfTodays) {
+  list({{"ada"}, {"zed"}});
+  room.on_event({.type = Type::kJoin, .name = "ada", .index = 50});
+  room.on_event({.type = Type::kEnd, .name = "bo", .index = 51});
+  room.on_event({.type = Type::kJoin, .name = "zed", .index = 52, .begins_meeting = true});
+  room.on_event({.type = Type::kJoin, .name = "ada", .index = 53});
+  const std::string answer = room.receive(
+      json{{"number", 1}, {"request", {{"do", "save"}, {"what", "earlier_minutes"}}}}.dump());
+  EXPECT_THAT(answer, testing::HasSubstr("bo: from earlier"));
+  EXPECT_THAT(answer, testing::Not(testing::HasSubstr("zed")));
+}
+
 TEST_F(RoomTest, APageThatConnectsAgainInTimeWasNeverAway) {
   room.attendance().arrive();
   room.attendance().depart(Time{5s});

@@ -1,0 +1,13 @@
+# Minutes list someone who never came
+
+**Found by** a test from outside, of the page over several meetings.
+
+**How it showed.** A latecomer on `lanternhall-meet` left early, and came to the next meeting. The first meeting's minutes then listed someone who came only to the second.
+
+**Cause.** A latecomer misses the others' joins, so the minutes take names from the list of members at each removal and at the end. The library's list is today's, while the events were the last meeting's.
+
+**Fix.** The list is not used for events that come while the member is joining.
+
+**Test.** `RoomTest.MinutesOfAMeetingThatIsCaughtUpOnListNobodyOfTodays`.
+
+**Cost.** None.
