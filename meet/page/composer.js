@@ -74,13 +74,16 @@ export function followComposer(view) {
   taken = view.waiting;
   ({ unsaved, orders } = view);
   ownUnsaved = unsaved.filter(({ from }) => from === view.name).length;
-  noteWaiting(taken);
+  noteWaiting(taken, orders);
   Object.assign(box, { readOnly: !view.may.chat, placeholder: view.may.chat ? "Message everyone" : "Only moderators may write" });
   draw();
 }
 
 /** @param {string} text */
 export const giveBackDoubtful = (text, { toBox = true } = {}) => giveBack(text, "May not have been sent", { toBox });
+
+/** @param {string} order in words */
+export const tellOfDoubtful = (order) => addLine({ kind: "unsent", text: `This order may not have been saved: ${order}` });
 
 /**
  * What is half typed outlasts a reload, but stays with its meeting and its author.
@@ -96,6 +99,7 @@ export function resumeDraft(name) {
 // What is in the box can still be copied.
 export function closeComposer() {
   for (const text of [...taken, ...untaken.map((message) => message.text)]) giveBackDoubtful(text);
+  orders.forEach(tellOfDoubtful);
   taken = [];
   untaken = [];
   unsaved = [];

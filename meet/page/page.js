@@ -2,7 +2,7 @@
 
 import { backend } from "./backend.js";
 import { addLine, putUnsentLast, request } from "./chat.js";
-import { closeComposer, followComposer, giveBack, giveBackDoubtful, post, resumeDraft } from "./composer.js";
+import { closeComposer, followComposer, giveBack, giveBackDoubtful, post, resumeDraft, tellOfDoubtful } from "./composer.js";
 import { Devices } from "./devices.js";
 import { closeDialogs } from "./dialogs.js";
 import { byId, noteFocus, say } from "./elements.js";
@@ -81,9 +81,12 @@ function resume(first) {
   pins = first.pins;
   request({ do: "clock", unix_ms: Date.now(), utc_offset_minutes: -new Date().getTimezoneOffset() });
   resumeDraft(first.name);
-  for (const { request: body, doubtful } of takeLeftovers(first.name)) {
+  const { leftovers, orders } = takeLeftovers(first.name);
+  orders.forEach(tellOfDoubtful);
+  for (const { request: body, doubtful } of leftovers) {
     if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
-    else if (!doubtful) request(body);
+    else if (doubtful) tellOfDoubtful(body.do.replace("_", " "));
+    else request(body);
   }
   if (backend.startsMeeting) addLine({ kind: "invite", text: `Send this link to whoever should come: ${backend.invitationIn(first)}` });
   devices.join(first.name);

@@ -45,11 +45,12 @@ export function act(request) {
 }
 
 /**
- * Messages that the room has taken, and the call has not. They end with the room.
+ * Messages and orders that the room has taken, and the call has not. They end with the room.
  * @param {string[]} texts
+ * @param {string[]} orders in words
  */
-export function noteWaiting(texts) {
-  keep("sessionStorage", "waiting", { ...backend.identity(), author, texts });
+export function noteWaiting(texts, orders = []) {
+  keep("sessionStorage", "waiting", { ...backend.identity(), author, texts, orders });
 }
 
 /**
@@ -61,17 +62,18 @@ export function takeLeftovers(name) {
   const { meeting, run, page } = backend.identity();
   /** @param {{ meeting: string, author?: string }} note */
   const isOwn = (note) => note.meeting === meeting && (note.author ?? name) === name;
-  const waiting = recall("sessionStorage", "waiting", { meeting, run, texts: /** @type {string[]} */ ([]) });
+  /** @type {{ meeting: string, run: string, texts?: string[], orders?: string[] }} */
+  const waiting = recall("sessionStorage", "waiting", { meeting, run });
+  const { texts = [], orders = [] } = waiting.run === run || !isOwn(waiting) ? {} : waiting;
   /** @type {{ request: RoomRequest, doubtful: boolean }[]} */
-  const leftovers = waiting.run === run || !isOwn(waiting) ? []
-    : waiting.texts.map((text) => ({ request: { do: "chat", text }, doubtful: true }));
+  const leftovers = texts.map((text) => ({ request: { do: "chat", text }, doubtful: true }));
   const earlier = unanswered.filter((entry) => entry.run !== run || entry.page !== page);
   writeDown(unanswered.filter((entry) => !earlier.includes(entry)));
   for (const entry of earlier.filter(isOwn)) {
     const taken = entry.run === run ? backend.takenFrom(entry.page) : undefined;
     if (entry.number > (taken ?? 0)) leftovers.push({ request: entry.request, doubtful: taken === undefined });
   }
-  return leftovers;
+  return { leftovers, orders };
 }
 
 /** The user has been told of them. */

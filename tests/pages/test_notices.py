@@ -29,6 +29,18 @@ def test_a_refusal_stays_in_view_and_orders_are_marked_while_lines_wait(call: Ta
     all_see([ada], "#waiting", "The door: locked")
 
 
+def test_a_reload_tells_of_the_orders_that_were_waiting(call: TabCall) -> None:
+    ada = call.enter(call.open_browser("chromium"))
+    call.add_native("bo")
+    call.server.kill()
+    press(ada, "#open-moderating", "#door [value=locked]")
+    all_see([ada], "#waiting", "The door: locked")
+    ada.visit("about:blank")
+    call.server.launch()
+    call.enter(ada)
+    all_see([ada], "#log .unsent", "may not have been saved: The door: locked")
+
+
 def test_a_reload_keeps_the_draft_and_shows_what_may_not_have_been_sent(call: TabCall) -> None:
     bo = call.add_native("bo")
     ada = call.enter(call.open_browser("chromium"))

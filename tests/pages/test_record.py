@@ -83,6 +83,21 @@ def test_a_recording_that_the_browser_deletes_is_told_of_and_begins_again(call: 
     until(lambda: ada.evaluate(PARTS_STORED) > 1, "parts of the next file")
 
 
+def test_in_an_outage_the_page_says_whether_it_records(call: TabCall) -> None:
+    call.add_native("reporter").request("recording", to="on").acked()
+    ada, bo = (call.enter(call.open_browser("chromium")) for _ in range(2))
+    press(bo, "#open-menu", "#record")
+    until(lambda: bo.evaluate(PARTS_STORED), "a part of the recording")
+    call.server.kill()
+    press(ada, "#open-menu", "#record")
+    all_see([ada], "#recorded", "Your recording waits")
+    press(ada, "#open-menu", "#record")
+    all_see([ada], "#log .notice", "Nothing was recorded")
+    press(bo, "#open-menu", "#record")
+    all_see([bo], "#recorded", "You have stopped")
+    assert "you." not in bo.texts("#recorded")[0]
+
+
 def test_a_microphone_stays_off_though_the_browser_dropped_that_note(call: TabCall) -> None:
     call.camera = "testsrc2=160x90:5"
     ada = call.enter(call.open_browser("chromium"))

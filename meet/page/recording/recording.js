@@ -57,6 +57,7 @@ async function record() {
   if (own.isLost) notify(`The browser has deleted what was recorded${goesOn ? ", so a new file begins" : ""}.`);
   else if (own.unstored.length > 0) notify("The recording has stopped, because this browser will store no more of it.");
   else if (own.brokeOff) notify(`The browser stopped the recording${goesOn ? ", so it goes on in a new file" : ""}.`);
+  else if (!own.hasParts) notify("Nothing was recorded, so there is no file.");
   if (!own.isLost) await save(own.began, own.unstored);
   await drawKept();
 }
@@ -65,9 +66,13 @@ async function record() {
 export function drawRecording(view) {
   const { recording } = view.meeting;
   const announced = recording.includes(view.name);
-  const who = new Intl.ListFormat("en").format(recording.map((name) => (name === view.name ? "you" : `\u2068${name}\u2069`)));
-  const waiting = recorder && !announced ? "Your recording waits until the others have been told of it." : "";
-  say(byId("recorded"), who ? `This meeting is being recorded by ${who}.` : waiting);
+  const names = recording.filter((name) => recorder || name !== view.name);
+  const who = new Intl.ListFormat("en").format(names.map((name) => (name === view.name ? "you" : `\u2068${name}\u2069`)));
+  say(byId("recorded"), [
+    who && `This meeting is being recorded by ${who}.`,
+    recorder && !announced && "Your recording waits until the others have been told of it.",
+    !recorder && announced && "You have stopped, but the others are still told that you record.",
+  ].filter(Boolean).join(" "));
   say(byId("record"), !mimeType ? "" : recorder ? "Stop recording and save" : "Record the meeting");
   if (!recorder || view.taken < asked) return;
   tiles = tilesToRecord(view);
