@@ -41,8 +41,12 @@ A second check found seven more:
 
 `move` and `transfer_host` are in no entry of their author, so a later run carries them out again. So it does with its own `hand` and `recording`, which end with a run.
 
-**Open.** If the disk refuses writes as a count begins, and the peer then crashes, a numbered retry is stored twice. Marking the count's start in the log instead was weighed: a crash that cut off the first entry would then swallow a request, which is worse.
-A recorded call also doubled four requests with string ids, of a newcomer whose disk failed 3 s after its start and who then stopped with `unknown`. That was not traced.
+Recorded calls found two more, both with a failing disk:
+
+- A newcomer's folder held the key but no log or header, so the next run did not read its profile. It now does.
+- A count's start was stored only when the count began. A run that makes a new key now stores its series with it.
+
+**Open.** If a run follows a crash, its disk refuses writes as it counts anew, and it crashes too, a numbered retry is stored twice. Marking the count's start in the log instead was weighed: a crash that cut off the first entry would then swallow a request, which is worse.
 
 **Test.** `tests/console/test_retries.py`.
 

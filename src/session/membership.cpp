@@ -59,9 +59,10 @@ Result<Membership> membership_of(Applicant applicant) {
     if (profile.requests) profile.requests->applied.clear();
   }
   const bool may_retry = profile.requests.has_value();
-  if (!may_retry) profile.requests = {.key = real_suite().derive(applicant.entropy, "requests")};
-  const Secret series = real_suite().derive(applicant.entropy, "series");
-  if (profile.requests) profile.requests->own_series = Reader(series).fixed<uint64_t>();
+  const Secret drawn = real_suite().derive(applicant.entropy, "series");
+  const auto series = Reader(drawn).fixed<uint64_t>();
+  if (!may_retry) profile.requests = {real_suite().derive(applicant.entropy, "requests"), series};
+  if (profile.requests) profile.requests->own_series = series;
   const Invite invite = profile.brought_up_to_date(applicant.invite);
   if (!was_let_in) {
     profile.name = *name;

@@ -282,9 +282,16 @@ def test_a_count_from_one_is_new_in_an_old_copy_of_the_folder(call: Call, tmp_pa
     assert acked(bot, VOTE | {"request": 1})["index"] > index
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count's start was never stored")
-def test_a_retry_is_known_though_the_disk_failed_as_its_count_began(call: Call) -> None:
+NEVER_STORED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count's new start")
+
+
+@pytest.mark.parametrize("crashed", [False, pytest.param(True, marks=NEVER_STORED)])
+def test_a_retry_is_known_though_the_disk_failed_as_its_count_began(
+    call: Call, crashed: bool,
+) -> None:
     _, bot = call.gather(2)
+    if crashed:
+        crash(call, bot)
     bot.chat().acked()
     resource.prlimit(bot.run.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     index = [acked(bot, VOTE | {"request": number})["index"] for number in (1, 2)][-1]
@@ -307,3 +314,17 @@ def test_a_peer_that_has_not_joined_does_not_call_a_member_unknown(call: Call) -
     ada.pause()
     call.rendezvous.kill()
     assert "not joined" in call.add("bo").request("transfer_host", to="ada").answer()["why"]
+
+
+def test_a_newcomers_retry_is_known_though_its_disk_never_took_the_log(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.request("door", to="lobby").acked()
+    bot = call.add("bot")
+    ada.wait_for("meeting", waiting=["bot"])
+    send(bot, VOTE)
+    resource.prlimit(bot.run.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    ada.request("admit", target="bot").acked()
+    index = ada.wait_for("applied", kind="post")["index"]
+    ada.request("delete_chat").acked()
+    crash(call, bot)
+    assert acked(bot, VOTE)["index"] == index

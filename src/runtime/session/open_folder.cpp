@@ -179,7 +179,9 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   // Only a run that was let in gets a log. Any other binds the folder to nothing.
   const bool used = stored.holds_log() || (!stored.header.empty() && has_log_set_aside(folder));
   StoredProfile profile;
-  if (used || !stored.header.empty()) profile = or_throw(decode_profile(folder.profile()));
+  // A run whose disk took nothing more may still have made requests, which this one may retry.
+  if (auto read = decode_profile(folder.profile()); read || used || !stored.header.empty())
+    profile = or_throw(std::move(read));
   std::optional<StoredProfile> earlier;
   if (!joins) earlier = used ? profile : former_profile(folder);
   if (earlier) {
