@@ -134,6 +134,29 @@ def test_a_guest_reopens_a_backup_that_lacks_orders_of_0_5_0(
     host.chat().acked()
 
 
+def test_a_backup_of_0_5_0_that_is_copied_over_the_store_must_be_marked(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    server = call.rendezvous
+    server.kill()
+    shutil.rmtree(call.folder / "rendezvous.state", ignore_errors=True)
+    notes = unpack("a5fcafb5", "orders", call)
+    backup = shutil.copytree(call.folder / "rendezvous.state", call.folder / "backup")
+    server.launch()
+    resume(call, notes)[0].chat().acked()
+    server.kill()
+    shutil.copytree(backup, call.folder / "rendezvous.state", dirs_exist_ok=True)
+
+    for options, code in ((), 1), ((), 1), (("--restore",), 0):
+        server.options = options
+        server.launch()
+        assert server.process and server.process.wait(10) == code
+    assert "lacks commits" in server.log.read_text()
+    server.options = ()
+    server.launch()
+    call.add("clerk").chat().acked()
+
+
 @pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])
 def test_a_kick_holds(call: Call, network: ImpairedNetwork, story: str) -> None:
     resume(call, upgrade(story, call))

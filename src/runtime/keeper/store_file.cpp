@@ -85,8 +85,8 @@ Database open_store(const fs::path& file, bool is_restored) {
   is_new ? store.execute("PRAGMA auto_vacuum = INCREMENTAL") : check_format(store, file);
   store.execute("PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA secure_delete = ON");
   scrub_written_pages(store);
-  const bool is_unmarked = is_restored || store.integer("PRAGMA user_version") != kFormatVersion;
-  if (is_unmarked && fs::remove(CommitMark::path_beside(file))) sync_to_disk(file.parent_path());
+  if ((is_restored || is_new) && fs::remove(CommitMark::path_beside(file)))
+    sync_to_disk(file.parent_path());
   if (is_new) create_tables(store);
   if (is_restored) store.execute("REINDEX heads");
   check_heads(store);
