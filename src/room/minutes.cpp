@@ -239,8 +239,10 @@ std::string Minutes::csv(const WallClock& clock) const {
   }
   if (lacks_start_) file += fmt::format(",,,note,{}\r\n", kLacksStart);
   for_each_line([&](uint64_t time_ms, const std::string& name, const Narration& what) {
-    file += fmt::format("{},,{},{},{}\r\n", time_or(clock, time_ms, ""), cell(name),
-                        what.words.empty() ? "wrote" : what.words, cell(what.object));
+    std::string event(what.words.empty() ? "wrote" : what.words);
+    if (event.find(',') != std::string::npos) event = cell(event);
+    file += fmt::format("{},,{},{},{}\r\n", time_or(clock, time_ms, ""), cell(name), event,
+                        cell(what.object));
   });
   return file;
 }

@@ -85,6 +85,12 @@ TEST_F(MinutesTest, KeepALostLineThoughItsAuthorSaysTheSameLater) {
   EXPECT_THAT(after_a_reload(), testing::ContainsRegex("never saved: Aye.*not be saved: Nay"));
 }
 
+TEST_F(MinutesTest, KeepAnUnsavedLineToItsFiveColumns) {
+  show_unsaved("bo", "Nay");
+  EXPECT_THAT(minutes.csv(clock),
+              testing::EndsWith(",,\"bo\",\"wrote, but it may not be saved:\",\"Nay\"\r\n"));
+}
+
 TEST_F(MinutesTest, KeepAnUnsavedLineThatFollowsADeletion) {
   happen(Type::kJoin, "bo");
   book.on_event(log.emplace_back(CallEvent{.type = Type::kOrder, .text = "delete_chat"}));
