@@ -28,8 +28,8 @@ class LateSpeech {
     const bool resumes = now - std::exchange(heard_at_, now) >= kPause;
     if (resumes || age <= kPlayable) in_time_at_ = now - age;
     if (resumes || age < kFreshWithin) fresh_at_ = now;
-    // Ages behind a long queue are rough, so only speech that is in time shows that it has gone.
-    const bool goes_on = age > kPlayable && now - stale_at_ < kPause;
+    // Ages behind a long queue are rough, so a few of under a second do not show that it has gone.
+    const bool goes_on = age >= kFreshWithin && now - stale_at_ < kPause;
     if (goes_on || now - fresh_at_ >= kLongestHiccup) stale_at_ = now;
   }
 

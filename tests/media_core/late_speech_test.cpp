@@ -1,0 +1,40 @@
+#include "core/media/late_speech.h"
+
+#include <gtest/gtest.h>
+
+namespace lanternhall::media {
+namespace {
+
+class LateSpeechTest : public testing::Test {
+ protected:
+  void hear(Duration age, Duration span) {
+    for (const Time end = now + span; now < end; now += 100ms) {
+      speech.on_heard(age);
+      speech.review(now, {});
+    }
+  }
+  bool is_stale() const { return speech.since(now) != kNever; }
+
+  LateSpeech speech;
+  Time now{};
+};
+
+TEST_F(LateSpeechTest, EndsOnAPathThatIsNeverInTime) {
+  hear(500ms, 10s);
+  hear(1600ms, 7s);
+  ASSERT_TRUE(is_stale());
+  hear(500ms, 3s);
+  EXPECT_FALSE(is_stale());
+}
+
+TEST_F(LateSpeechTest, OutlastsRoughAgesOfUnderASecond) {
+  hear(1600ms, 7s);
+  for (int second = 0; second < 10; ++second) {
+    hear(900ms, 500ms);
+    hear(1600ms, 500ms);
+    EXPECT_TRUE(is_stale()) << second;
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::media
