@@ -18,7 +18,7 @@ addresses. Moving from one to the next instead was rejected: a dead one among th
 
 **What is left.** An outage of both asking members that lasts all 4.5 s still hides a call whose invite was replaced. Only listing the call under a replaced invite could close that, and
 that would tell whoever holds one when the call meets. The old folder stays, and `join` returns to it. A longer wait only moves the limit, and every new call would pay it. Never making a new call
-while the folder's log shows others would tie a founder who left early to that call for good. `test_finds_a_call_with_a_new_invite_whose_members_are_cut_off` is expected to fail.
+while the folder's log shows others would tie a founder who left early to that call for good. `test_finds_a_call_with_a_new_invite_whose_members_are_cut_off` was expected to fail, and has passed since the keeper came (2e03ff98).
 
 **Tried, and undone.** Each anchor of a call with a replaced invite kept a veil under the beacon. That test then passed. But in 4.5 s a stranger who held any earlier invite was shown 18 veils where it had been
 shown none, and a server of 0.3.0 would give it the anchors' addresses. Replacing the invite is the only way to be rid of such a person, so that was the worse fault. It would also have covered only 25 s of an outage.
