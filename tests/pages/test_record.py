@@ -1,7 +1,10 @@
 """Minutes and recordings cannot be made again, so nothing loses them unsaid."""
 
+import time
+
 import pytest
 
+from harness import now
 from harness.tabs import Tab, TabCall
 from tests.pages.chaired_meeting import PARTS_STORED, all_see, saved, until
 from tests.pages.hand import press
@@ -14,6 +17,16 @@ NOTE_RECORDERS = """{
     return start.apply(this, given);
   };
 }"""
+# As when its last part is still being stored.
+SLOW_TO_FINISH = """{
+  const { request } = LockManager.prototype;
+  const finished = new Promise((resolve) => (window.finish = resolve));
+  LockManager.prototype.request = function (name, ...given) {
+    const held = request.call(this, name, ...given);
+    return name.startsWith("recording") ? held.then(() => finished) : held;
+  };
+}"""
+LONGER_THAN_A_MEETING_WAITS_S = 35
 
 
 def minutes(tab: Tab, *buttons: str) -> str:
@@ -72,6 +85,33 @@ def test_a_recording_that_the_browser_ends_is_told_of_and_goes_on(call: TabCall)
     saved(ada, "recording-*.webm")
     until(lambda: ada.evaluate("recorders[1]?.state") == "recording", "the next file")
     all_see([ada], "#recorded", "recorded by you")
+
+
+def test_a_recording_that_the_browser_ends_does_not_go_on_in_the_next_meeting(
+    call: TabCall,
+) -> None:
+    chair = call.add_native("bo")
+    ada = call.open_browser("chromium")
+    ada.run_in_each_page(NOTE_RECORDERS)
+    ada.run_in_each_page(SLOW_TO_FINISH)
+    call.enter(ada)
+    press(ada, "#open-menu", "#record")
+    until(lambda: ada.evaluate(PARTS_STORED), "a part of the recording")
+    ada.evaluate("recorders[0].stop()")
+    ada.pause()
+    chair.pause()
+    time.sleep(LONGER_THAN_A_MEETING_WAITS_S)
+    woke_at = now()
+    chair.resume()
+    chair.wait_for("applied", woke_at, begins_meeting=True)
+    ada.resume()
+    all_see([ada], "#log .notice, #log .warning", "The meeting ended while you were away")
+    ada.evaluate("finish()")
+    saved(ada, "recording-*.webm")
+    chair.wait_for("applied", text=ada.chat().line["text"])
+    assert ada.texts("#record") == ["Record the meeting"]
+    assert ada.evaluate("recorders.length") == 1
+    assert not chair.events("applied", woke_at, kind="recording", to="on")
 
 
 def test_a_recording_that_the_browser_deletes_is_told_of_and_begins_again(call: TabCall) -> None:

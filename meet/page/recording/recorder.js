@@ -17,6 +17,8 @@ export class Recorder {
   finished;
   /** The browser ended it by itself, as Chromium may after it has been frozen. */
   brokeOff = false;
+  /** Nobody has asked it to stop, not even since it broke off. */
+  isWanted = true;
   /** The browser has deleted its first parts, without which no later one plays. */
   isLost = false;
   // The page may replace its own AudioContext, and a recording cannot change its tracks.
@@ -58,6 +60,7 @@ export class Recorder {
 
   /** False if it had stopped already. */
   stop() {
+    this.isWanted = false;
     if (this.#stopped) return false;
     this.#stopped = true;
     if (this.#coder.state === "inactive") this.#onStop();

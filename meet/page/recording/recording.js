@@ -14,6 +14,8 @@ let recorder = null;
 let asked = 0; // the number of the request that announces it
 /** @type {import("../tiles.js").Tile[]} */
 let tiles = [];
+/** @type {import("../types.js").View | undefined} */
+let latest;
 
 /**
  * @param {number} began
@@ -42,18 +44,24 @@ async function drawKept() {
 /** @param {string} text */
 const notify = (text) => addLine({ kind: "notice", text });
 
-async function record() {
-  const own = (recorder = new Recorder(() => tiles));
+function begin() {
   const announcing = act({ do: "record", on: true });
   asked = announcing.number;
   announcing.catch(complain);
+  record().catch(complain);
+}
+
+// One file. The next is not announced again, since the room may have ended the recording meanwhile.
+async function record() {
+  const own = (recorder = new Recorder(() => tiles));
   onbeforeunload = (event) => event.preventDefault();
   await own.finished;
   onbeforeunload = null;
   recorder = null;
-  const goesOn = own.brokeOff && own.hasParts && own.unstored.length === 0;
+  const goesOn = own.isWanted && own.hasParts;
   if (goesOn) record().catch(complain);
   else request({ do: "record", on: false });
+  if (goesOn && latest) drawRecording(latest);
   if (own.isLost) notify(`The browser has deleted what was recorded${goesOn ? ", so a new file begins" : ""}.`);
   else if (own.unstored.length > 0) notify("The recording has stopped, because this browser will store no more of it.");
   else if (own.brokeOff) notify(`The browser stopped the recording${goesOn ? ", so it goes on in a new file" : ""}.`);
@@ -64,6 +72,7 @@ async function record() {
 
 /** @param {import("../types.js").View} view */
 export function drawRecording(view) {
+  latest = view;
   const { recording } = view.meeting;
   const announced = recording.includes(view.name);
   const names = recording.filter((name) => recorder || name !== view.name);
@@ -82,5 +91,5 @@ export function drawRecording(view) {
 
 export const stopRecording = () => recorder?.stop();
 
-byId("record").onclick = () => (recorder ? recorder.stop() : record().catch(complain));
+byId("record").onclick = () => (recorder ? recorder.stop() : begin());
 drawKept();
