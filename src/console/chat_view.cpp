@@ -68,17 +68,18 @@ std::string label_of(const MemberSummary& member, const PeerStats& stats, std::s
 }
 
 std::vector<std::string> lines_of(const MeetingState& meeting) {
-  const auto list = [](const std::vector<std::string>& names) {
-    return names.empty() ? "nobody" : fmt::to_string(fmt::join(names, ", "));
+  // No word in a list's place can stand for an empty one, since any word may be a name.
+  const auto list = [](const char* label, const std::vector<std::string>& names, const char* none) {
+    return names.empty() ? none : fmt::format("{}: {}", label, fmt::join(names, ", "));
   };
   const auto who = [](bool limited) { return limited ? "only moderators" : "everyone"; };
   std::vector<std::string> waiting;
   waiting.reserve(meeting.waiting.size());
   for (const MeetingState::Visitor& visitor : meeting.waiting) waiting.push_back(visitor.name);
   return {fmt::format("door: {}", word_for(meeting.door)),
-          "waiting in the lobby: " + list(waiting),
-          "raised hands: " + list(meeting.hands),
-          "recording: " + list(meeting.recording),
+          list("waiting in the lobby", waiting, "the lobby is empty"),
+          list("raised hands", meeting.hands, "no hand is raised"),
+          list("recording", meeting.recording, "no recording is running"),
           fmt::format("{} may chat", who(meeting.only_moderators_chat)),
           fmt::format("{} may share a screen", who(meeting.only_moderators_share))};
 }
@@ -131,7 +132,14 @@ void ChatView::switch_device(std::string_view name, std::string_view argument) {
   bool& video = name == "screen" ? devices.screen : devices.camera;
   (name == "mic" ? devices.microphone : video) = argument == "on";
   session_.set_devices(boot_time(), devices);
-  notice(fmt::format("your {} is {}", name == "mic" ? "microphone" : name, argument));
+  const SendGate& gate = session_.peer().gate();
+  std::string_view state = argument;
+  if (argument == "on" && gate.is_muted()) {
+    state = "not sent while you are muted. It goes live when you are unmuted";
+  } else if (argument == "on" && name == "screen" && gate.is_screen_barred()) {
+    state = "not sent while only moderators may share. It goes live when you may";
+  }
+  notice(fmt::format("your {} is {}", name == "mic" ? "microphone" : name, state));
 }
 
 void ChatView::change_watching(std::string_view name, std::string_view argument) {

@@ -77,6 +77,27 @@ def test_commands_answer_in_words(terminal: Terminal) -> None:
         terminal.expect(answer)
 
 
+def test_a_switch_says_what_still_keeps_its_device_in(call: Call, terminal: Terminal) -> None:
+    ada = call.peers["ada"]
+    ada.request("who_may_share", to="moderators").acked()
+    terminal.expect("only moderators may share")
+    terminal.type("/screen on\r")
+    terminal.expect("your screen is not sent while only moderators may share")
+    ada.request("mute", target="bo").acked()
+    terminal.expect("ada muted bo")
+    terminal.type("/mic on\r")
+    terminal.expect("your microphone is not sent while you are muted")
+    assert b" is on" not in terminal.shown
+
+
+def test_a_member_called_nobody_is_told_of_like_any_other(call: Call, terminal: Terminal) -> None:
+    member = call.add("nobody")
+    member.request("recording", to="on").acked()
+    terminal.expect("recording: nobody")
+    member.request("recording", to="off").acked()
+    terminal.expect("no recording is running")
+
+
 def test_chat_cannot_steer_the_terminal_or_forge_a_notice(call: Call, terminal: Terminal) -> None:
     call.peers["ada"].request("chat", text="\x1b]0;title\x07\x1b[2J\x9b1m\u202e\r\n* bo left")
     terminal.expect("* bo left")
