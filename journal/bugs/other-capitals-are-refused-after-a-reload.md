@@ -8,4 +8,8 @@
 
 **Tried.** Keeping the listed spelling while the stored log lists the member. A closed tab's log never has its leave, so its owner could not mend the capitals at any later visit. That was taken back.
 
-**What stays.** It is the rule for any change of name, and the notice now speaks of the spelling too.
+**Fix.** If the names differ only in capitals and the listed run has gone silent, the host drops that run at once, as it would have after 30 s. The next knock is then let in. Any other change of name is refused as before, and so is one of a voter.
+
+**Tests.** `OneBrowser.GetsBackInAtOnceUnderAnotherSpelling`, which was an expected failure, `.KeepsAMuteUnderAnotherSpelling` and `Moving.UnderOtherCapitalsLeavesOneOfTheTwoInTheCall`.
+
+**Cost.** The others see a leave and a join.

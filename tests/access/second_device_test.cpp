@@ -38,6 +38,19 @@ TEST_P(Moving, EndsTheFirstDeviceWithTheCauseAndTheCallGoesOn) {
   EXPECT_THAT(second.applied(EventKind::kLeave), IsEmpty());
 }
 
+TEST_P(Moving, UnderOtherCapitalsLeavesOneOfTheTwoInTheCall) {
+  World call;
+  call.gather(GetParam().first);
+  Device& first = call[GetParam().second];
+  Device& second = call.second_device_of(first);
+  second.name[0] = static_cast<char>(std::toupper(second.name[0]));
+  ASSERT_NE(second.name, first.name);
+  second.start();
+  call.run_for(10s);
+  EXPECT_NE(first.turned_away.empty(), second.turned_away.empty());
+  expect_in_call(call, first.turned_away.empty() ? first : second);
+}
+
 TEST_P(Moving, UnderAnotherNameIsRefusedAndCostsTheFirstDeviceNothing) {
   World call;
   call.gather(GetParam().first);

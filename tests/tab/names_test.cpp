@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tab/meeting.h"
 
 namespace lanternhall::browser {
@@ -42,14 +40,24 @@ TEST_F(OneBrowser, KeepsAModeratorUnderAnotherSpellingAndWarnsOfANewName) {
   EXPECT_THAT(renamed.warnings, Contains(HasSubstr("ada is this browser's moderator")));
 }
 
-TEST_F(OneBrowser, KnownIssueGetsBackInAtOnceUnderAnotherSpelling) {
+TEST_F(OneBrowser, GetsBackInAtOnceUnderAnotherSpelling) {
   join("Ada");
   FakeTab& first = join("Ed");
   time.run_for(1s);
   first.crash();
   FakeTab& reloaded = site.open(profiles["Ed"], "ed", link);
-  const bool is_back = time.run_until([&] { return reloaded.is_connected(); }, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_back), "is_back");
+  EXPECT_TRUE(time.run_until([&] { return reloaded.is_connected(); }, 5s));
+}
+
+TEST_F(OneBrowser, KeepsAMuteUnderAnotherSpelling) {
+  FakeTab& ada = join("Ada");
+  FakeTab& first = join("Ed");
+  order(ada, {{"do", "mute"}, {"target", "Ed"}});
+  first.crash();
+  FakeTab& reloaded = site.open(profiles["Ed"], "ed", link);
+  time.run_for(5s);
+  EXPECT_TRUE(reloaded.is_connected());
+  EXPECT_EQ(reloaded.view["muted"], true);
 }
 
 TEST_F(OneBrowser, StartsNoMeetingWhoseModeratorItCannotKeep) {

@@ -72,8 +72,11 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
     replication_.append({.kind = EntryKind::kStoppedWaiting, .author = admitted->run});
     return std::nullopt;
   }
-  // Nobody else may be able to lead, and so to drop the leader's earlier run.
-  if (account && verdict == Verdict::kOtherName && run == replica_.seat()) {
+  // Nobody else may be able to lead, and so to drop the leader's earlier run. Nor need a silent run
+  // keep out its own member, who has only typed other capitals.
+  if (account && verdict == Verdict::kOtherName &&
+      (run == replica_.seat() || (alike_but_for_case(account->member.name, join.name) &&
+                                  !takes_place_of_live_run(join) && !replica_.has_seat(from.id)))) {
     verdict = judge_name(join);
     if (verdict == Verdict::kAccepted) {
       append_expiry(*account);
