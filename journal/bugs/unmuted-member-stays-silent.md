@@ -33,5 +33,4 @@ the stories beside them, and `Library.NothingIsSentUntilTheApplicationHasReadOfI
 - The library only dated packets back by 6 s. That missed an older mute, and a still screen's last frame was repeated before the application had read of the mute. The peer itself now holds its media, repeats
   included. The test is `Library.NorIsASlideRepeatedUntilThen`.
 
-**Limits, by reading.** A program that reads the command's
-JSON lines is not waited for, so what it sends between the unmute and its own reaction is heard.
+A program that reads the command's JSON lines [is waited for too](program-is-heard-before-it-reads-its-mute.md).

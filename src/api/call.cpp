@@ -21,8 +21,6 @@ using Type = CallEvent::Type;
 
 // A caller that is this far ahead of the peer's thread waits for it.
 constexpr size_t kMaxWaitingTasks = 1024;
-// An application that has not read of its mute by then is taken not to act on events.
-constexpr Duration kReadsMuteWithin = 3s;
 
 // Threads made while this lives never take a signal that the application is waiting for.
 class SignalsBlocked {

@@ -11,6 +11,9 @@
 
 namespace lanternhall {
 
+// An application that has not read of its mute by then is taken not to act on events.
+inline constexpr Duration kReadsMuteWithin = 3s;
+
 // With its pins trimmed. It fails if that is more than can be watched.
 Result<Watching> checked_watching(Watching watching);
 

@@ -1,6 +1,7 @@
 """Mute and kick really stop media, and one member cannot spoil the call for the others."""
 
 import json
+import os
 import shutil
 import time
 
@@ -34,6 +35,25 @@ def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call
 
     moderator.request("unmute", target=speaker.name).acked()
     meeting.assert_whole()
+
+
+def test_a_program_that_switches_off_as_it_reads_of_its_mute_is_not_heard(call: Call) -> None:
+    ada, bo = call.gather(2)
+    floor = call.speak(bo)
+    call.wait_for_media(floor)
+    output = bo.take_output()
+    ada.request("mute", target=bo.name).acked()
+    muted_at = now()
+    ada.request("unmute", target=bo.name).acked()
+    time.sleep(1)  # it is busy
+    read = b""
+    while b'"unmute"' not in read:
+        read += os.read(output.fileno(), 1 << 16)
+    bo.request("devices", microphone=False, camera=False)
+    time.sleep(1)
+    assert not ada.arrivals(floor, since=muted_at + SLACK_S)
+    bo.request("devices", microphone=True)
+    wait_until(lambda: ada.arrivals(floor, since=muted_at + SLACK_S), "sound again")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -7,7 +7,7 @@ import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from .clock import PATIENCE_S, now, wait_until
 from .media import Address, Arrival, Floor, Kind, Ledger, Recorder
@@ -96,6 +96,12 @@ class Peer:
         if read_output:
             assert process.stdout
             self._pump.watch_lines(process.stdout.fileno(), lambda line: self.note(run, line))
+
+    def take_output(self) -> IO[bytes]:
+        """From now on only the caller reads it."""
+        assert self.run.process.stdout
+        self._pump.unwatch(self.run.process.stdout.fileno())
+        return self.run.process.stdout
 
     @property
     def run(self) -> Run:
