@@ -14,6 +14,7 @@ Each of these looks, to those who must decide, like a case that needs the opposi
 - If a moderator vanishes in an outage, a line that only nappers hold may have been deleted, so whoever lacks it gets no more chat until the servers return: `ANapperHandsOnALineOnceEveryModeratorHasShownThatItStands`.
 - A member who heard nobody until an outage began hands on chat that an absent moderator came and deleted meanwhile: `OneWhoHeardNobodyCannotTellWhetherAModeratorCameAndWent`.
 - Under `members`, a kicked person who calls after everyone vanished does not exit until there is a host, since the kick may have been undone: `TellsNoGuestOfAKickThatMembersHaveUndone`.
+- A member who restarts in an outage only listens while a guest is missing, who may have stood in and muted it: `AGuestsDeathCannotBeToldFromItsStandingInBeyondASplit`.
 - A kicked person hears a member who is cut off with them: `TwoWhoAreCutOffCannotTellAKickFromAnOutage`.
 - Under `members`, a meeting that ended while the servers were down is followed only once one of its last voters comes: `CannotTellWhetherTheOthersWroteOnInAnOutage`.
 - Under `members`, one of three who naps for 2 s lends the servers its seat. If another dies before it has that back, events need the servers: `ANapCannotBeToldFromADeath`.

@@ -20,6 +20,17 @@ These are single runs of 1,500 calls with two deputies each, at three real serve
 
 In the last row the network drops, so no server says that it is behind, and members rightly repeat as on any lossy path. With servers that say so, the simulated load falls from 2.6 to 1.3.
 
+Two more ways were tried on that row's test, and neither was kept. The table gives the load as a multiple of the calm one.
+
+| the link has room for | 0.9 | 0.7 | 0.5 |
+| --- | --- | --- | --- |
+| As it is | 1.7 | 3.0 | 4.7 |
+| Every repeat of a heartbeat waits as long as the first | 1.7 | 2.6 | |
+| After a lost heartbeat, the next comes 0.5 s later | 1.4 | 2.0 | 4.2 |
+| The same with 1 s | 1.3 | 1.6 | 3.2 |
+
+Only fewer heartbeats help. But members stand against a host that the keeper has missed for 2.5 s, so the last row would leave any host on a lossy line half a second for its repeats.
+
 **Tests.** `Fleet.SendsLittleMoreWhenAServerDies` and `Fleet.SendsLittleMoreToServersThatAreBehind`. The `KnownIssue` beside them holds the last row.
 
 **Cost.** A report has one more byte. A member may notice 2 s later that the third server is back.

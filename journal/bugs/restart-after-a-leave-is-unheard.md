@@ -10,6 +10,10 @@
 
 **Tried and undone.** At first a witness counted for the whole outage, which also covered crashes and absent moderators. A test from outside then split the call, and had the other side store a mute. The member was heard after its restart. Its side cannot tell that from a crash, so that part stays open.
 
+**Weighed again.** Sparing only the witness of missing *guests* looks safe, since they give no orders. But one who reaches the servers alone stands in after 10 s, and its mute is acknowledged. `RestartInAnOutage.AGuestsDeathCannotBeToldFromItsStandingInBeyondASplit` plays both stories.
+
+**A wrong answer beside it.** A trace of the search showed that such a listener was told "Sound and video go on". Its `why`, and the page's notice, now say that it only listens: `RestartInAnOutage.OneWhoOnlyListensIsNotToldThatItsSoundGoesOn`.
+
 **Tests.** `ServerDown.OneWhoRestartsAfterAnotherHasLeftIsHeard`, `.TwoWhoRestartTogetherAreHeard` and `RestartInAnOutage.OneWhoIsMutedBeyondALaterSplitIsNotHeard`.
 
 **Cost.** In an outage, a datagram to each neighbour at doubling intervals. It names up to 128 members.

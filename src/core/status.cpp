@@ -24,7 +24,7 @@ void Status::begin() {
 
 void Status::review() {
   if (call_.waits) {
-    started_ = in_touch_at_ = std::max(started_, links_.rendezvous_heard_at());
+    started_ = in_touch_at_ = std::max(started_, links_.door_heard_at());
     if (!is_overdue(started_)) return announce(PeerState::kWaiting);
   }
   if (state_ == PeerState::kWaiting)

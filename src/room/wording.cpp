@@ -33,6 +33,8 @@ constexpr auto kSentences = std::to_array<Sentence>({
     {"version of Lanternhall",
      "Not everyone here has the same version of Lanternhall, so some must upgrade."},
     {"neither a member nor", "The meeting cannot be reached, so check your internet connection."},
+    {"This peer only listens",
+     "The meeting's server is not answering, and the others cannot hear or see you meanwhile."},
     {"stores this call's events, does not answer",
      "The meeting's server is not answering, so chat waits while sound and pictures go on.",
      Topic::kServer},

@@ -1,4 +1,6 @@
+#include "open_microphones.h"
 #include "stories/chaired_call.h"
+#include "stories/lost_calls.h"
 
 // The lobby and the lock. Everyone comes with the link that was first published, and the checker
 // fails a story in which one who is kept out gets anything.
@@ -131,6 +133,84 @@ TEST_P(Door, OneWhoIsCutOffWhileItWaitsSaysSoAndKeepsItsPlace) {
   EXPECT_TRUE(comes_to("flo", PeerState::kWaiting, 15s));
   call.run_for(30s);
   EXPECT_THAT(lobby(), ElementsAre("flo", "gus"));
+}
+
+// Ada chairs alone, and the others wait.
+void fill_lobby(Story& call, const Names& visitors) {
+  call.join("ada");
+  ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+  call.run_for(3s);
+  for (const std::string& name : visitors) call.arrive(name);
+  ASSERT_TRUE(call.run_until(
+      [&] { return call.peer("ada").meeting().waiting.size() == visitors.size(); }, 20s));
+}
+
+bool has_said_disconnected(Story& call, const std::string& name) {
+  return std::ranges::count(call.diary(name).all<StateChanged>(), PeerState::kDisconnected,
+                            &StateChanged::state) > 0;
+}
+
+// The first of `visitors` is admitted.
+bool says_that_it_is_unanswered(const Names& visitors, Duration waited) {
+  bool says_so = false;
+  play_unchecked({.video_kbps = 0, .first_invite = true}, [&](Story& call) {
+    const std::string& name = visitors.front();
+    fill_lobby(call, visitors);
+    call.run_for(waited);
+    call.partition({name}, 1s);
+    ASSERT_EQ(call.await(call.order("ada", kAdmit, name)), Answer::kAcked);
+    call.pause("ada");
+    call.run_for(6s);
+    says_so = call.state(name) == PeerState::kDisconnected &&
+              call.diary(name).all<StateChanged>().back().why.starts_with("nobody in the meeting");
+    call.wake("ada");
+    EXPECT_TRUE(call.run_until([&] { return call.state(name) == PeerState::kConnected; }, 10s));
+  });
+  return says_so;
+}
+
+TEST(Knocks, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
+  for (const Duration waited : {200ms, 700ms, 40'000ms})
+    EXPECT_TRUE(says_that_it_is_unanswered({"flo"}, waited)) << to_seconds(waited);
+  EXPECT_TRUE(says_that_it_is_unanswered(numbered(28), 10s));
+}
+
+TEST(KnownIssue, OneWhoMissedItsAdmissionFromACrowdedLobbyDoesNotSayThatItWaits) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(says_that_it_is_unanswered(numbered(50), 10s)), "says_that");
+}
+
+TEST(Knocks, ABlipOfTwoSecondsDisconnectsNoVisitor) {
+  for (const size_t count : {1, 28, 100}) {
+    play_unchecked({.video_kbps = 0, .servers = 1, .first_invite = true}, [&](Story& call) {
+      const Names visitors = numbered(count);
+      fill_lobby(call, visitors);
+      for (int blip = 0; blip < 12; ++blip) {
+        call.run_for(6300ms);
+        call.partition({blip % 2 == 0 ? visitors.front() : "ada"}, 2s);
+        call.run_for(2s);
+      }
+      for (const std::string& name : visitors)
+        EXPECT_FALSE(has_said_disconnected(call, name)) << name << " of " << count;
+    });
+  }
+}
+
+TEST(Knocks, NorDoesALossyLineOrABreakBetweenMeetings) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    play_unchecked({.seed = seed, .video_kbps = 0, .first_invite = true}, [](Story& call) {
+      fill_lobby(call, {"flo", "gus"});
+      call.impair({"flo"}, {.loss = {.share = 0.2}}, 1min);
+      call.run_for(70s);
+      call.leave("ada");
+      call.run_for(15s);
+      call.partition({"gus"}, 2s);
+      call.run_for(10s);
+      call.restart("ada");
+      call.run_for(10s);
+      for (const char* name : {"flo", "gus"})
+        EXPECT_FALSE(has_said_disconnected(call, name)) << name;
+    });
+  }
 }
 
 TEST(DoorBehindANat, APhoneThatWasSentBackToWaitNeedsNoSecondHunt) {

@@ -21,22 +21,6 @@ TEST(KnownIssue, ADoorClosedOutOfTheServersReachShowsAStrangerNoAddress) {
   });
 }
 
-TEST(KnownIssue, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
-  play_unchecked({.video_kbps = 0, .first_invite = true}, [](Story& call) {
-    call.join("ada");
-    ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
-    call.run_for(3s);
-    call.arrive("flo");
-    ASSERT_TRUE(call.run_until([&] { return !call.peer("ada").meeting().waiting.empty(); }));
-    call.run_for(200ms);
-    call.partition({"flo"}, 1s);
-    ASSERT_EQ(call.await(call.order("ada", kAdmit, "flo")), Answer::kAcked);
-    call.pause("ada");
-    call.run_for(6s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.state("flo"), PeerState::kDisconnected), "flo");
-  });
-}
-
 TEST(KnownIssue, OneWhoRestartsInAnOutageAfterAnotherHasDiedIsHeard) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});
@@ -46,6 +30,43 @@ TEST(KnownIssue, OneWhoRestartsInAnOutageAfterAnotherHasDiedIsHeard) {
   call.restart("bo");
   call.run_for(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.peer("bo").may_send()), "may_send");
+}
+
+TEST(RestartInAnOutage, OneWhoOnlyListensIsNotToldThatItsSoundGoesOn) {
+  for (const bool is_one_missing : {true, false}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo", "cy"});
+    call.set_rendezvous_up(false);
+    call.run_for(7s);
+    if (is_one_missing) call.kill("cy");
+    call.kill("bo");
+    call.restart("bo");
+    call.run_for(6s);
+    EXPECT_THAT(call.diary("bo").all<StateChanged>().back().why,
+                testing::HasSubstr(is_one_missing ? "only listens" : "Sound and video go on"));
+  }
+}
+
+// Ada and Bo hear nothing of Cy or the server in either story, and Ada is the only moderator.
+TEST(RestartInAnOutage, AGuestsDeathCannotBeToldFromItsStandingInBeyondASplit) {
+  for (const bool is_dead : {true, false}) {
+    play_unchecked(with_a_lone_server(), [&](Story& call) {
+      call.join_all({"ada", "bo", "cy"});
+      call.set_rendezvous_up(false);
+      call.run_for(7s);
+      call.kill("bo");
+      call.partition({"ada", "bo"});
+      if (is_dead) call.kill("cy");
+      call.set_rendezvous_up(true);
+      call.run_for(20s);
+      if (!is_dead) {
+        ASSERT_EQ(call.await(call.order("cy", kMute, "bo")), Answer::kAcked);
+      }
+      call.restart("bo");
+      call.run_for(5s);
+      EXPECT_FALSE(call.peer("bo").may_send());
+    });
+  }
 }
 
 }  // namespace

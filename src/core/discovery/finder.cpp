@@ -268,6 +268,7 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
       hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note}, true);
   }
   knocker_.on_reply();
+  note_who_is_inside();
   if (role_.seeking) knocker_.knock_if_due();
   follow_door();
   for (const auto& entry : entries) {
@@ -389,11 +390,31 @@ void Finder::seek_members() {
 }
 
 // Members take themselves off the lists when they leave, or replace the invite.
-bool Finder::knows_of_member() const {
+bool Finder::is_nobody_listed() const {
   bool all_empty = true;
   for (size_t server = 0; server < shows_nobody_.size(); ++server)
     all_empty &= shows_nobody_[server] || !client_.answers(server);
-  return context_.now - found_member_at_ <= (all_empty ? kUnlistedHoldsFor : kFindingHoldsFor);
+  return all_empty;
+}
+
+bool Finder::knows_of_member() const {
+  return context_.now - found_member_at_ <=
+         (is_nobody_listed() ? kUnlistedHoldsFor : kFindingHoldsFor);
+}
+
+// A server that has just restarted lists nobody either.
+void Finder::note_who_is_inside() {
+  const Time settled = context_.now - kUnlistedHoldsFor;
+  if (knocker_.empty_since() == kNever) {
+    is_nobody_inside_ = false;
+  } else if (client_.answered_since() <= settled) {
+    is_nobody_inside_ |= is_nobody_listed() || knocker_.empty_since() <= settled;
+  }
+}
+
+// A server knows nothing of admissions.
+Time Finder::door_heard_at() const {
+  return std::min(client_.heard_at(), is_nobody_inside_ ? kNever : knocker_.informed_at());
 }
 
 std::string_view Finder::why_alone(bool had_company, std::string_view carriers_trouble) const {
@@ -409,6 +430,8 @@ std::string_view Finder::why_alone(bool had_company, std::string_view carriers_t
                           "upgrade before this peer can join"
                         : "the call's members run a newer version of Lanternhall: upgrade to join";
   }
+  if (directory_.guests().reception == Reception::kWaiting && door_heard_at() < client_.heard_at())
+    return "nobody in the meeting answers, so this peer cannot tell whether it has been let in";
   if (!knows_of_member()) {
     if (had_company && context_.now - shown_list_at_ > kFindingHoldsFor)
       return "this peer has been asleep or out of touch, and is looking for the others";

@@ -29,7 +29,8 @@ class Finder {
   bool is_anchor() const { return role_.anchor; }
   // It is one of the first two anchors, or hears nobody who could be.
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
-  Time rendezvous_heard_at() const { return client_.heard_at(); }
+  // For one who waits in the lobby: when it last knew that it still has to.
+  Time door_heard_at() const;
   bool is_behind_door_empty() const { return knocker_.have_all_gone(); }
   // Its room, or whether it has a place there, is not what the log now asks for.
   bool is_misplaced() const {
@@ -73,6 +74,8 @@ class Finder {
   void meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
   // The same, for one that holds another code.
   void hear(size_t server, const rendezvous::Delivery& delivery, bool is_listed);
+  bool is_nobody_listed() const;
+  void note_who_is_inside();
   bool knows_of_member() const;
   void note_version(uint8_t version, const PublicKey& key);
 
@@ -84,6 +87,7 @@ class Finder {
   Letters& letters_;
   std::optional<Secret> code_;  // that it is listed under
   Knocker knocker_{context_, directory_, letters_};
+  bool is_nobody_inside_ = false;
   bool only_looks_ = false;
   RendezvousClient client_;
   RendezvousClient::Role role_;

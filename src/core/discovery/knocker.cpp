@@ -7,8 +7,7 @@ namespace lanternhall::discovery {
 namespace {
 
 constexpr Duration kSoonestKnock = 150ms;
-// A full lobby's knocks and answers then leave 40% of a server's letters to returning members.
-constexpr Duration kSlowestKnock = 3500ms;
+constexpr Duration kBetweenKnocks = 1s;
 constexpr Duration kBetweenOffers = 800ms;
 constexpr int kMostDoublings = 5;
 constexpr size_t kKnocksRemembered = 32;
@@ -50,8 +49,7 @@ void Knocker::knock_if_due() {
     if (vain_knocks_at(member) < vain_knocks_at(*next)) next = &member;
   }
   const Duration retry = kSoonestKnock * (1 << std::min(vain_knocks_at(*next), kMostDoublings));
-  if (context_.now - knocked_at_ < (unanswered_.empty() ? rest_ : std::min(retry, kSlowestKnock)))
-    return;
+  if (context_.now - knocked_at_ < (unanswered_.empty() ? rest_ : std::min(retry, turn_))) return;
   // An offer has led to no link. A hunt for ports needs several cards from one and the same member.
   const bool hunts = unanswered_.empty() && rest_ == kBetweenOffers;
   for (const Listed& member : inside_) {
@@ -65,9 +63,14 @@ void Knocker::knock_if_due() {
 void Knocker::on_answer(const LetterBody& letter) {
   const bool must_wait = letter.kind == LetterBody::Kind::kMustWait;
   if (!must_wait && letter.kind != LetterBody::Kind::kOffer) return;
-  rest_ = must_wait ? kSlowestKnock : kBetweenOffers;
+  if (must_wait) turn_ = std::clamp(letter.turn, 2 * kSoonestKnock, kSlowestKnock);
+  rest_ = must_wait ? std::max(turn_, kBetweenKnocks) : kBetweenOffers;
   unanswered_.clear();
+  answered_at_ = context_.now;
 }
+
+// In a crowded lobby knocks are too far apart to tell a blip from the members' silence.
+Time Knocker::informed_at() const { return rest_ > kBetweenKnocks ? kNever : answered_at_; }
 
 // A server that has just restarted lists nobody either.
 bool Knocker::have_all_gone() const {

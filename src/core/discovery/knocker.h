@@ -22,9 +22,15 @@ class Knocker {
   void knock_if_due();
   void on_answer(const LetterBody& letter);
   void on_left();
+  // Up to when it would have heard of its admission. kNever if its knocks cannot tell.
+  Time informed_at() const;
+  // Since when the rendezvous has shown nobody inside, or kNever.
+  Time empty_since() const { return empty_since_; }
   bool have_all_gone() const;
 
  private:
+  static constexpr Duration kSlowestKnock = 3500ms;  // the turn in a full lobby
+
   struct Listed {
     Letters::Envelope envelope;
     BootId run;
@@ -43,6 +49,8 @@ class Knocker {
   Time knocked_at_ = kLongAgo;
   std::vector<BootId> unanswered_;  // the latest knocks since any answer
   Duration rest_{};                 // after a knock that was answered
+  Duration turn_ = kSlowestKnock;   // the longest wait after one that was not
+  Time answered_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::discovery

@@ -31,6 +31,7 @@ struct LetterBody {
   bool is_inside = false;  // its sender is in the call, and can answer a knock
   uint64_t to = 0;         // a handle, unless it is a sealed identity
   control::Position kicked_join = 0;
+  Duration turn{};  // of a visitor's knocks, if they are to leave a server room for other letters
   std::optional<link::Card> card;
   std::string name;
   uint8_t version = kWireVersion;  // of another, no more is known than of its note
@@ -48,6 +49,7 @@ struct LetterBody {
     codec(self.card);
     if (self.kind == Kind::kKnock) name_field(self, codec);
     if (self.kind == Kind::kKicked) codec(self.kicked_join);
+    if (self.kind == Kind::kMustWait) codec(self.turn);
     codec.require(self.kind <= Kind::kTurnedAway);
     codec.require(!self.card || self.card->credentials.key == self.key);
   }

@@ -10,6 +10,8 @@ namespace {
 using Kind = LetterBody::Kind;
 
 constexpr Duration kUpToDateFor = 5s;
+// The lobby's knocks and answers then leave 40% of a server's letters to returning members.
+constexpr Duration kBetweenLobbysKnocks = 35ms;
 
 std::optional<Rejection::Why> rejection_in(Kind kind) {
   switch (kind) {
@@ -153,7 +155,12 @@ void Letters::attend_to(Caller& caller) {
   const control::Seat run{sender_of(caller.letter), caller.letter.boot};
   const Kind answer = answer_for(run, caller.letter.name);
   if (std::exchange(caller.told, answer) == answer) return;
-  send(caller.envelope, {.kind = answer});
+  // A crowd that has just come is not in the log yet.
+  const auto calling = std::ranges::count_if(callers_, [&](const auto& each) {
+    return each.second.envelope.server == caller.envelope.server;
+  });
+  const auto visitors = std::max(std::ssize(guests.door.waiting), calling);
+  send(caller.envelope, {.kind = answer, .turn = visitors * kBetweenLobbysKnocks});
   if (answer == Kind::kMustWait && caller.letter.kind == Kind::kKnock)
     listener_.on_visitor(run, caller.letter.name);
 }

@@ -176,6 +176,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::Gathering* gathering();
   void answer_reopening();
   std::string awaited_of_keeper() const;
+  bool may_send() const;
   void write_owed_transfer();
   void on_transfer_applied(const control::Entry& record);
   bool knows_name_of_host() const;

@@ -23,7 +23,12 @@ std::string ControlLog::awaited() const {
   }
   // The keeper learns of an admission only with the join.
   if (guests().reception == Reception::kAdmitted && keeper_election_.is_kept_at_door()) return {};
-  return leader() ? awaited_of_keeper() : keeper_election_.why_waiting();
+  std::string why = leader() ? awaited_of_keeper() : keeper_election_.why_waiting();
+  if (why == kKeeperIsSilent && replica_.attendance.is_vouched_for() && !may_send()) {
+    return "the rendezvous, which stores this call's events, does not answer. This peer only "
+           "listens meanwhile: it has restarted, and cannot rule out that it was muted";
+  }
+  return why;
 }
 
 std::string ControlLog::why_no_host() const {

@@ -4,15 +4,17 @@
 
 namespace lanternhall {
 
+// A root can check that a speaker knows of its last mute only if that run has joined.
+bool ControlLog::may_send() const {
+  return caught_up_ || (reentry_.may_speak() &&
+                        replica_.ledger().last_mute(replica_.id()) <= held_at_start_.position);
+}
+
 void ControlLog::write_view(CallView& view) const {
   view.incarnation = replica_.attendance.incarnation();
   view.run_number = replica_.attendance.run_number(replica_.seat().boot);
   view.generations_after = replica_.attendance.generations_after();
-  // A root can check that a speaker knows of its last mute only if that run has joined.
-  view.may_send =
-      caught_up_ || (reentry_.may_speak() &&
-                     replica_.ledger().last_mute(replica_.id()) <= held_at_start_.position);
-  view.may_send &= !replica_.currency.is_in_doubt();
+  view.may_send = may_send() && !replica_.currency.is_in_doubt();
   view.waits = guests_.waits() && !caught_up_;
   view.own_intent = replica_.attendance.own_intent();
   view.dismissed_until = replica_.attendance.dismissed_until();

@@ -58,7 +58,7 @@ class Links final : public Transport {
   void seek_members() override { finder_.seek_members(); }
   void forget(MemberId member) override;
   void admit(const GuestTable& guests) override;
-  Time rendezvous_heard_at() const { return finder_.rendezvous_heard_at(); }
+  Time door_heard_at() const { return finder_.door_heard_at(); }
   bool is_behind_door_empty() const { return finder_.is_behind_door_empty(); }
   bool has_unlogged_bans() const override { return directory_.has_unlogged_bans(); }
   void replace_secret(const Secret& call_secret) override;

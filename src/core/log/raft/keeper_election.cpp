@@ -869,8 +869,7 @@ std::string_view why_silent(const keeper::View& view) {
     return "the rendezvous runs a newer version of Lanternhall: upgrade to use it";
   if (view.other_version != 0)
     return "the rendezvous runs an older version of Lanternhall: its operator must upgrade it";
-  return "the rendezvous, which stores this call's events, does not answer. Sound and video go on, "
-         "and events wait until it is back";
+  return kKeeperIsSilent;
 }
 
 }  // namespace lanternhall::control

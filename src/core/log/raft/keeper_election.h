@@ -11,6 +11,9 @@ namespace lanternhall::control {
 // Why no quorum of this keeper's servers answers.
 std::string_view why_silent(const keeper::View& view);
 
+inline constexpr std::string_view kKeeperIsSilent =
+    "the rendezvous, which stores this call's events, does not answer. Sound and video go on, and "
+    "events wait until it is back";
 inline constexpr std::string_view kKeeperForgot =
     "the rendezvous has lost some or all of this call's events. Its operator can bring back its "
     "state folder, or a moderator can `reopen` the call from the events that they hold";
