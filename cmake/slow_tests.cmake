@@ -16,7 +16,7 @@ set(slow_tests
     "SilentCrowd"
     "ALargeCall.OfTabs|ALargeGallery|ASharedLink.IsNotOverfilled"
     "HomeLinks.ACallBehindOneBottleneck"
-    "KnownIssue.(AThinHouse|ChildrenLeave)"
+    "KnownIssue.(AThinHouse|ChildrenLeave|AnUploadStops)"
     "Homes\\.")
 
 list(JOIN slow_tests "|" slow)

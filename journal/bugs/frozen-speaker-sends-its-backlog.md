@@ -16,4 +16,6 @@ Under a like load, 40 runs of 40 then delivered nothing older than 1.5 s.
 **What others sent it.** A root or a listener that read its socket late played that old audio too. Each datagram has its sender's stamp, in a page as well, which shows how much longer than usual it took.
 Media that is over 400 ms late, and was due before the thaw ended, is now dropped. The test is `AFrozenMember.PlaysNothingThatWaitedHoweverLateItIsRead`.
 
-**What stays.** Those stamps wrap, so after a freeze of over 8 s a member may still rely on the 50 ms. A test from outside showed that on real programs. The expected failure is `AMemberPlaysNothingThatWaitedThroughALongFreeze`.
+**After a long freeze.** Those stamps wrap, so what had waited for over 8 s did not look late. A test from outside showed that on real programs.
+After a freeze of over 4 s, a member now takes no media until a probe that it has sent since is answered, for that answer waits behind all that is old. It probes whoever sends it media meanwhile.
+That costs up to a round trip, in which it is usually still finding a parent. The test is `AFrozenMember.PlaysNothingThatWaitedThroughALongFreeze`, which was an expected failure.

@@ -1,4 +1,4 @@
-# Video stopped on a healthy link for want of receipts (open in part)
+# Video stopped on a healthy link for want of receipts
 
 **Found by** tracing the longest video gaps of calm simulated calls.
 
@@ -14,4 +14,6 @@ three lost in a row are enough.
 
 **Cost.** None was measured.
 
-**Left.** Lost receipts. Sending them every 40 ms on a lossy path moved a thin root needlessly, and is still out. The expected failure is `FourReceiptsLostInARowHoldNoVideoBack`.
+**Lost receipts.** Sending them every 40 ms on a lossy path moved a thin root needlessly, and is still out. The sender now bears a longer silence where the way back loses datagrams:
+three usual spacings with no loss, and up to six. So video can go for 0.3 s longer into a lossy link that has dipped to nothing. A member that states a limit is waited for as before.
+The test is `Receipts.FourLostInARowHoldNoVideoBackOnALossyPath`. It was an expected failure, and now also gives the sender the loss that it measures.

@@ -1,4 +1,4 @@
-# A pause of the timekeeper made an uplink read too fast (open in part)
+# A pause of the timekeeper made an uplink read too fast
 
 **Found by** the project's own `test_a_call_forms_and_plays_through_shapers_with_an_mtu_of_1200`, which failed about one run
 in seven on a busy machine. Independent testing then repeated it at will, by stopping every member for 30 ms in 100.
@@ -26,9 +26,7 @@ each moment of each of the first four trains. Before the fix it stopped at its f
 
 **Cost.** A second for each spoiled train. The slower of two fits reads a jittery link slightly lower.
 
-**Left.** Independent testing once read 8,561 kbit/s on such a line, on a loaded machine. A model shows how that can be. If a router holds cars while the timekeeper wakes, even a bunch's last car is late, and the first
-of those tilts the fit. With random pauses of up to 20 ms on the way, beside the timekeeper's, 124 of 60,000 ascents ended over 8,400 kbit/s, the worst at 18,058. With pauses of the timekeeper alone, 1 of 60,000 did.
-`KnownIssue.NorDoTwoPausesInARowMakeALineReadFaster` shows one such train.
+**Two pauses in a row.** Independent testing once read 8,561 kbit/s on such a line, on a loaded machine. If a router holds cars while the timekeeper wakes, even a bunch's last car is late, and the first
+of those tilts the fit. A train now has no result either if it reads 15% above the median of the rates between the ends of its bunches. The test is `Train.NorDoTwoPausesInARowMakeALineReadFaster`, which was an expected failure.
 
-A third reading in `kbps_among` mends the model: 1.05 times the median of the rates between the ends of bunches. With all pairs no ascent overread, and with pairs half a train apart 2 did. It lowers every reading behind a
-bucket by about 5%, and has not been run on the scenarios, so it is not in.
+Taking that median as a third reading failed the first test: a lower reading of a bucket's burst passed for a line, and 8 Mbit/s ended as 8.2.

@@ -15,6 +15,8 @@ using Stage = OwnDeparture::Stage;
 
 // Time to empty the sockets after a freeze.
 constexpr Duration kThaw = 50ms;
+// Half of the longest wait that a datagram's stamp can show. The rest is for reading it late.
+constexpr Duration kLongFreeze = 4s;
 
 uint64_t seed_from(const Secret& entropy) {
   // Draws show on the wire, so the seed is a fold of the entropy and not a piece of it.
@@ -46,8 +48,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   void handle(Time now, Input input) {
     if (stopped()) return;
     // Some timer is always due well within that.
-    if (status.begun() && now - context.now > media::kPlayable) context.thawed_at = now + kThaw;
+    const Duration freeze = status.begun() ? now - context.now : Duration{};
+    if (freeze > media::kPlayable) context.thawed_at = now + kThaw;
     context.now = std::max(context.now, now);
+    if (freeze > kLongFreeze) links.on_long_freeze();
     status.begin();
     input();
     follow_log();
@@ -140,6 +144,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         context.now - from.lateness < context.thawed_at) {
       return;
     }
+    if (is_media && links.doubts_age(from.id)) return;
     switch (channel) {
       case Channel::kFeed:
         tree.on_feed(from, body);

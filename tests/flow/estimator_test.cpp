@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -61,7 +60,7 @@ TEST(Receipts, GiveTheRateTheLossAndTheRoundTripThoughSomeAreLost) {
   EXPECT_EQ(round_trip, 50ms);
 }
 
-TEST(KnownIssue, FourReceiptsLostInARowHoldNoVideoBack) {
+int packets_held_for_four_lost_receipts(float return_loss) {
   Downlink downlink;
   Inflow inflow;
   PathLimit path(kStart, {});
@@ -71,13 +70,19 @@ TEST(KnownIssue, FourReceiptsLostInARowHoldNoVideoBack) {
     const Time now = kStart + number * 5ms;
     held += path.clear_at(now, Priority::kVideo) > now ? 1 : 0;
     path.charge(now, 1000, Priority::kVideo);
+    if (number % 24 == 0) path.review(now, {.return_loss = return_loss});
     if (number % 10 == 9) continue;
     inflow.on_datagram(now, {stamp_of(now), 1000, number % 10 == 0 ? 2U : 1U}, downlink);
     if (!inflow.has_news(now, downlink)) continue;
     inflow.write_receipt(now, downlink);
     if (++receipts % 40 < 36) path.follow(now, {});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held, 0), "held");
+  return held;
+}
+
+TEST(Receipts, FourLostInARowHoldNoVideoBackOnALossyPath) {
+  EXPECT_EQ(packets_held_for_four_lost_receipts(0.1F), 0);
+  EXPECT_GT(packets_held_for_four_lost_receipts(0), 0) << "such a link has dipped to nothing";
 }
 
 TEST(Inflow, TheBacklogOfAStallIsNoQueue) {

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/flow/ascent.h"
@@ -62,7 +61,7 @@ TEST(Train, NoPauseOfItsTimekeeperMakesALineReadFaster) {
 }
 
 // The timekeeper wakes while a router holds the next cars, so even a bunch's last car is late.
-TEST(KnownIssue, NorDoTwoPausesInARowMakeALineReadFaster) {
+TEST(Train, NorDoTwoPausesInARowMakeALineReadFaster) {
   TrainTimer timer;
   for (uint8_t place = 0; place < 98; ++place) {
     Duration at = scaled(1ms, 8 * (1. * place * kTrainWireBytes - 64'000) / kLineKbps);
@@ -71,7 +70,7 @@ TEST(KnownIssue, NorDoTwoPausesInARowMakeALineReadFaster) {
   }
   const double read_kbps = timer.has_result() ? timer.result().kbps : 0;
   // The ascent trusts nine tenths.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(0.9 * read_kbps, 1.05 * kLineKbps), "read_kbps");
+  EXPECT_LE(0.9 * read_kbps, 1.05 * kLineKbps);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scenario/file/parser.h"
 #include "sim/fleet/scenario_run.h"
@@ -7,9 +8,10 @@
 namespace lanternhall::sim {
 namespace {
 
-check::Results run(const std::string& tables) {
+check::Results run(const std::string& tables, int seed = 3) {
   const scenario::Scenario scenario = scenario::parse(
-      "name = 'homes'\nseed = 3\nduration_s = 30\ntold = []\n" + tables, "homes.toml");
+      "name = 'homes'\nduration_s = 30\ntold = []\nseed = " + std::to_string(seed) + "\n" + tables,
+      "homes.toml");
   check::Results results = run_fleet(scenario_fleet(scenario, 1, ""), 2, 1).run.results;
   for (const check::ViolationTally& violation : results.violations) EXPECT_EQ(violation.count, 0U);
   return results;
@@ -77,6 +79,31 @@ events = [{at_s = 1, do = "bulk", who = "speaker", direction = "up", for_s = 28}
 
   EXPECT_GT(frames_on_time(results), 0.95);
   EXPECT_GT(bulk_share(results), 0.5);
+}
+
+// The picture and its sound need a little under half of the link.
+std::string upload_beside_a_talker(int calls) {
+  return R"(
+rtt_same_region_ms = [4, 30]
+links = [{name = "l", weight = 1, up_kbps = 2700, down_kbps = 50000, queue_ms = 80, jitter_ms = 6, stalls_per_min = 10, stall_ms = [30, 120], stall_holds = true}]
+events = [{at_s = 1, do = "bulk", who = "speaker", direction = "up", for_s = 28}]
+calls = [{name = "a", size = 3, speaker_change_s = 0, video_kbps = 900, count = )" +
+         std::to_string(calls) + "}]";
+}
+
+TEST(Homes, ATalkersPictureComesBackAfterAnUploadHasPassedForItsOwnQueue) {
+  const check::Results results = run(upload_beside_a_talker(60));
+
+  EXPECT_GT(frames_on_time(results), 0.87);
+  EXPECT_GT(bulk_share(results), 0.5);
+}
+
+// A share is taken of the rate that trains last found, and none can go while the upload lasts.
+TEST(KnownIssue, AnUploadStopsNoPictureThatNeedsUnderHalfOfTheLink) {
+  double least = 1;
+  for (int seed = 1; seed <= 300 && least > 0.5; ++seed)
+    least = frames_on_time(run(upload_beside_a_talker(1), seed));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least, 0.5), "least");
 }
 
 TEST(Homes, ARelayThatFillsItsUplinkMakesRoomForAnUpload) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/story.h"
 
 namespace lanternhall::story {
@@ -59,9 +57,11 @@ TEST(AFrozenMember, PlaysNothingThatWaitedHoweverLateItIsRead) {
 }
 
 // Stamps wrap, so what has waited this long does not look late.
-TEST(KnownIssue, AMemberPlaysNothingThatWaitedThroughALongFreeze) {
-  const ptrdiff_t played = old_packets_played("ada", 10s) + old_packets_played("cy", 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, 0), "played");
+TEST(AFrozenMember, PlaysNothingThatWaitedThroughALongFreeze) {
+  for (const Duration freeze : {10'000ms, 16'200ms, 25'000ms}) {
+    EXPECT_EQ(old_packets_played("ada", freeze), 0) << to_ms(freeze);
+    EXPECT_EQ(old_packets_played("cy", freeze), 0) << to_ms(freeze);
+  }
 }
 
 }  // namespace

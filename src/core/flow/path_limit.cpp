@@ -1,5 +1,6 @@
 #include "core/flow/path_limit.h"
 
+#include <cmath>
 #include <utility>
 
 namespace lanternhall::flow {
@@ -10,7 +11,8 @@ constexpr uint8_t kPatience = 4;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kOverdrawn = 100ms;
 constexpr Duration kAnswerOverdue = 250ms;
-constexpr int kAnswersMissed = 3;
+// Video waits only after more lost receipts in a row than chance explains this often.
+constexpr double kChanceOfSilence = 1e-4;
 constexpr int kAnswersAveraged = 8;
 constexpr Duration kLookAgainAfter = 25ms;
 
@@ -22,6 +24,14 @@ constexpr Duration kRelapseWithin = 10s;
 constexpr double kRise = 1.06;  // at each review
 constexpr double kLeastNeedKbps = 1000;
 constexpr double kHeadroom = 2;
+
+// The longest spacing of receipts that is borne, in usual spacings.
+int spacings_borne(double loss) {
+  int count = PathLimit::kFewestMissed;
+  while (count < 2 * PathLimit::kFewestMissed && std::pow(loss, count - 1) > kChanceOfSilence)
+    ++count;
+  return count;
+}
 
 }  // namespace
 
@@ -53,7 +63,7 @@ Time PathLimit::clear_at(Time now, Priority priority) const {
   // all that it was sent. A member with a limited downlink answers as often as receipts can.
   const Duration overdue = stated_.kbps != kNoLimit
                                ? kAnswerOverdue
-                               : std::max(kAnswerOverdue, kAnswersMissed * answer_spacing_);
+                               : std::max(kAnswerOverdue, spacings_borne_ * answer_spacing_);
   const bool silent = unanswered_since_ < now - overdue;
   const Time downlink = silent ? kNever : downlink_.clear_at(now, priority);
   // The next receipt may end the wait.
@@ -84,6 +94,7 @@ size_t PathLimit::bytes_sent_within(Duration span) const {
 
 // What was delivered just after a feed has opened is from before it, and is no measure of the way.
 void PathLimit::review(Time now, const Evidence& evidence) {
+  spacings_borne_ = spacings_borne(evidence.return_loss);
   const bool loaded = throttle.sent_kbps() >= kLeastLoadKbps || throttle.on_trial();
   loaded_since_ = loaded ? std::min(loaded_since_, now) : kNever;
   const bool young = loaded && now - loaded_since_ < evidence.round_trip + kLoadShowsAfter;

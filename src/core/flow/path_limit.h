@@ -12,6 +12,8 @@ namespace lanternhall::flow {
 // has shown a limit of its own, such as a relay's. Audio and control never wait for the downlink.
 class PathLimit {
  public:
+  static constexpr int kFewestMissed = 3;  // receipts before video waits, where none are lost
+
   PathLimit(Time now, const Statement& stated);
 
   // `round_trip` is that of the receipt which brought it.
@@ -40,6 +42,7 @@ class PathLimit {
   Time unanswered_since_ = kNever;  // the first video or bulk after the latest receipt
   Time answered_at_ = kLongAgo;
   Duration answer_spacing_ = kSlowestAnswers;
+  int spacings_borne_ = kFewestMissed;
   Pacer downlink_;
   bool overdrawn_ = false;               // by audio and control, which do not wait
   std::array<uint32_t, kSlots> sent_{};  // bytes in each of the latest slots of time

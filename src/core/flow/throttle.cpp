@@ -140,6 +140,8 @@ bool Throttle::review(Time now, const Evidence& evidence) {
 bool Throttle::watch(Time now, const Evidence& evidence) {
   const bool harmed = queue_.review(now, evidence, nearly_full() || loss_.unusual());
   const std::optional<float> random_loss = loss_.suspect(now, evidence);
+  // An upload that backs off during a trial gets this peer convicted. Its queue then comes back.
+  if (now - episode_at_ <= kOneEpisode && evidence.queue >= kStandingQueue) episode_at_ = now;
   if (sharing() && now - queue_.last_seen() > kSharedQueueGoneAfter) {
     share_kbps_ = kNoLimit;
     apply_pace(now);
@@ -309,7 +311,7 @@ bool Throttle::judge_loss(Time now, Trial& trial, const Evidence& evidence) {
 
 // While a queue stands the link is never idle, so what it carried is its rate.
 void Throttle::convict(Time now, const Trial& trial) {
-  if (now - std::exchange(convicted_at_, now) > kOneEpisode) former_ = rate_;
+  if (now - std::exchange(episode_at_, now) > kOneEpisode) former_ = rate_;
   full_at_kbps_ = std::min(bounded(trial.carried_kbps()), rate_.pace_kbps);
   rate_.pace_kbps = bounded(full_at_kbps_ * kCut);
   rate_.kbps = std::min({rate_.kbps, rate_.pace_kbps, bounded(trial.delivered_kbps * kCut)});
@@ -321,14 +323,16 @@ void Throttle::convict(Time now, const Trial& trial) {
 
 // Backing off further would only hand the link to a flow that fills whatever it is left.
 void Throttle::share(Time now, const Trial& trial) {
-  if (now - convicted_at_ <= kOneEpisode) {
+  if (now - episode_at_ <= kOneEpisode) {
     rate_ = {std::max(rate_.kbps, former_.kbps), std::max(rate_.pace_kbps, former_.pace_kbps)};
   }
   // A share that had to be tried again may rest on too high a rate.
   const double least_share = sharing() ? kFairShare / 2 : kFairShare;
   const double most_kbps = sharing() ? share_kbps_ : rate_.kbps * kLargestShare;
+  // The rate leaves a margin, and the other flow has the use of that too.
+  const double link_kbps = std::clamp<double>(rate_.pace_kbps, rate_.kbps, rate_.kbps / kCut);
   share_kbps_ =
-      bounded(std::min(std::max(trial.delivered_kbps, rate_.kbps * least_share), most_kbps));
+      bounded(std::min(std::max(trial.delivered_kbps, link_kbps * least_share), most_kbps));
   sent_when_shared_kbps_ = std::max({trial.delivered_kbps, trial.sent_kbps, sent_.kbps()});
 }
 

@@ -140,9 +140,9 @@ class Throttle {
   LossWatch loss_;
   std::optional<Trial> trial_;
 
-  Time convicted_at_ = kLongAgo;
-  uint32_t full_at_kbps_ = 0;  // what it carried then
-  Rate former_;                // before a run of convictions, which a download may have started
+  Time episode_at_ = kLongAgo;  // the last conviction, or a queue that has kept coming back since
+  uint32_t full_at_kbps_ = 0;   // what it carried then
+  Rate former_;                 // before a run of convictions, which a download may have started
   double sent_at_cut_kbps_ = 0;
   uint32_t share_kbps_ = kNoLimit;
   double sent_when_shared_kbps_ = 0;

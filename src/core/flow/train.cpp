@@ -14,6 +14,7 @@ constexpr Duration kTimingError = 2ms;
 constexpr size_t kShortestTail = 12;
 constexpr size_t kUsualCars = 3 * kShortestTail;
 constexpr double kTailNoise = 1.1;
+constexpr double kMedianNoise = 1.15;
 constexpr Duration kShortestPause = 5ms;  // jitter explains less
 constexpr int kBunchedWithin = 4;         // times closer together than the average
 
@@ -57,7 +58,8 @@ bool TrainTimer::met_a_pause(const Cars& cars) {
 }
 
 bool TrainTimer::has_result() const {
-  return cars_.size() >= kFewestArrivals && !met_a_pause(cars_) && !met_a_pause(tail());
+  return cars_.size() >= kFewestArrivals && !met_a_pause(cars_) && !met_a_pause(tail()) &&
+         result().kbps <= median_kbps(ends_of_bunches(cars_)) * kMedianNoise;
 }
 
 // Cars come in a bunch out of a bucket, or after a pause. Only the last of them came when the line
@@ -96,6 +98,23 @@ double TrainTimer::fitted_kbps(const Cars& cars) const {
   const double spacing_ms = std::max(slope, time / (last.place - first.place + 1) / 2);
   return static_cast<double>(car_bytes_) * 8 /
          (spacing_ms + to_ms(kTimingError) / static_cast<double>(cars_.size()));
+}
+
+// Of the rates between any two cars. After two pauses even the end of a bunch can be late, which
+// tilts a fitted line, but hardly moves this.
+double TrainTimer::median_kbps(const Cars& cars) const {
+  std::vector<double> spacings_ms;
+  for (auto one = cars.begin(); one != cars.end(); ++one) {
+    for (auto later = one + 1; later != cars.end(); ++later) {
+      if (later->place != one->place)
+        spacings_ms.push_back(to_ms(later->arrived - one->arrived) / (later->place - one->place));
+    }
+  }
+  constexpr double kUnknown = std::numeric_limits<double>::infinity();
+  if (cars.size() < kFewestArrivals || spacings_ms.empty()) return kUnknown;
+  const auto median = spacings_ms.begin() + std::ssize(spacings_ms) / 2;
+  std::ranges::nth_element(spacings_ms, median);
+  return *median > 0 ? static_cast<double>(car_bytes_) * 8 / *median : kUnknown;
 }
 
 double TrainTimer::kbps_among(const Cars& cars) const {

@@ -55,6 +55,7 @@ class TrainTimer {
   size_t reached() const;
   Cars tail() const;
   double fitted_kbps(const Cars& cars) const;
+  double median_kbps(const Cars& cars) const;
   double kbps_among(const Cars& cars) const;
 
   size_t car_bytes_;

@@ -362,6 +362,7 @@ std::optional<Time> Paths::asked_at(const Probe& probe) const {
 void Paths::on_probe(Link& link, const Route& route, const Probe& probe) {
   if (link.rests()) wake(link);
   link.told_version = probe.your_version;
+  newest_answered_ask_ = std::max(newest_answered_ask_, asked_at(probe).value_or(kLongAgo));
   carrier_.on_progress(link,
                        route.direct() ? Carrier::Progress::kMet : Carrier::Progress::kIntroduced);
   if (link.stage == Stage::kCurrent) {
@@ -492,15 +493,12 @@ void Paths::sound_out() {
 }
 
 void Paths::check_on(Link& link) {
-  if (link.unanswered == 0 && context_.now - link.route_heard >= kDoubtDirectAfter) {
-    hasten(link, context_.now);
-  }
+  if (context_.now - link.route_heard >= kDoubtDirectAfter) probe_now(link);
 }
 
 void Paths::on_sought(Link& link) {
   const Time heard_us_at = std::max(link.answered_at, link.outflow.last_receipt());
-  if (link.unanswered == 0 && context_.now - heard_us_at >= Link::kDeafAfter)
-    hasten(link, context_.now);
+  if (context_.now - heard_us_at >= Link::kDeafAfter) probe_now(link);
 }
 
 bool Paths::is_heard_by_none() const {

@@ -62,6 +62,14 @@ class Paths {
   void set_alone(bool alone) { priority_ = alone ? Priority::kControl : Priority::kRoutine; }
   // Probes a quiet link well before its keepalive.
   void check_on(Link& link);
+  // Stamps wrap, so after a long freeze they cannot show which datagrams have waited through it.
+  void on_long_freeze() { long_freeze_ended_at_ = context_.now; }
+  // Until a probe that was sent since is answered. The answer waits behind all of those.
+  bool may_read_backlog() const { return newest_answered_ask_ < long_freeze_ended_at_; }
+  // Unless it is being probed already.
+  void probe_now(Link& link) {
+    if (link.unanswered == 0) hasten(link, context_.now);
+  }
   // The other end of a current link is searching for this peer, so it may have stopped hearing it.
   void on_sought(Link& link);
   // Datagrams may still arrive by an old path, as they do beside a VPN that has just come up.
@@ -110,6 +118,8 @@ class Paths {
   Sender& sender_;
   Carrier& carrier_;
   LinkListener& listener_;
+  Time long_freeze_ended_at_ = kLongAgo;
+  Time newest_answered_ask_ = kLongAgo;  // when that probe was sent
   Time started_;
   Alarm alarm_;
   RateLimit pace_;

@@ -238,6 +238,12 @@ void Links::on_message(Link& link, const Route& route, const Session::Opened& op
   }
 }
 
+bool Links::doubts_age(MemberId sender) {
+  if (!paths_.may_read_backlog()) return false;
+  if (Link* link = directory_.current(sender)) paths_.probe_now(*link);
+  return true;
+}
+
 void Links::on_piece(Link& link, Reader& body) {
   const auto piece = read_as<link::Piece>(body);
   if (!body.ok() || piece.channel > Channel::kMedia) return body.fail();

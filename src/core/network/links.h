@@ -25,6 +25,10 @@ class Links final : public Transport {
   Time deadline() const;
   // The peer woke, or its address may have changed.
   void on_network_changed();
+  void on_long_freeze() { paths_.on_long_freeze(); }
+  // Whether the datagram that has just come from it may have waited through that freeze. If so, the
+  // member is asked for proof that the next has not.
+  bool doubts_age(MemberId sender);
   void on_left() { finder_.on_left(); }
   // That address answered a datagram with "port unreachable".
   void on_refused(const Address& address);

@@ -17,8 +17,9 @@ constexpr double kUsualStepsPerSecond = 1;
 constexpr Duration kPeakHalvesIn = 8s;
 // The scene in which a size was stopped says nothing of the one that is on by then.
 constexpr Duration kRetryAfter = 20s;
-// What does not fit must fit with this much to spare before it is offered again.
+// What does not fit must fit with this much to spare, or for this long, before it is offered again.
 constexpr double kRefitMargin = 1.1;
+constexpr Duration kRefitAfter = 2s;
 // Restarting costs an encoder time and a keyframe.
 constexpr Duration kStopAfter = 2s;
 constexpr Duration kTimeToShrink = 400ms;
@@ -165,7 +166,9 @@ void Encoder::offer(Time now, uint32_t upload_kbps, Source& source) {
     // At less than half its rate, a size looks no better than the one below.
     size.viable = !larger || 2 * kAdviceShareOfRoom * size.room_kbps >= size.peak_kbps;
     const uint32_t base_kbps = kbps(lanes & kBaseLanes);
-    size.fits = size.viable && base_kbps * (size.fits ? 1 : kRefitMargin) <= size.room_kbps;
+    if (base_kbps > size.room_kbps) size.too_large_at = now;
+    const bool needs_margin = !size.fits && now - size.too_large_at < kRefitAfter;
+    size.fits = size.viable && base_kbps * (needs_margin ? kRefitMargin : 1) <= size.room_kbps;
     if (!size.fits || (larger && base_kbps == 0)) source.offered &= ~lanes;
   }
   std::ranges::transform(lanes_, source.rates.begin(), &Encoding::rate);

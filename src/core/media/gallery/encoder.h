@@ -54,6 +54,7 @@ class Encoder {
     Time used = kLongAgo;
     Time measured_from = kLongAgo;  // when the encoder has had time to follow its advice
     Time resumed = kLongAgo;
+    Time too_large_at = kLongAgo;
     bool stopped = false;  // on this peer's advice
     bool trusted = true;   // to shrink when it is told to
     double peak_kbps = 0;  // of its usual rate
