@@ -537,13 +537,14 @@ TEST_P(ACouncilOfMembers, RevivesNoMeetingThatLapsedBeforeTheLoss) {
   EXPECT_THAT(call.chats("stranger"), ElementsAre("hello"));
 }
 
-Names latecomers_chat_after_all_crash(Story& call, Loss loss, Duration lull) {
+Names latecomers_chat_after_all_crash(Story& call, Loss loss, Duration lull, Duration gap = {}) {
   const Names all{"ada", "bo", "cy"};
   call.join_all(all);
   call.run_for(50s);
   say(call, "ada", "before");
   call.run_for(lull);
   for (const std::string& name : all) call.kill(name);
+  call.run_for(gap);
   suffer(call, loss);
   for (const std::string& name : all) call.restart(name);
   say(call, "ada", "after", 20s);
@@ -557,10 +558,20 @@ TEST_P(ACouncilOfMembers, EndsNoMeetingThatWroteJustBeforeAllCrashed) {
               ElementsAre("before", "after"));
 }
 
-// No folder says when it last had a host.
-TEST(KnownIssue, AQuietMeetingOutlastsACrashOfAllThatEmptiesTheServer) {
+TEST_P(ACouncilOfMembers, NorOneThatHadLongBeenQuiet) {
+  EXPECT_THAT(latecomers_chat_after_all_crash(call, GetParam(), 35s),
+              ElementsAre("before", "after"));
+}
+
+TEST_P(ACouncilOfMembers, NorOneThatIsBackJustInTime) {
+  EXPECT_THAT(latecomers_chat_after_all_crash(call, GetParam(), 0s, 28s),
+              ElementsAre("before", "after"));
+}
+
+// Folders note their host only every few seconds.
+TEST(KnownIssue, AQuietMeetingHasAllOfItsThirtySecondsAfterSuchACrash) {
   Story call(with_a_lone_server(CouncilPolicy::kMembers));
-  const Names chat = latecomers_chat_after_all_crash(call, Loss::kLogs, 35s);
+  const Names chat = latecomers_chat_after_all_crash(call, Loss::kLogs, 35s, 28s);
 
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat, Contains("before")), R"({ "after" })");
 }

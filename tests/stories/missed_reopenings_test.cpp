@@ -157,6 +157,23 @@ TEST(AServersNewKey, IsFollowedByAGuestWhoMissedItsSignersUnban) {
   EXPECT_TRUE(cy_follows_a_new_key(true));
 }
 
+// Cy, a guest, hosts and so has the newest receipt. He waits for Di, who has crashed.
+TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensThoughAGuestHostedLast) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(12s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+  ASSERT_EQ(call.await(call.transfer_host("ada", "cy")), Answer::kAcked);
+  leave_in_turn(call, {"ada"});
+  say(call, "cy", "before");
+  call.kill("di");
+  suffer(call, Loss::kRestored);
+  call.run_for(8s);
+  reopen_when_told(call, "bo");
+  say(call, "cy", "after");
+  EXPECT_THAT(call.chats("bo"), testing::ElementsAre("before", "after"));
+}
+
 // Bo is far away, so his ballot can come after all of her reopening.
 TEST(TwoModeratorsWhoReopenAtOnce, BeginOneHistory) {
   for (const Loss loss : {Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored}) {

@@ -2,6 +2,12 @@
 
 namespace lanternhall::keeper {
 
+bool moderates(const Visitor& visitor, const Record* record) {
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  if (receipt && receipt->moderator && (!record || receipt->tip > record->tip())) return true;
+  return record && record->access().role_of(visitor.holder.member) == Role::kModerator;
+}
+
 void Desk::examine_receipt(const Visitor& visitor) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   Journal& journal = context_.journal;
@@ -44,10 +50,7 @@ bool Desk::may_take_back(const Visitor& visitor, const Record& record) const {
 Latitude Desk::latitude_of(const Visitor& visitor, const Record& record) const {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   if (record.tip().reign == record.promises().host.reign) return Latitude::kNothing;
-  if (record.access().role_of(visitor.holder.member) == Role::kModerator ||
-      (receipt && receipt->moderator && receipt->tip > record.tip()) ||
-      may_take_back(visitor, record))
-    return Latitude::kLogAndList;
+  if (moderates(visitor, &record) || may_take_back(visitor, record)) return Latitude::kLogAndList;
   // A backup may end in a branch that a reopening has given up since.
   const bool is_outdated = receipt && receipt->tip.reign.history > record.tip().reign.history;
   return is_outdated ? Latitude::kLog : Latitude::kNothing;

@@ -4,6 +4,9 @@
 
 namespace lanternhall::keeper {
 
+// By the record's list, or by a receipt for more than the record has left.
+bool moderates(const Visitor& visitor, const Record* record);
+
 // Judges what a visitor is to its record, and tells it what it may know. `record` is null if the
 // server has none.
 class Desk {

@@ -62,9 +62,7 @@ bool Elections::may_reopen(Visitor& visitor, const Record* record) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   const bool has_log = record && record->has_log();
   if (has_log && desk_.may_take_back(visitor, *record)) return true;
-  const bool is_moderator = has_log ? record->access().role_of(member) == Role::kModerator
-                                    : receipt && receipt->moderator;
-  if (has_log && !is_moderator) {
+  if (has_log && record->access().role_of(member) != Role::kModerator) {
     // A guest may only where the keeper forgot, and is then held to its Latitude.
     if (record->log().summary.founding.era == context_.era() || record->has_refused(member))
       return false;
@@ -73,6 +71,7 @@ bool Elections::may_reopen(Visitor& visitor, const Record* record) {
     const bool knows_more = shows_authority(visitor) && receipt->tip.reign >= record->tip().reign;
     if (!was_host && !knows_more && !is_half_done) return false;
   }
+  const bool is_moderator = moderates(visitor, record);
   // Whoever is here with a newer receipt outranks a guest, and a moderator whom it shows banned.
   return std::ranges::none_of(connections_.of(visitor.shown.record), [&](const Visitor* other) {
     const std::optional<Receipt>& theirs = other->shown.receipt;

@@ -27,10 +27,14 @@ bool resumes_alone(const Replica& replica) {
 
 // A keeper that has lost the call has lost its latest word of a host too.
 bool had_host_lately(const Replica& replica) {
+  const auto is_late = [&](Duration date) {
+    return date != Duration{} &&
+           std::chrono::abs(replica.wall_clock() - date) < keeper::kMeetingEndsAfter;
+  };
+  if (is_late(replica.store.hosted_at())) return true;
   for (Position at = replica.store.last(); at > replica.store.base(); --at) {
     const Duration date = static_cast<int64_t>(replica.store.entry_at(at).time_ms) * 1ms;
-    if (date != Duration{})
-      return std::chrono::abs(replica.wall_clock() - date) < keeper::kMeetingEndsAfter;
+    if (date != Duration{}) return is_late(date);
   }
   return false;
 }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint64_t kFormatVersion = 4;
 constexpr Duration kGatherFor = 2s;
+constexpr Duration kNoteHostEvery = 5s;
 constexpr Duration kWorthWaitingFor = 100ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kLongestWrite = 1s;  // more is a sleep
@@ -84,21 +85,23 @@ std::optional<OldHeader> LogStore::load_header(ByteView header) {
     const ByteView receipt = in.blob();
     receipt_.assign(receipt.begin(), receipt.end());
     if (in.remaining() > 0) Decoder{in}(reentry_);
-    while (in.ok() && in.remaining() > 0) {
+    while (in.ok() && in.remaining() > sizeof(uint32_t)) {
       auto& [author, number] = mutes_ahead_.emplace_back();
       Decoder{in}(author, number);
     }
+    if (in.remaining() > 0) hosted_at_ = int64_t{in.fixed<uint32_t>()} * 1s;
   }
   if (!in.ok()) note_damage("its header cannot be read");
   return old;
 }
 
 Bytes LogStore::encode_header() const {
-  Bytes header((13 + Tenants::kMost + 2 * mutes_ahead_.size()) * kLongestVarint + receipt_.size());
+  Bytes header((14 + Tenants::kMost + 2 * mutes_ahead_.size()) * kLongestVarint + receipt_.size());
   Writer out(header);
   Encoder{out}(kFormatVersion, term_, voted_for_, join_offset_, tenants_, imported_, kept_,
                ByteView(receipt_), reentry_);
   for (const auto& [author, number] : mutes_ahead_) Encoder{out}(author, number);
+  if (hosted_at_ != Duration{}) out.fixed(static_cast<uint32_t>(hosted_at_ / 1s));
   header.resize(out.size());
   return header;
 }
@@ -152,6 +155,13 @@ void LogStore::raise_join_offset(uint64_t offset) {
 void LogStore::set_reentry(uint64_t number) {
   reentry_ = number;
   vote_header_ = ++header_;
+  note_change();
+}
+
+void LogStore::set_hosted_at(Duration date) {
+  if (date < Duration{} || std::chrono::abs(date - hosted_at_) < kNoteHostEvery) return;
+  hosted_at_ = date;
+  ++header_;
   note_change();
 }
 
