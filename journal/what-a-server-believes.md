@@ -8,7 +8,7 @@ Expiry and `records --idle-days` need ages that span restarts, and both destroy 
 | Also correct earlier stamps at each step | That rewrites rows, and still does not say which side of the step was right. |
 | Count only running time | A server that runs two hours a week would keep 30 days' chat for seven years. |
 | Ask the kernel whether the clock is synchronised | Containers and many virtual machines never say so. |
-| Ask the members | Anyone could then erase other calls' chat. If they could only dispute a stop, one slow clock would keep every call's expired chat. |
+| Take the members' date | Anyone could then erase other calls' chat. They can only [confirm or dispute a stop](bugs/lone-server-believes-a-leap.md). |
 
 **Chosen.** The server counts its running time, and asks the date only how long each stop was. These were reasoned, and only the choice was built.
 
@@ -19,7 +19,5 @@ Expiry and `records --idle-days` need ages that span restarts, and both destroy 
 
 A test from outside broke the first version in five ways, all because the doubt lived in one run's memory and only erasing asked it. A second start ended it, `--remove` ignored it, a partner copied withheld lines as erased,
 a member took them for forgotten, and the step that ended a leap later cancelled a real stop. The calendar now stores the doubt, and everything that cannot be undone asks it.
-A member who reads between the 12 s and NTP's step still gets `forgotten`.
 
-Two stories stay alike: a server that was off for 60 days, and one whose clock gained 60 days while it was off and is not set. The first must erase, so the second does.
-One of three [asks its partners](bugs/one-of-three-believes-a-wrong-date.md). A lone one could hold reads for all 100 s, but every meeting with expired chat would then wait that long after a real stop, and a later step would still come too late.
+A server that was off for 60 days looks to itself like one whose clock gained 60 days while it was off. So one of three [asks its partners](bugs/one-of-three-believes-a-wrong-date.md), and a lone one [its callers](bugs/lone-server-believes-a-leap.md).

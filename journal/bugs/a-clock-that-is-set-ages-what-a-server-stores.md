@@ -8,7 +8,7 @@
 
 **Fix.** Stamps come from `Calendar`, the server's own clock. See [the design](../what-a-server-believes.md).
 
-**What is left.** A date that is ahead at a start, and stays so for 100 s, cannot be told from a long stop. Nor can a right date after a store's whole life with an old one. A stop of up to a day counts at once.
+**What is left.** Only [other clocks](lone-server-believes-a-leap.md) tell a date that is ahead from a long stop. None tells that from a right date after a store's whole life with an old one. A stop of up to a day counts at once.
 
 **Tests.** `WrongDate.*` and `test_setting_the_clock_makes_no_call_idle`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Partners tell each other the hour. A long stop stays in doubt until a partner's date has reached this server's. Until then it erases and removes nothing by that stop, and leaves reads to the others.
 
-**What is left.** A lone server, or two with the same wrong date, [cannot tell](../what-a-server-believes.md) a leap from a long stop.
+**What is left.** Two servers with the same wrong date take it for a long stop. A lone one [asks its callers](lone-server-believes-a-leap.md).
 
 **Test.** `WithholdingAtThree.AServerWhoseDateStaysAheadNeitherErasesNorHidesChat`.
 

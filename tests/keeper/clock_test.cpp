@@ -102,28 +102,6 @@ TEST_F(WrongDate, NorDoesItHideChatFromAMemberWhoComesAtOnce) {
   EXPECT_THAT(reader.texts(), ElementsAre("first", ">before"));
 }
 
-// journal/what-a-server-believes.md shows why a lone server cannot know better in these two.
-TEST_F(WrongDate, KnownIssueAFutureOneThatIsSetLateErasesNothing) {
-  ASSERT_TRUE(ada.create());
-  chat("before");
-  stop_for(60 * kDay);
-  bed.run_for(10min);
-  set_clock(-60 * kDay);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines(), ElementsAre(">before")), "before");
-}
-
-TEST_F(WrongDate, KnownIssueAFutureOneHidesNoChatFromAMemberWhoComesLater) {
-  ASSERT_TRUE(ada.create());
-  chat("before");
-  stop_for(60 * kDay);
-  Member& reader = bed.add(1);
-  reader.client.read(0);
-  bed.run_for(50s);
-  set_clock(-60 * kDay);
-  bed.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reader.texts(), ElementsAre("first", ">before")), "before");
-}
-
 TEST_F(WrongDate, NorDoesItCancelALaterStop) {
   stop_for(60 * kDay);
   set_clock(-60 * kDay);
@@ -210,6 +188,100 @@ TEST_F(WrongDate, TwoRunsFromOneBackupAreNotTakenForEachOther) {
   ada.is_up = true;
   bed.run_for(10s);
   EXPECT_EQ(bed.counters().times_forgotten, 1);
+}
+
+// The members' clocks are right, unless a test says otherwise.
+class Leap : public WrongDate {
+ protected:
+  void SetUp() override {
+    WrongDate::SetUp();
+    ada.date_ahead = today;
+    ASSERT_TRUE(ada.create());
+    ASSERT_TRUE(ada.say("join", {Change::admit(bed.add(2).id()), Change::admit(bed.add(3).id())}));
+    chat("before");
+  }
+  Member& call(uint8_t person, Duration ahead = {}) {
+    Member& member = bed.add(person);
+    member.date_ahead = today + ahead;
+    EXPECT_TRUE(member.look());
+    return member;
+  }
+  std::string line_for(uint8_t person, Duration ahead = {}) {
+    Member& reader = call(person, ahead);
+    EXPECT_TRUE(reader.read());
+    return reader.texts().at(2);
+  }
+
+  Duration today = 57 * kYear;
+};
+
+TEST_F(Leap, ThatIsSetLateErasesNothing) {
+  stop_for(60 * kDay);
+  bed.run_for(10min);
+  EXPECT_TRUE(bed.server().server()->doubts_date());
+  set_clock(-60 * kDay);
+  EXPECT_EQ(line_for(2), ">before");
+}
+
+TEST_F(Leap, NorDoesOneThatNobodyIsThereToDispute) {
+  ada.is_up = false;
+  for (int run = 0; run < 2; ++run) {
+    stop_for(60 * kDay);
+    bed.run_for(1h);
+    EXPECT_FALSE(bed.server().server()->doubts_date());
+  }
+  set_clock(-120 * kDay);
+  EXPECT_EQ(line_for(2), ">before");
+}
+
+TEST_F(Leap, NorDoesOneThatAMemberOnTheSameMachineShares) {
+  stop_for(60 * kDay);
+  call(2, 60 * kDay);
+  call(3);
+  bed.run_for(10min);
+  EXPECT_EQ(bed.texts_on_disks(), 1);
+}
+
+TEST_F(Leap, HidesNoChatFromAMemberWhoComesLater) {
+  stop_for(60 * kDay);
+  EXPECT_EQ(line_for(2), ">before");
+  bed.run_for(10min);
+  EXPECT_EQ(line_for(3), ">before");
+}
+
+// In the other story the server was off for that long, and so was the member's clock.
+TEST_F(Leap, KnownIssueHidesNoChatFromTheOnlyMemberToCall) {
+  ada.is_up = false;
+  stop_for(60 * kDay);
+  const std::string line = line_for(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(line, ">before"), "before");
+}
+
+TEST_F(Leap, KnownIssueErasesNothingAtAServerThatIsShortOfRoom) {
+  ada.is_up = false;
+  stop_for(60 * kDay);
+  bed.server().server()->set_short_of_room(true);
+  bed.run_for(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bed.texts_on_disks(), 1), "texts_on_disks");
+}
+
+TEST_F(Leap, ThatIsNeverSetKeepsNoChatBeyondItsDays) {
+  stop_for(10 * kYear);
+  chat("meanwhile");
+  ada.is_up = false;
+  for (int day = 0; day < 29; ++day) stop_for(kDay);
+  EXPECT_EQ(bed.texts_on_disks(), 2);
+  for (int day = 0; day < 2; ++day) stop_for(kDay);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
+TEST_F(Leap, ATrueStopCountsOnceAMemberBearsItOut) {
+  stop_for(60 * kDay);  // Ada's clock has stood still
+  today += 60 * kDay;
+  EXPECT_EQ(line_for(2, -10h), ">");
+  call(3, -50 * kYear);
+  bed.run_for(3min);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
 }  // namespace

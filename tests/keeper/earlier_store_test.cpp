@@ -65,6 +65,10 @@ TEST_F(Store2, OpensWholeAndErasesWhatThatReleaseCouldNotFind) {
 TEST_F(Store2, KeepsTheAgeOfItsChat) {
   upgrade_after(31 * 24h);
   EXPECT_THAT(log_of(0), ElementsAre("first", ">", ">"));
+  Member& witness = bed.add(1);
+  witness.date_ahead = bed.server().config().wall_clock;
+  ASSERT_TRUE(witness.look());
+  bed.run_for(180s);
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 

@@ -222,8 +222,14 @@ void Service::list(Duration idle, bool removes, const std::stop_token& stop,
     throw std::runtime_error(
         "one of three servers removes only calls that have been idle for a day");
   if (removes) try_disk();
+  const Time given_up_at = boot_time() + Calendar::kDateIsSetWithin + 10s;
   for (; removes && status().doubts_date; std::this_thread::sleep_for(100ms)) {
     if (stop.stop_requested()) return;
+    if (boot_time() >= given_up_at) {
+      throw std::runtime_error(
+          "the server has had a long stop by its own date, and its partners or callers disagree. "
+          "Check its clock");
+    }
   }
   std::vector<std::optional<RecordId>> cursors(kShards, RecordId{});
   while (std::ranges::any_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) {

@@ -9,7 +9,6 @@ namespace {
 // Stamps are stored in minutes.
 constexpr Duration kLeastStep = 1min;
 constexpr Duration kShortestDoubtedStop = 25h;  // a server may rest for a day
-constexpr Duration kDateIsSetWithin = 100s;
 
 }  // namespace
 
@@ -17,6 +16,18 @@ Duration Calendar::since(Duration stamp) const {
   Duration age = now_ - stamp;
   for (const Stop& stop : stops_) age -= std::clamp(stop.ended - stamp, {}, stop.disproved);
   return age;
+}
+
+Duration Calendar::doubted_since(Duration stamp) const {
+  Duration left = doubted_;
+  Duration later{};
+  for (auto stop = stops_.rbegin(); stop != stops_.rend(); ++stop) {
+    if (stop->length < kShortestDoubtedStop) continue;
+    const Duration part = std::min(left, stop->length - stop->disproved);
+    left -= part;
+    later += std::clamp(stop->ended - stamp, {}, part);
+  }
+  return later + left;
 }
 
 Duration Calendar::ago(Duration age) const {
@@ -63,11 +74,11 @@ void Calendar::share_doubt(Duration length) {
   doubted_ = length;
 }
 
-void Calendar::advance(Duration time, Duration asleep) {
+void Calendar::advance(Duration time, Duration asleep, bool is_borne_out) {
   now_ += time;
   boot_clock_ += time;
   slept_ += asleep;
-  undisputed_ += time;
+  undisputed_ = is_borne_out ? undisputed_ + time : Duration{};
   if (undisputed_ >= kDateIsSetWithin) doubted_ = {};
   if (date_) *date_ += time;
 }

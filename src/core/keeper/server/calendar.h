@@ -29,17 +29,17 @@ class Calendar {
   // How much of this run has passed while the server was frozen or its machine slept.
   Duration slept() const { return slept_; }
 
-  // A machine may boot with any date. This much of every age may yet be disproved, since NTP has
-  // not had time to set the clock after a long stop.
+  // A machine may boot with any date. This much of the latest long stops may yet be disproved,
+  // since NTP has not had time to set the clock, or no other clock has borne them out.
   Duration doubted() const { return doubted_; }
-  // Whatever is doubted stays so for as long again.
-  void dispute() { undisputed_ = {}; }
+  Duration doubted_since(Duration stamp) const;
   // A new disk has had no stop, but what it copies has lain through its partner's.
   void share_doubt(Duration length);
   Duration date() const { return date_.value_or(Duration{}); }
 
   void start(Duration date, Duration boot_clock);
-  void advance(Duration time, Duration asleep);
+  // A doubt ends once the date has been borne out for kDateIsSetWithin.
+  void advance(Duration time, Duration asleep, bool is_borne_out);
   // False if the date is as expected.
   bool set_date(Duration date);
 
@@ -50,6 +50,7 @@ class Calendar {
     list(codec, self.ends_, kMostEnds);
   }
   static constexpr size_t kMostBytes = 672;
+  static constexpr Duration kDateIsSetWithin = 100s;
 
  private:
   static constexpr size_t kMostStops = 16;

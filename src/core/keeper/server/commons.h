@@ -5,6 +5,7 @@
 
 #include "core/base/rate_limit.h"
 #include "core/base/shards.h"
+#include "core/keeper/server/witnesses.h"
 #include "core/keeper/wire/types.h"
 
 namespace lanternhall::keeper {
@@ -29,6 +30,7 @@ struct Commons {
   std::array<std::atomic<Run>, kShards> eras{};
   std::array<std::atomic<Run>, kShards> outlived{};
   std::atomic<bool> distrusted = false;
+  Witnesses witnesses;
 };
 
 }  // namespace lanternhall::keeper

@@ -139,8 +139,8 @@ class Journal {
   }
   // At the least, which is what may be erased by.
   uint32_t whole_minutes_since(uint64_t minute, bool with_doubted = false) const {
-    const Duration age =
-        age_of(minute + 1) - (with_doubted ? Duration{} : meta_.calendar.doubted());
+    const Duration doubted = meta_.calendar.doubted_since(static_cast<int64_t>(minute + 1) * 1min);
+    const Duration age = age_of(minute + 1) - (with_doubted ? Duration{} : doubted);
     return static_cast<uint32_t>(std::max(age, {}) / 1min);
   }
   // Of the text that was stored in that minute.
@@ -148,9 +148,11 @@ class Journal {
     return chat_days > 0 && whole_minutes_since(minute) / (24h / 1min) >= chat_days;
   }
   bool seems_expired(uint64_t minute) const {
+    if (is_outvoted) return has_expired(minute);
     return chat_days > 0 && age_of(minute + 1) / 24h >= chat_days;
   }
-  uint32_t chat_days = 0;  // see Limits
+  uint32_t chat_days = 0;    // see Limits
+  bool is_outvoted = false;  // on the stops that are doubted. See Witnesses
 
   RowId append(const RecordId& record, ByteView row);
   // Of one of the latest rows, which spares a partner's question a read of the disk.

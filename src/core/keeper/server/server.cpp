@@ -64,9 +64,10 @@ class Server::Parts {
   void set_time(Time now) {
     Meta& meta = journal.edit_meta();
     const bool had_doubt = doubts_date();
-    if (is_date_disputed()) meta.calendar.dispute();
+    const bool is_borne_out = !had_doubt || is_date_borne_out();
     const Time before = std::exchange(context.now, now);
-    meta.calendar.advance(now - before, now - std::min(now, std::max(before, alarm.due())));
+    meta.calendar.advance(now - before, now - std::min(now, std::max(before, alarm.due())),
+                          is_borne_out);
     if (had_doubt && !doubts_date()) journal.hurry();
     meta.minute = meta.calendar.now() / 1min;
   }
@@ -76,6 +77,18 @@ class Server::Parts {
   bool is_date_disputed() const {
     const auto agrees = [](const Partner& one) { return one.is_heard() && !one.disputes_date(); };
     return doubts_date() && !partners_.empty() && std::ranges::none_of(partners_, agrees);
+  }
+
+  // A server that is short of room cannot wait for a witness, since only erasing makes any.
+  bool is_date_borne_out() const {
+    if (!context.is_lone()) return !is_date_disputed();
+    return !witnesses_.disputes() && (witnesses_.agree > 0 || quotas.is_short_of_room());
+  }
+
+  // The operator's word stands for a witness.
+  bool may_remove_by_date() const {
+    return !doubts_date() || (context.is_lone() && !witnesses_.disputes() &&
+                              context.now >= context.started + Calendar::kDateIsSetWithin);
   }
 
   void on_date(Duration date) {
@@ -120,6 +133,7 @@ class Server::Parts {
     if (condition() > Condition::kServing) return;
     share_with_other_shards();
     learn_from_other_shards();
+    count_witnesses();
     for (Partner& partner : partners_) partner.poll(alarm);
     trust.review(alarm);
     for (Partner& partner : partners_) partner.follow(alarm);
@@ -184,6 +198,20 @@ class Server::Parts {
       journal.commit_meta().distrusted = true;
   }
 
+  void count_witnesses() {
+    if (!context.is_lone() || !doubts_date()) return;
+    witnesses_ = context.commons->witnesses.tally(context.now, journal.meta().calendar);
+    journal.is_outvoted = witnesses_.outvotes();
+  }
+
+  void hear_witness(Visitor& visitor) {
+    if (!context.is_lone() || !doubts_date() ||
+        desk_.standing_of(visitor, record_of(visitor)) < Standing::kForgotten)
+      return;
+    context.commons->witnesses.hear(context.now, visitor.holder.member, visitor.date);
+    count_witnesses();
+  }
+
   // A server that has been cut off may be reached by a newcomer just before its partners reach it.
   bool awaits_word_of_host(const Visitor& visitor) const {
     return !partners_.empty() && context.now < visitor.arrived + kReadsAwaitPartnersFor &&
@@ -246,6 +274,7 @@ class Server::Parts {
       return elections_.on_stance(visitor, *stance);
     }
     if (const Record* record = record_of(visitor); record && record->awaits_removal()) return;
+    hear_witness(visitor);
     if (must_wait(visitor, request)) {
       if (std::holds_alternative<Append>(request.body)) ++context.counters.shed_writes;
       return void(++context.counters.shed);
@@ -349,6 +378,7 @@ class Server::Parts {
   std::bitset<kMaxServers> former_partners_;  // that still serve
   Time save_calendar_at_ = context.started + kSaveCalendarEvery;
   bool was_distrusted_ = false;  // in this run
+  Witnesses::Tally witnesses_;
 };
 
 Server::Server(const ServerConfig& config, Storage& storage, Output& output, Time now) {
@@ -439,7 +469,7 @@ void Server::retire(Time now) {
 
 bool Server::has_retired() const { return parts_->trust.has_retired(); }
 
-bool Server::doubts_date() const { return parts_->doubts_date(); }
+bool Server::doubts_date() const { return !parts_->may_remove_by_date(); }
 
 Condition Server::condition() const { return parts_->condition(); }
 

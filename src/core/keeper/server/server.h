@@ -148,7 +148,7 @@ class Server {
   bool has_synced(uint64_t batch) const;
   // A server that has just started, or is cut off, would take live calls for idle ones.
   bool knows_what_is_idle(Time now) const;
-  // See Calendar::doubted().
+  // Too much to say which calls are idle. See Calendar::doubted().
   bool doubts_date() const;
 
   // Call this before a stop, and give it a moment. It can then start again beside one partner.

@@ -1,0 +1,23 @@
+# A lone server whose date stayed ahead hid, then erased fresh chat
+
+**Found by** a test from outside, of clocks.
+
+**How it showed.** A server started 60 days ahead. After 12 s it told guests that fresh chat was `forgotten`, and after 100 s it erased it.
+
+**Cause.** It waited only for NTP, though every request brings a member's date.
+
+**Fix.** `Witnesses` keeps the clocks of the last 32 listed members to call. One whose date is from before the stop is wrong in either case, and does not count.
+
+| callers | a stop of over a day |
+| --- | --- |
+| Some agree, and no more disagree | counts, once that has held for 100 s |
+| None, or one more disagrees than agrees | withholds what seems to have expired, but erases none of it |
+| Two more disagree than agree | neither withholds nor erases |
+
+A doubt can now last, so it covers only the lines from before the stop. Otherwise one leap of ten years would again end all expiry. `records --remove` needs no witness, and fails if callers or partners still disagree after 110 s. It used to wait for partners without end.
+
+**What is left.** One member against the server is a tie: a machine with no clock battery wakes with the date at which it stopped. The server then keeps its promise of expiry, and that member is told `forgotten`, but the text stays for the others. A server that is short of room erases without a witness, since nothing else makes room. A member on the server's own machine confirms its date, unless two others call.
+
+**Tests.** `Leap.*`, of which two are expected failures.
+
+**Cost.** After a true stop, a lone server keeps expired text on its disk until a member calls, or until its running time alone has expired it. Two members with slow clocks can read, and keep stored, chat that expired in that stop.
