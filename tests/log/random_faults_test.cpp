@@ -41,14 +41,20 @@ class Storm {
     };
     EXPECT_TRUE(
         call_.run_until([&] { return std::ranges::none_of(call_.nodes(), is_leaving); }, 18s));
+    std::vector<Node*> were_full;
     for (const auto& node : call_.nodes()) {
-      node->disk_full = false;
+      if (std::exchange(node->disk_full, false)) were_full.push_back(node.get());
       node->reaches_keeper = true;
       if (!node->running()) node->start();
       node->input([](ControlLog& log) { log.set_resting(false); });
       node->chat("last from " + node->name());
     }
-    call_.run_for(10s);
+    // One may give up over the write that failed just before.
+    call_.run_for(1s);
+    for (Node* node : were_full) {
+      if (!node->running()) node->start();
+    }
+    call_.run_for(9s);
     return call_.converges(120s);
   }
 
