@@ -6,7 +6,7 @@
 
 **Cause.** Only the library held its media for the application.
 
-**Fix.** With `--json`, the peer sends nothing from its own mute until 300 ms after that line has left the pipe, or for at most 3 s.
+**Fix.** With `--json`, the peer sends nothing from its own mute until 300 ms after that line has left the pipe, or for at most 3 s. The first fix missed a mute that waits for the servers, as a test from outside showed.
 
 **Test.** `test_a_program_that_switches_off_as_it_reads_of_its_mute_is_not_heard`.
 

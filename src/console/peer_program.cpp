@@ -64,6 +64,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
     reader_went_first_ |= !leaving_ && out_.has_lost_reader();
     session_.leave(boot_time());
   }
+  bool is_new_own_mute(const Event& event) const;
   void hold_media_for_reader();
   void leave_if_unread();
   void on_output_failed(int cause, bool for_good);
@@ -87,8 +88,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   std::optional<Input> input_;
   Timer reader_{loop_, [this] { on_ended(); }};
   bool is_json_;
-  uint64_t printed_through_ = 0;
-  uint64_t own_mute_ = 0;
+  uint64_t mute_ends_at_byte_ = 0;  // of the output
   Time muted_at_ = kLongAgo;
   Timer mute_reader_{loop_, [this] { hold_media_for_reader(); }};
   bool leaving_ = false;
@@ -150,13 +150,11 @@ void PeerProgram::on_event(const Event& event) {
   out_.set_inheriting(session_.is_inherited(event));
   view_->on_event(event);
   out_.set_inheriting(false);
-  if (const auto* applied = std::get_if<Applied>(&event)) {
-    out_.mark(printed_through_ = applied->index);
-    if (is_json_ && session_.is_mute_since_switched_on(*applied) && !session_.is_inherited(event)) {
-      own_mute_ = applied->index;
-      muted_at_ = boot_time();
-      hold_media_for_reader();
-    }
+  if (const auto* applied = std::get_if<Applied>(&event)) out_.mark(applied->index);
+  if (is_json_ && is_new_own_mute(event)) {
+    mute_ends_at_byte_ = out_.bytes_given();
+    muted_at_ = boot_time();
+    hold_media_for_reader();
   }
   leave_if_unread();
   if (const auto* refusal = std::get_if<JoinRefused>(&event)) fail("cannot join: " + refusal->why);
@@ -164,14 +162,20 @@ void PeerProgram::on_event(const Event& event) {
   if (change != nullptr && change->state == PeerState::kKicked) exit_.set_code(kKicked);
 }
 
+bool PeerProgram::is_new_own_mute(const Event& event) const {
+  if (const auto* waiting = std::get_if<UnsavedMutes>(&event)) return waiting->mutes_self;
+  const auto* applied = std::get_if<Applied>(&event);
+  return applied != nullptr && session_.is_mute_since_switched_on(*applied) &&
+         !session_.is_inherited(event);
+}
+
 // A mute may come together with its unmute, and the reader may switch devices off for it.
 void PeerProgram::hold_media_for_reader() {
   const Time now = boot_time();
   const Time latest = muted_at_ + kReadsMuteWithin;
-  if (out_.mark_passed() >= own_mute_ || now >= latest)
+  if (out_.bytes_taken() >= mute_ends_at_byte_ || now >= latest)
     return session_.hold_media_until(std::min(latest, now + kForReaderToReact));
   session_.hold_media_until(latest);
-  out_.mark(printed_through_);  // so that it looks at the pipe again
   mute_reader_.set(now + kLookAtReaderEvery);
 }
 

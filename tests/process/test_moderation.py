@@ -37,19 +37,29 @@ def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call
     meeting.assert_whole()
 
 
-def test_a_program_that_switches_off_as_it_reads_of_its_mute_is_not_heard(call: Call) -> None:
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_a_program_that_switches_off_as_it_reads_of_its_mute_is_not_heard(
+    call: Call, is_saved: bool
+) -> None:
+    call.council = "servers"
     ada, bo = call.gather(2)
     floor = call.speak(bo)
     call.wait_for_media(floor)
+    if not is_saved:
+        call.rendezvous.kill()
+        ada.wait_for("state", now(), state="disconnected")
     output = bo.take_output()
-    ada.request("mute", target=bo.name).acked()
+    mute = ada.request("mute", target=bo.name)
+    mute.acked() if is_saved else ada.wait_for("unsaved_mutes", names=[bo.name])
     muted_at = now()
-    ada.request("unmute", target=bo.name).acked()
+    ada.request("unmute", target=bo.name)
     time.sleep(1)  # it is busy
-    read = b""
-    while b'"unmute"' not in read:
-        read += os.read(output.fileno(), 1 << 16)
+    # The answer goes first, so that no stall of this test counts as a slow reaction.
     bo.request("devices", microphone=False, camera=False)
+    read = b""
+    while b'"acked"' not in read:
+        read += os.read(output.fileno(), 1 << 16)
+    assert b"mute" in read
     time.sleep(1)
     assert not ada.arrivals(floor, since=muted_at + SLACK_S)
     bo.request("devices", microphone=True)
