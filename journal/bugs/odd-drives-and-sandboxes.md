@@ -13,4 +13,6 @@ Each treated a precaution as a condition.
 
 **Test.** `tests/console/test_odd_machines.py` and `BoundSockets.AreSeenWhereProcShowsOnlyProcesses`, which failed before.
 
-**Left.** With no `/proc` at all, or one of processes only whose mounter does not own the network, no player is seen. One that opens late then waits for the screen's next keyframe.
+**With no `/proc` at all,** or one of processes only whose mounter does not own the network, no player was seen, and one that opened late got no still screen. The reports that go to its RTCP port each second now find it, since a closed port refuses them. `test_a_late_player_gets_it_once_on_a_machine_with_no_proc` failed before.
+
+**Left.** Such a machine takes up to 2.5 s to serve a player, and misses one that is restarted between two reports.

@@ -14,7 +14,7 @@ import pytest
 
 from harness import Call, ImpairedNetwork, Peer, wait_until
 from harness.clock import PATIENCE_S
-from harness.preload import PIPES_BEYOND_THE_LIMIT, STOCK_RMEM_MAX, preload
+from harness.preload import NO_PROC, PIPES_BEYOND_THE_LIMIT, STOCK_RMEM_MAX, preload
 
 pytestmark = pytest.mark.usefixtures("network")
 
@@ -110,6 +110,18 @@ def test_each_player_that_opens_gets_it_once_however_soon_after_the_last(call: C
             assert [player.recv(1500)[12:] for _ in slide] == [packet[12:] for packet in slide]
             assert_silent(player, 1.5)
     assert_silent(lecture.port, 0.1)
+
+
+def test_a_late_player_gets_it_once_on_a_machine_with_no_proc(
+        call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    preload(monkeypatch, tmp_path, NO_PROC)
+    lecture = Lecture(call)
+    slide = lecture.present(3)
+    for _ in range(2):
+        time.sleep(4)  # until a report has found the port closed
+        with lecture.open_player() as player:
+            assert [player.recv(1500)[12:] for _ in slide] == [packet[12:] for packet in slide]
+            assert_silent(player, 1.5)
 
 
 def test_the_largest_keyframe_waits_whole_in_a_stock_kernels_buffers(

@@ -47,6 +47,15 @@ int setsockopt(int fd, int level, int option, const void* value, socklen_t size)
   return syscall(SYS_setsockopt, fd, level, option, value, size);
 }
 """
+NO_PROC = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+void* fopen64(const char* path, const char* mode) {
+  void* (*real)(const char*, const char*) = dlsym(RTLD_NEXT, "fopen64");
+  return real(strncmp(path, "/proc/", 6) == 0 ? "" : path, mode);
+}
+"""
 # UBSan checks an object's type through a pipe, and reports a false error if it gets none. Whoever
 # changes the limit holds the directory LIMIT_LOCK, which takes no descriptor.
 PIPES_BEYOND_THE_LIMIT = """

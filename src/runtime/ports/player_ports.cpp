@@ -92,7 +92,9 @@ bool PlayerPorts::Line::send(ByteView datagram) {
   if (refused) transmit();
   const bool was_heard = heard;
   heard = std::exchange(used, true) && !refused;
-  return heard && !was_heard;
+  const bool opened = heard && !was_heard;
+  if (opened) ++openings;
+  return opened;
 }
 
 }  // namespace lanternhall

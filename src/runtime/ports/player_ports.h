@@ -26,6 +26,8 @@ class PlayerPorts {
   bool send_rtcp(MediaKind kind, ByteView datagram);
   void send_filler(MediaKind kind);
   bool watched() const { return video_.heard; }
+  // Counts the players that reports have found. It is 0 while they find none.
+  uint64_t reports_reader() const { return video_rtcp_.heard ? video_rtcp_.openings : 0; }
 
  private:
   // A connected socket, which is told when nobody listens.
@@ -33,6 +35,7 @@ class PlayerPorts {
     Descriptor fd;
     bool used = false;
     bool heard = false;
+    uint64_t openings = 0;
 
     bool send(ByteView datagram);
   };

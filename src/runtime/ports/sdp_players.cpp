@@ -141,8 +141,11 @@ void SdpPlayers::serve_new_players(const BoundSockets& sockets) {
   for (auto& [key, player] : players_) {
     if (key.second != VideoTrack::kScreen || !player.ports) continue;
     const auto bound = sockets.find(player.ports->port(MediaKind::kVideo));
-    if (bound == sockets.end()) continue;
-    const uint64_t socket = bound->second;
+    // With no /proc, not even this peer's own sockets are listed.
+    const uint64_t socket = sockets.empty()          ? player.ports->reports_reader()
+                            : bound == sockets.end() ? 0
+                                                     : bound->second;
+    if (socket == 0) continue;
     if (std::exchange(player.socket_seen, socket) == socket &&
         std::exchange(player.socket_served, socket) != socket) {
       replay_screen_(key.first);
