@@ -34,6 +34,12 @@ A later run reported three lost entries in `test_three_servers_lose_nothing_as_e
 Nothing was lost. The test's newcomer read from one server, which could still be copying the last entries from the other. It now stands for
 election, as a real first arrival does, and so reads the newest log of a quorum. That failed 0 times of 90.
 
+## A second reading
+
+Someone who had not made those four changes read them against the earlier tests. No limit has moved. The leave is still held to 3 s, and is timed more exactly.
+`test_deaths` judges more peers than before, though it no longer proves that the victim still had a child as it died. `test_lip_sync` changed only its encoder's own offset.
+The swarm's test still plays all 24 calls at once in a release build on four cores or more, so only the sanitized run and a small machine get a lighter load.
+
 ## Time
 
 The sanitized simulator is the largest cost. We guessed that the allocator was to blame, and it is not: one scenario took 170 CPU-seconds,

@@ -24,6 +24,8 @@ Two of the checker's clocks now start where its own documented rule says:
 | Voters answer in turn | At the last moment after which a majority was in reach, each at some time |
 | A leaving host returns | When that host was last able, as it already did for one that stays |
 
+**The earlier limit** stands as two expected failures, `LastHost.KnownIssue*`: counted from the first fault, the word comes after 6.2 and 6.3 s. To pass, a peer would have to give it 4.7 s after a host had served. The checker also begins anew at each fault that takes a host away. `LastHost.HostsThatDieInARowPutNothingOff` counts from the first, and passes.
+
 **Undone.** For the third, the clock was made to start at the last brief host once the majority was gone. A second reader showed that this forgave
 all earlier time whenever the majority was out of reach for one tick: 20 s of hosts that never served passed unseen.
 `Roles.NorDoesAMajorityThatBlinks` now guards against that.

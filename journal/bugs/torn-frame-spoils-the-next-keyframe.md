@@ -14,5 +14,7 @@ or an access unit delimiter mends neither.
 **Fix.** `UnitGate` holds a unit's fragments back from the player until another packet follows, and drops them if a new run begins. That costs no delay, since a decoder needs the whole unit.
 It is at the listener, so it also covers a sender's peer that is killed. At the sender it would have delayed every paced camera. It holds at most 64 packets, or their burst would overflow a player's socket.
 
+**Not tried, for a longer unit.** Holding all of it needs a paced release, and the library's `Splicer` has no timer. Without one, every large keyframe could overflow a player's socket, which is worse than a wrong picture after a kill.
+
 **Tests.** `TornUnit.IsNotPlayed`. Its twin for a longer unit is expected to fail. `test_a_restart_may_keep_its_ssrc` met this only by chance, and now stops
 its first encoder between frames. It had a second fault, seen once in those 60: it counted the first encoder's frames, which a starved player still held, as the second's.

@@ -232,6 +232,28 @@ TEST(KeeperCouncil, NorIsTheLargerPartToldSoByADeafHost) {
   });
 }
 
+// Nobody hears of the winner at first, so a rival's ballot finds it without followers.
+TEST(KeeperCouncil, NorDoesANewHostTakeALateBallotForASplitThatHasLastedSeconds) {
+  for_each_seed(4, [](uint64_t seed) {
+    Story call(kept_by_servers(seed));
+    call.join_all(kSeven);
+    call.run_for(3s);
+    call.mark();
+    call.kill(call.host());
+    ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kElected) > 0; }));
+    for (const std::string& name : kSeven) {
+      if (call.count(name, TraceKind::kElected) > 0) call.lose(Channel::kLog).from(name);
+    }
+    call.run_for(2s);
+    call.heal();
+    call.run_for(8s);
+    for (const std::string& name : kSeven) {
+      for (const StateChanged& said : call.diary(name).all<StateChanged>())
+        EXPECT_THAT(said.why, testing::Not(HasSubstr("smaller part"))) << name;
+    }
+  });
+}
+
 TEST(KeeperCouncil, NorDoesItWaitUntilMembersWhoAreNoDeputiesHaveLostPatience) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Story call(kept_by_servers(seed));

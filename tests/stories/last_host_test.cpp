@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // A call loses its majority just after a host has served in some unusual way. Each member says so
@@ -11,30 +13,80 @@ void expect_disconnected_within(Story& call, const std::string& name, Duration w
 }
 
 // The host never has both at once, though each has answered for the time that it counts from.
-TEST(LastHost, WhoseVotersAnsweredInTurnSaysDisconnectedInTime) {
-  Story call(seated_members({.video_kbps = 0}));
+// This and the next give the moment of the first fault that left no majority in reach.
+Time let_voters_answer_in_turn(Story& call) {
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   call.run_for(5s);
+  const Time struck = call.now();
   call.kill("di");
   call.kill("eli");
   call.partition({"bo"}, 1300ms);
   call.run_for(1250ms);
   call.kill("cy");
-  expect_disconnected_within(call, "ada", 5200ms);
+  return struck;
 }
 
 // The host brings di word of the time in which it could still acknowledge.
-TEST(LastHost, ThatReturnsAsItLeavesIsMissedInTime) {
-  Story call(seated_members({.video_kbps = 0}));
+Time let_the_host_return_as_it_leaves(Story& call) {
   call.join_all({"ada", "bo", "cy", "di"});
   call.run_for(5s);
-  ASSERT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "cy"));
+  EXPECT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "cy"));
+  const Time struck = call.now();
   call.kill("cy");
   call.partition({"ada", "bo"}, 1700ms);
   call.run_for(1300ms);
   call.kill("bo");
   call.leave("ada");
+  return struck;
+}
+
+TEST(LastHost, WhoseVotersAnsweredInTurnSaysDisconnectedInTime) {
+  Story call(seated_members({.video_kbps = 0}));
+  let_voters_answer_in_turn(call);
+  expect_disconnected_within(call, "ada", 5200ms);
+}
+
+TEST(LastHost, ThatReturnsAsItLeavesIsMissedInTime) {
+  Story call(seated_members({.video_kbps = 0}));
+  let_the_host_return_as_it_leaves(call);
   expect_disconnected_within(call, "di", 5200ms);
+}
+
+// The checker counts from the last moment at which a host could acknowledge. These do not.
+TEST(LastHost, KnownIssueVotersInTurnPutNothingOff) {
+  Story call(seated_members({.video_kbps = 0}));
+  const Time limit = let_voters_answer_in_turn(call) + 6s;
+  EXPECT_NONFATAL_FAILURE(expect_disconnected_within(call, "ada", limit - call.now()), "within");
+}
+
+TEST(LastHost, KnownIssueALeaversReturnPutsNothingOff) {
+  Story call(seated_members({.video_kbps = 0}));
+  const Time limit = let_the_host_return_as_it_leaves(call) + 6s;
+  EXPECT_NONFATAL_FAILURE(expect_disconnected_within(call, "di", limit - call.now()), "within");
+}
+
+// The checker begins anew at each of these deaths. This counts from the first.
+TEST(LastHost, HostsThatDieInARowPutNothingOff) {
+  const Names hosts{"ada", "bo", "cy", "di", "ed", "fay", "gus", "hal", "ivy", "jo"};
+  for (const CouncilPolicy council : {CouncilPolicy::kMembers, CouncilPolicy::kServers}) {
+    for (const TraceKind step : {TraceKind::kElected, TraceKind::kHostBegan}) {
+      Story call({.video_kbps = 0, .council = council});
+      call.join_all(hosts);
+      call.join("zed", {.link = kPhone});
+      call.run_for(5s);
+      const Time limit = call.now() + 6s;
+      const auto says_so = [&] { return call.state("zed") == PeerState::kDisconnected; };
+      const auto is_next = [&](const std::string& name) { return call.count(name, step) > 0; };
+      for (auto host = hosts.begin(); host != hosts.end() && !says_so();
+           host = std::ranges::find_if(hosts, is_next)) {
+        call.kill(*host);
+        call.run_for(1ms);
+        call.mark();
+        if (!call.run_until([&] { return says_so() || is_next(""); }, limit - call.now())) break;
+      }
+      EXPECT_TRUE(says_so());
+    }
+  }
 }
 
 class BriefHosts : public testing::TestWithParam<CouncilPolicy> {

@@ -7,11 +7,11 @@ namespace lanternhall::story {
 // Slides, from an encoder that ignores requests and sends nothing while the screen stands still.
 struct Lecture {
   explicit Lecture(const LinkKind& presenter = kFibre, const LinkKind& viewer = kFibre,
-                   uint64_t seed = 1)
+                   uint64_t seed = 1, const LinkKind& others = kFibre)
       : call({.seed = seed, .video_kbps = 0}) {
-    call.join("ada", {.link = kFibre});
+    call.join("ada", {.link = others});
     call.join("bo", {.link = presenter});
-    call.join("cy", {.link = kFibre});
+    call.join("cy", {.link = others});
     call.join("di", {.link = viewer});
     call.run_for(2s);
   }

@@ -392,5 +392,28 @@ INSTANTIATE_TEST_SUITE_P(Links, SlowScreen,
                                          SlowLink{.loss = 0.2}),
                          testing::PrintToStringParamName());
 
+// The tree is made for an idle call, so one parent sends the slide eight times.
+size_t viewers_who_lack_a_large_slide_after(Duration time) {
+  const LinkKind home{.name = "home", .up_kbps = 5e3, .down_kbps = 5e4, .delay_ms = 10};
+  Lecture lecture(home, home, 1, home);
+  Names viewers{"ada", "cy", "di"};
+  while (viewers.size() < 14)
+    lecture.call.join(viewers.emplace_back("v" + std::to_string(viewers.size())), {.link = home});
+  lecture.call.run_for(8s);
+  lecture.turn(500);
+  lecture.call.run_for(time);
+  return std::ranges::count_if(
+      viewers, [&](const std::string& name) { return lecture.packets_at(name) < 500; });
+}
+
+TEST(LargeSlide, ComesWholeOverHomeUplinks) {
+  EXPECT_EQ(viewers_who_lack_a_large_slide_after(30s), 0U);
+}
+
+TEST(LargeSlide, KnownIssueComesWithinTenSeconds) {
+  const size_t lacking = viewers_who_lack_a_large_slide_after(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lacking, 0U), "lacking");
+}
+
 }  // namespace
 }  // namespace lanternhall::story
