@@ -247,7 +247,9 @@ void Appender::advance_stored() {
 }
 
 uint64_t Appender::send_items(Connection& server, uint64_t after) {
-  const bool claims = server.following.state.value_or(kUnclaimed) == kUnclaimed;
+  // One that is behind may have put the certificate off.
+  const Progress::State state = server.following.state.value_or(kUnclaimed);
+  const bool claims = state == kUnclaimed || state == kBehind;
   Append append{reign(), claims ? std::optional(certificate_) : std::nullopt, link_at(after)};
   size_t cost = claims ? kCertificateBytes : 0;
   bool has_text = false;

@@ -129,6 +129,7 @@ class Journal {
   // Without `step`, two runs from one backup could get the same number, if the date was set back.
   void begin_run(Duration date, uint32_t step);
   Run run() const { return meta_.runs.back().run; }
+  bool lists_run(Run run) const { return std::ranges::count(meta_.runs, run, &Cursor::run) > 0; }
   // The journal holds all that it held then.
   bool covers(const Cursor& cursor) { return common_with(cursor) == cursor.row; }
   // The last row that is sure to be as it was then.

@@ -294,6 +294,16 @@ class Server::Parts {
     desk_.report(visitor, record, request.serial, answer);
   }
 
+  // An opening builds on nothing, so it would fit three servers that have since lost all that came
+  // of it. Their era cannot show that. A server that knows nothing of the vote waits for a partner.
+  bool may_be_outlived(const Certificate& certificate, const Record* record) const {
+    const auto is_remembered = [this](const Vote& vote) {
+      return journal.lists_run(vote.runs.of[context.config.server]);
+    };
+    return !context.is_lone() && opens(certificate.purpose) && !(record && record->has_log()) &&
+           std::ranges::none_of(certificate.votes, is_remembered);
+  }
+
   // False if the certificate is none of this keeper's.
   bool take_certificate(const Visitor& visitor, const Certificate& certificate) {
     const RecordId& id = visitor.shown.record;
@@ -321,6 +331,8 @@ class Server::Parts {
     const Reign& reign = append.reign;
     if (const Record* known = record_of(visitor); known && known->is_removed())
       return {reign, kUnclaimed};
+    if (append.certificate && may_be_outlived(*append.certificate, record_of(visitor)))
+      return {reign, kBehind};
     if (append.certificate && !take_certificate(visitor, *append.certificate)) {
       return {reign, kOutbid};
     }
