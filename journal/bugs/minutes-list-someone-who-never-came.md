@@ -11,3 +11,5 @@
 **Test.** `RoomTest.MinutesOfAMeetingThatIsCaughtUpOnListNobodyOfTodays`.
 
 **Cost.** None.
+
+**A second fix.** The first took `joining` to mean catching up, but a join of over 5 s says `disconnected`. The room now notes whether this run has been `connected`.

@@ -178,8 +178,9 @@ void Room::follow_members(bool mute_since_switched_on) {
 
 void Room::take_minutes(const CallEvent& event) {
   if (event.begins_meeting) follow_members(false);  // the list may be of an earlier one
+  has_caught_up_ |= event.type == Type::kState && event.state == CallState::kConnected;
   // The list is today's, and this member may be catching up on an earlier meeting.
-  if ((event.type == Type::kKick || event.type == Type::kEnd) && view_["state"] != "joining" &&
+  if ((event.type == Type::kKick || event.type == Type::kEnd) && has_caught_up_ &&
       minutes_.current().lists(own_.name))
     note_who_is_present();
   if (event.type == Type::kState && event.state == CallState::kKicked && !own_.name.empty())

@@ -59,6 +59,7 @@ TEST_F(RoomTest, TheMemberIsAwayUntilAPageComesAndSoonAfterItGoes) {
 }
 
 TEST_F(RoomTest, MinutesOfAMeetingThatIsCaughtUpOnListNobodyOfTodays) {
+  room.on_event({.type = Type::kState, .state = CallState::kDisconnected});  // the join is slow
   list({{"ada"}, {"zed"}});
   room.on_event({.type = Type::kJoin, .name = "ada", .index = 50});
   room.on_event({.type = Type::kEnd, .name = "bo", .index = 51});
