@@ -1,6 +1,6 @@
 # Moderators who were promoted after the backup could not reopen
 
-**Found by** random calls of real processes, once. A sweep of stories with three moderators then showed the same in 12 of 600. The first record was not kept, so it may have had another cause.
+**Found by** a sweep of stories with three moderators, in 12 of 600, while looking for [another bug](reopeners-depose-each-other.md).
 
 **How it showed.** Three moderators kept sending `reopen`, and each was told that only a moderator may.
 

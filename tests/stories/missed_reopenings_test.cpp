@@ -157,6 +157,43 @@ TEST(AServersNewKey, IsFollowedByAGuestWhoMissedItsSignersUnban) {
   EXPECT_TRUE(cy_follows_a_new_key(true));
 }
 
+// Ada leaves first, and later reopens at a new key. Her signature lies before the end of Bo's log.
+void reopen_short_of_bos_log(Story& call) {
+  call.join_all({"ada", "bo"});
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+  leave_in_turn(call, {"ada"});
+  for (int line = 0; line < 10; ++line) say(call, "bo", "lost");
+  leave_in_turn(call, {"bo"});
+  suffer(call, Loss::kLogsAndKey);
+  call.restart("ada");
+  reopen_when_told(call, "ada");
+  leave_in_turn(call, {"ada"});
+  call.restart("bo");
+}
+
+class AFolderThatIsLonger : public testing::TestWithParam<CouncilPolicy> {};
+
+TEST_P(AFolderThatIsLonger, FollowsTheNewKeyAndIsToldOfTheFork) {
+  play_unchecked(with_a_lone_server(GetParam()), [](Story& call) {
+    reopen_short_of_bos_log(call);
+    call.run_for(10s);
+    EXPECT_THAT(call.diary("bo").all<JoinRefused>(),
+                testing::ElementsAre(testing::FieldsAre(testing::HasSubstr("forked"))));
+  });
+}
+
+TEST_P(AFolderThatIsLonger, StopsNoHealthyCallByAskingToReopenIt) {
+  play_unchecked(with_a_lone_server(GetParam()), [](Story& call) {
+    reopen_short_of_bos_log(call);
+    EXPECT_EQ(call.await(call.submit("bo", {.kind = RequestKind::kReopen})), Answer::kRefused);
+    call.restart("ada");
+    say(call, "ada", "hello", 10s);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Councils, AFolderThatIsLonger,
+                         testing::Values(CouncilPolicy::kServers, CouncilPolicy::kMembers));
+
 // Cy, a guest, hosts and so has the newest receipt. He waits for Di, who has crashed.
 TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensThoughAGuestHostedLast) {
   Story call(with_a_lone_server());
@@ -197,6 +234,40 @@ TEST(TwoModeratorsWhoReopenAtOnce, BeginOneHistory) {
       for (const char* name : {"ada", "bo"}) say(call, name, "hello", 10s);
     }
   }
+}
+
+// The upload takes longer than they wait between their tries.
+void keep_trying_to_reopen(Story& call, size_t servers) {
+  const Names both{"ada", "bo"};
+  call.join_all(both);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+  for (int line = 0; line < 200; ++line) say(call, "ada", std::string(890, '.'));
+  leave_in_turn(call, both);
+  for (size_t server = 0; server < servers; ++server)
+    call.set_server_up(server, false, DiskFate::kEmpty);
+  for (size_t server = 0; server < servers; ++server) call.set_server_up(server, true);
+  for (const std::string& name : both) call.restart(name);
+  call.run_for(8s);
+  call.impair(both, {.delay_ms = 100});
+  const Ticket line = call.chat("ada", "hello");
+  for (size_t turn = 0; turn < 12; ++turn) {
+    call.submit(both[turn % 2], {.kind = RequestKind::kReopen});
+    call.run_for(1500ms);
+  }
+  EXPECT_EQ(call.answer(line), Answer::kAcked);
+  EXPECT_THAT(call.diary("bo").all<Refused>(),
+              testing::Contains(testing::Field(&Refused::why, testing::EndsWith("reopening it"))));
+}
+
+TEST(TwoModeratorsWhoKeepTrying, LetOneOfThemFinish) {
+  Story call(with_a_lone_server());
+  keep_trying_to_reopen(call, 1);
+}
+
+// The checker does not know that three servers can lose a call.
+TEST(TwoModeratorsWhoKeepTrying, AlsoAtThreeServers) {
+  play_unchecked({.video_kbps = 0, .council = CouncilPolicy::kServers},
+                 [](Story& call) { keep_trying_to_reopen(call, 3); });
 }
 
 }  // namespace

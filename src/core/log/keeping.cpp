@@ -116,9 +116,9 @@ void ControlLog::answer_reopening() {
   if (!reopening_ || (!hosting() && (leader() || keeper_election_.is_reopening()))) return;
   const RequestId request = *std::exchange(reopening_, std::nullopt);
   if (!hosting()) {
-    return driver.notify(
-        Refused{request, "the call was not seen to reopen: " +
-                             (failure.empty() ? "another member hosts it" : failure)});
+    return driver.notify(Refused{
+        request, "the call was not seen to reopen: " +
+                     (failure.empty() ? "another member hosts it, or is reopening it" : failure)});
   }
   driver.warn(
       "the call was reopened with every event up to index " +

@@ -9,6 +9,7 @@ constexpr Duration kShortestProbing = 120ms;
 constexpr Duration kLongestProbing = 1500ms;
 // The losers all turn to a new host at once, and its answer may wait behind that.
 constexpr Duration kSettlingIn = 1s;
+constexpr Duration kOpenerIsGoneAfter = 3s;
 // At 20% loss each way, all of those that have time to be answered fail once in 400 times.
 constexpr int kProbes = 12;
 
@@ -83,6 +84,21 @@ bool Elections::may_reopen(Visitor& visitor, const Record* record) {
   });
 }
 
+// A long log takes seconds to store, and two who kept trying would each undo the other's opening.
+// But no guest may hold up a moderator, nor anyone a member who knows of their kick.
+bool Elections::awaits_opening(const Visitor& visitor, const Record& record) const {
+  const Promises::Host& host = record.promises().host;
+  if (!host.opens || host.reign != record.promises().promised || record.tip().reign >= host.reign ||
+      host.holder.member == visitor.holder.member || record.has_refused(host.holder.member) ||
+      record.host_silence(visitor.asker()) >= kOpenerIsGoneAfter)
+    return false;
+  const std::vector<Visitor*> present = connections_.of(record.id());
+  const auto opener = std::ranges::find(present, host.holder, &Visitor::holder);
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  return opener != present.end() && !(receipt && receipt->bans.may_hold(host.holder.member)) &&
+         (moderates(**opener, &record) || !moderates(visitor, &record));
+}
+
 Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& ballot) {
   const Standing standing = desk_.standing_of(visitor, record);
   const bool has_log = standing != Standing::kNoRecord;
@@ -93,6 +109,8 @@ Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& b
   if (standing == Standing::kForgotten && !opens(ballot.purpose)) return Refusal::kMustReopen;
   if (opens(ballot.purpose) && !may_reopen(visitor, record)) return Refusal::kMayNotReopen;
   if (has_vote(record, visitor.holder, ballot.reign)) return Refusal::kNone;
+  if (ballot.purpose == Purpose::kReopen && record && awaits_opening(visitor, *record))
+    return Refusal::kHostObjects;
   if (record && !quotas_.has_room(*record, visitor.holder.member)) return Refusal::kRecordFull;
   return judge_reign(record, ballot);
 }

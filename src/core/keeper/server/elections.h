@@ -43,6 +43,7 @@ class Elections {
     Time due = kNever;
   };
 
+  bool awaits_opening(const Visitor& visitor, const Record& record) const;
   Refusal judge(Visitor& visitor, const Record* record, const Ballot& ballot);
   bool may_reopen(Visitor& visitor, const Record* record);
   Verdict verdict_on(const Bid& bid, Visitor& visitor, const Record* record) const;

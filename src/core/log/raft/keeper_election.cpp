@@ -377,9 +377,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     let_rival_finish();
     return {};
   }
-  if (standing.purpose == Purpose::kReopen && was_forestalled()) {
-    reopening_failure_ = "another member hosts it";
-    wait(Obstacle::kNone, {});
+  if (standing.purpose == Purpose::kReopen && examined_history_ < client.view().history) {
+    examine_again();
     return {};
   }
   if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
@@ -387,7 +386,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     return {};
   }
   if (standing.purpose == Purpose::kReopen) {
-    reopening_failure_ = keeper::explain(refusal);
+    reopening_failure_ = refusal == Refusal::kHostObjects ? "another member is reopening it"
+                                                          : keeper::explain(refusal);
     next_unasked_try_ = replica_.now() + kBetweenVainTries;
     wait(obstacle_, {});
   } else if (refusal == Refusal::kExists) {
@@ -676,11 +676,27 @@ void KeeperElection::read_abroad() {
   state_ = Reading{replica_.now() + kLongestRead, true, true};
 }
 
+// The signature follows the reopener's log, which may be shorter than this one. True while it is
+// sought.
+bool KeeperElection::seeks_earlier_vouch(const Reading& reading) {
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  if (is_vouched_for()) vouched_keeper_ = view.keeper;
+  const bool is_found = vouched_keeper_ && vouched_keeper_ == view.keeper;
+  if (reading.seeks_vouch ? !is_found : is_found || view.standing != keeper::Standing::kAdmitted)
+    return false;
+  replica_.keeper.take_reading();
+  reading.seeks_vouch ? client.read(read_after()) : client.read_without_text(0);
+  state_ = Reading{replica_.now() + kLongestRead, true, true, !reading.seeks_vouch};
+  return true;
+}
+
 KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alarm) {
   const Time now = replica_.now();
   keeper::Client& client = replica_.keeper.open();
   if (const size_t count = replica_.keeper.reading().entries.size(); count > reading.entries) {
-    state_ = Reading{now + kLongestRead, reading.may_skip, reading.is_abroad, count};
+    state_ = Reading{now + kLongestRead, reading.may_skip, reading.is_abroad, reading.seeks_vouch,
+                     count};
     alarm.no_later_than(now);
     return {};
   }
@@ -698,9 +714,13 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
     alarm.no_later_than(std::min(reading.ends, now + kTurn));
     return {};
   }
+  if (reading.is_abroad && seeks_earlier_vouch(reading)) {
+    alarm.no_later_than(now);
+    return {};
+  }
   const keeper::View& view = client.view();
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
-  const bool is_trusted = !reading.is_abroad || is_vouched_for();
+  const bool is_trusted = !reading.is_abroad || (vouched_keeper_ && vouched_keeper_ == view.keeper);
   const bool is_of_use = is_trusted && (seats_members() || !drop_late_snapshot());
   if (is_of_use && !reads_as_latecomer() && !seats_members() && reading.may_skip && is_admitted &&
       !skip_what_the_keeper_lacks()) {
@@ -752,7 +772,7 @@ bool KeeperElection::is_vouched_for() {
   const KeeperLink::Reading& reading = replica_.keeper.reading();
   const Ledger& known = replica_.whole_ledger();
   // Only its warrants are of use, and those are checked.
-  Ledger later = reading.snapshot ? replica_.ledger_of_reading() : known;
+  Ledger later = reading.snapshot || reading.after == 0 ? replica_.ledger_of_reading() : known;
   Position position = reading.after;
   bool is_vouched = false;
   for (const keeper::Entry& read : reading.entries) {

@@ -144,7 +144,8 @@ class KeeperElection {
     Time ends;
     bool may_skip = false;
     bool is_abroad = false;  // at a keeper that this peer's log does not name
-    size_t entries = 0;      // each puts the end off
+    bool seeks_vouch = false;
+    size_t entries = 0;  // each puts the end off
   };
 
   // It has the keeper's vote, which counts beside those of members once it has written there.
@@ -189,8 +190,8 @@ class KeeperElection {
   bool tries_unasked(Alarm& alarm);
   bool whole_meeting_answers(const std::map<MemberId, Holdings>& answers);
   void decide_to_reopen();
-  // Another member has reopened the call since this peer looked, and hosts it. True once.
-  bool was_forestalled();
+  // The keeper has a later history than the one that this peer decided on.
+  void examine_again();
   Outcome give_up_reopening(std::string_view why, Alarm& alarm);
 
   // One short of what is committed, so that a fork shows.
@@ -216,6 +217,7 @@ class KeeperElection {
   bool skip_what_the_keeper_lacks();
   bool skip_to(const std::optional<keeper::Snapshot>& given);
   void read_abroad();
+  bool seeks_earlier_vouch(const Reading& reading);
   // A moderator whom this peer knows has reopened the call at the keeper that it has read from.
   bool is_vouched_for();
   void ask_for_support();
@@ -233,6 +235,7 @@ class KeeperElection {
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;
   HistoryId examined_history_ = 0;  // the keeper's, as this peer set about reopening
+  std::optional<PublicKey> vouched_keeper_;
   std::map<MemberId, Time> supporters_;
   std::vector<MemberId> shunned_;
   std::vector<MemberId> joined_other_branch_;

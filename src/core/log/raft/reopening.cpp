@@ -64,6 +64,10 @@ KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& al
   if (is_admitted && seats_members() && obstacle_ != Obstacle::kForked &&
       view.host.member != replica_.id() && view.host_silence < kOwnKeeperWithin)
     return give_up_reopening("another member hosts it", alarm);
+  // A vote would end that history, even if this log then turned out not to fit it.
+  if (is_admitted && seats_members() && obstacle_ != Obstacle::kForked &&
+      !replica_.store.imported() && start_of(view.history) > start_of(replica_.store.history()))
+    return give_up_reopening("the rendezvous has a later history than this state folder", alarm);
   examined_history_ = view.history;
   // It may be one of several branches that release 0.3 left, which no tags tell apart.
   if (replica_.store.imported()) {
@@ -166,10 +170,15 @@ void KeeperElection::decide_to_reopen() {
   state_ = Salvaging{true};
 }
 
-bool KeeperElection::was_forestalled() {
+void KeeperElection::examine_again() {
   const keeper::View& view = replica_.keeper.open().view();
-  return std::exchange(examined_history_, view.history) < view.history && !view.may_take_back &&
-         view.host.member != replica_.id() && view.host_silence < kOwnKeeperWithin;
+  if (!view.may_take_back && view.host.member != replica_.id() &&
+      view.host_silence < kOwnKeeperWithin) {
+    reopening_failure_ = "another member hosts it";
+    return wait(Obstacle::kNone, {});
+  }
+  wait(obstacle_, {});
+  state_ = Checking{replica_.now()};
 }
 
 KeeperElection::Outcome KeeperElection::step(const Salvaging& salvaging, Alarm& alarm) {
