@@ -229,6 +229,34 @@ TEST(DoorBehindANat, APhoneThatWasSentBackToWaitNeedsNoSecondHunt) {
   EXPECT_LT(datagrams.hits(), 100U);
 }
 
+// With the host stalled, the visitor is the only one to whom the talker has a direct path.
+void stall_as_the_door_closes(bool talker_learns_of_it) {
+  Story call({.video_kbps = 0, .first_invite = true});
+  call.join("ada");
+  call.join_all({"bo", "cy"}, {.nat = NatKind::kSymmetric});
+  call.give_floor("cy");
+  call.run_for(5s);
+  Rule& events = call.lose(Channel::kLog).to("cy");
+  if (talker_learns_of_it) events.end();
+  // What it is only asked to relay is sealed for another.
+  const Rule& uploads = call.watch(media::MessageType::kUploadOnward).to("sam");
+  const Ticket door = call.order("ada", kDoor, "lobby");
+  call.run_for(10ms);
+  call.arrive("sam");
+  ASSERT_EQ(call.await(door), Answer::kAcked);
+  call.run_for(100ms);
+  call.pause("ada", 1s);
+  call.run_for(1s);
+  events.end();
+  call.run_for(2s);
+  EXPECT_EQ(call.state("sam"), PeerState::kWaiting);
+  EXPECT_EQ(uploads.hits(), 0U);
+}
+
+TEST(DoorAsTheHostStalls, NoTalkerSendsToAVisitor) { stall_as_the_door_closes(true); }
+
+TEST(DoorAsTheHostStalls, NorOneWhoHasYetToLearnThatItIsClosed) { stall_as_the_door_closes(false); }
+
 TEST(DoorAfterAnEnd, IsNotClosedByAKickThatWasRefused) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});

@@ -58,15 +58,15 @@ void Bans::review() {
 }
 
 bool Bans::may_have_media(const Link& link) const {
-  if (directory_.guests().shuns(link.id)) return false;
+  if (directory_.guests().shuns(link.id) || directory_.trust_in(link.id) == Trust::kStranger)
+    return false;
   if (directory_.bans().empty()) [[likely]] {
     return true;
   }
   const auto overdue = [this](const Ban& ban) {
     return ban.ground != Ban::Ground::kNone && context_.now - ban.since >= kConfirmWithin;
   };
-  return std::ranges::none_of(directory_.bans().subspan(link.bans_confirmed), overdue) &&
-         directory_.trust_in(link.id) != Trust::kStranger;
+  return std::ranges::none_of(directory_.bans().subspan(link.bans_confirmed), overdue);
 }
 
 void Bans::tell(Link& link) {

@@ -245,8 +245,10 @@ void Tree::publish_place() {
   const bool fed = upstream_.fed();
   // A claim ends the standby's lease just when a speaker needs that way to the next root.
   const auto attempts = handoff_.attempts();
-  const auto rescue = std::ranges::find(attempts, Approach::kRescue,
-                                        [](const Attempt& one) { return one.plea.approach; });
+  // An orphan asks anyone to whom it has a link, even a visitor whom the door keeps out.
+  const auto rescue = std::ranges::find_if(attempts, [this](const Attempt& one) {
+    return one.plea.approach == Approach::kRescue && around_.call.roster().find(one.candidate);
+  });
   place.standby = rescue != attempts.end() ? rescue->candidate : standby_.member();
   place.source = fed ? upstream_.root() : kNobody;
   place.epoch = upstream_.epoch();
