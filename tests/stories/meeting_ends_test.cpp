@@ -94,6 +94,19 @@ TEST(MeetingGoesOn, AmongMembersWhoseServersAreDown) {
   EXPECT_THAT(call.chats("di"), ElementsAre("earlier", "later"));
 }
 
+TEST(MeetingOfSleepers, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  call.set_rendezvous_up(false);
+  call.run_for(8s);
+  for (const char* name : {"ada", "cy"}) call.pause(name);
+  call.pause("bo", 40s);
+  call.set_rendezvous_up(true);
+  call.run_for(40s);
+  const Term term = call.stats("bo").term;
+  EXPECT_TRUE(call.run_until([&] { return call.stats("bo").term > term; }, 5s));
+}
+
 class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {
  protected:
   MeetingInAnOutage() {

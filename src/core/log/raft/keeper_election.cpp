@@ -540,6 +540,12 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
   return mandate;
 }
 
+// It may not be polled for a while, and would then take its sleep for an outage that had gone on.
+void KeeperElection::on_woken() {
+  woke_at_ = replica_.now();
+  if (unanswered_since_ != kNever) unanswered_since_ = outage_ended_at_ = woke_at_;
+}
+
 void KeeperElection::note_outage() {
   const keeper::Client* client = replica_.keeper.client();
   const Time now = replica_.now();

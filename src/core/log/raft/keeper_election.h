@@ -78,7 +78,7 @@ class KeeperElection {
   void on_canvass(MemberId from, const Canvass& canvass);
   // Null unless this peer is about to reopen it.
   Gathering* gathering() { return gathering_ ? &*gathering_ : nullptr; }
-  void on_woken() { woke_at_ = replica_.now(); }
+  void on_woken();
   // Its meeting has gone on without a break since it last had a host.
   bool knows_no_other_host() const {
     return solitude_.is_meeting() && replica_.host.able_at() >= woke_at_;
