@@ -14,7 +14,7 @@ No sign of a host counts for later than it can be shown to be. Every count is th
 | The same, if the machine restarted | The server's date, or the asker's if that makes the stop longer even by the fastest clock that was in the meeting. It is never passed on to partners. |
 | The same, if the server's date has gone back | The asker's date against the last host's, if the asker has been admitted. For a stranger the meeting is over. |
 
-A host whose own clock leaps by 30 s sends no heartbeat until it has asked the servers (`Waking`). It goes on if they have just heard it. It also goes on if they slept too, and so did every member that it was hearing, of whom there must be one. All must have slept alike, and for at most two hours. That is a paused virtual machine, or a clock that skipped.
+A host whose own clock leaps by 30 s sends no heartbeat until it has asked the servers (`Waking`). It goes on if they have just heard it. It also goes on if they slept too, and so did every member that it was hearing, of whom there must be one. All must have slept alike, to within 3 s, and for at most 15 minutes. That is a paused virtual machine, or a clock that skipped.
 
 ## Tried
 
@@ -33,5 +33,5 @@ A host whose own clock leaps by 30 s sends no heartbeat until it has asked the s
 ## What it costs
 
 - Each request is about 6 bytes longer, and each append 12. Servers send each partner about 15 bytes a second for each live meeting.
-- After 30 s asleep, a host takes two round trips to step down, or 1.5 s if no server answers. Any other member stands 1.5 s later.
+- After 30 s asleep, a host takes two round trips to step down, or 1.5 s if no server answers. Any other member stands 1.5 s later. If the servers slept too, both waits can be 4.5 s.
 - Between the boot of a server's machine and its host's return, an outsider whose date is half a minute ahead of all those finds the meeting over. A server that boots with the date at which it stopped looks the same.

@@ -280,6 +280,29 @@ TEST_P(BetweenMeetings, ALeapOfEveryClockEndsNoMeetingAndChangesNoHost) {
   EXPECT_TRUE(is_muted("cy", "di"));
 }
 
+TEST_P(BetweenMeetings, NorDoesAFreezeOfAllFromWhichOneWakesFirst) {
+  const Names all{"ada", "bo", "cy"};
+  meet(all);
+  const Term term = call.stats("bo").term;
+  for (const char* first : {"bo", "ada"}) {
+    for (const std::string& name : all) call.pause(name, name == first ? 10min : 10min + 2s);
+    call.pause_servers(10min);
+    call.run_for(10min + 10s);
+    ASSERT_EQ(call.stats("bo").term, term) << first;
+  }
+  call.join("di");
+  EXPECT_THAT(call.chats("di"), ElementsAre("in confidence"));
+}
+
+TEST_P(BetweenMeetings, AnHoursSleepOfTheServersAndAllMembersEndsTheirMeeting) {
+  meet({"ada", "bo"});
+  for (const char* name : {"ada", "bo"}) call.pause(name, 1h);
+  call.pause_servers(1h);
+  call.run_for(1h + 10s);
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
 TEST_P(BetweenMeetings, AHostWhoSleepsWithItsServersIsNotVouchedForByOneWhoSleptLess) {
   meet({"ada", "bo"});
   call.pause("ada", 2min);

@@ -5,14 +5,29 @@ namespace {
 
 constexpr Duration kAlikeWithin = 3s;
 constexpr Duration kMembersAnswerEvery = 3s;
-// One laptop may run the server and all who are left, and be shut until the next meeting.
-constexpr Duration kLongestSharedLeap = 2h;
+// One laptop may run the server and all who are left, and be shut until the next meeting. So this
+// is enough to move or copy a virtual machine, and less than a break between two meetings.
+constexpr Duration kLongestSharedLeap = 15min;
 
 }  // namespace
 
+bool Waking::is_shared_by_servers(Duration leap) const {
+  const keeper::Client* client = replica_.keeper.client();
+  return client && client->view().standing != keeper::Standing::kUnknown &&
+         client->view().host_silence >= keeper::kMeetingEndsAfter &&
+         !client->view().has_missed_host && leap <= kLongestSharedLeap;
+}
+
+// Those who froze together need not wake at the same moment.
+Time Waking::end_of_wait(const Leap& leap) const {
+  return leap.at + Currency::kServersAnswerWithin +
+         (is_shared_by_servers(leap.length) ? kAlikeWithin : Duration{});
+}
+
 bool Waking::awaits_host(Alarm& alarm) {
   const Time now = replica_.now();
-  if (told_.at <= now - Currency::kServersAnswerWithin) return false;
+  if (now >= end_of_wait(told_)) return false;
+  if (tell_at_ == told_.at) replica_.keeper.open().refresh();
   if (now >= tell_at_) {
     replica_.post.send(replica_.leader.id(), Woken{static_cast<uint32_t>(told_.length / 1s)});
     tell_at_ = now + kHeartbeatInterval;
@@ -51,10 +66,10 @@ Waking::Finding Waking::poll(Alarm& alarm) {
   if (view.standing != keeper::Standing::kUnknown) {
     if (view.host != keeper::Holder{replica_.id(), replica_.seat().boot}) return kWasAway;
     if (view.host_silence < keeper::kMeetingEndsAfter) return kWentOn;
-    if (view.has_missed_host || own.length > kLongestSharedLeap) return kWasAway;
-    if (has_company_ && awaited_.empty()) return kWentOn;
+    if (!is_shared_by_servers(own.length)) return kWasAway;
+    if (awaited_.empty()) return has_company_ ? kWentOn : kWasAway;
   }
-  const Time patience = own.at + Currency::kServersAnswerWithin;
+  const Time patience = end_of_wait(own);
   if (replica_.now() >= patience) return kWasAway;
   alarm.no_later_than(patience);
   return kNoneYet;

@@ -31,6 +31,9 @@ class Waking {
     Time at = kLongAgo;
   };
 
+  bool is_shared_by_servers(Duration leap) const;
+  Time end_of_wait(const Leap& leap) const;
+
   Replica& replica_;
   std::optional<Leap> own_;
   std::set<MemberId> awaited_;  // those whom it heard until the leap
