@@ -94,6 +94,27 @@ TEST(MeetingGoesOn, AmongMembersWhoseServersAreDown) {
   EXPECT_THAT(call.chats("di"), ElementsAre("earlier", "later"));
 }
 
+TEST(MeetingGoesOn, ThroughACrashOfAllThoughNoServerKnowsWhoHostedLast) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 3});
+  call.join_all({"ada", "bo", "cy"});
+  say(call, "ada", "earlier");
+  call.set_server_up(2, false);
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(1s);
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+  call.set_server_up(2, true);
+  call.run_for(3s);
+  for (const size_t server : {0, 1}) {
+    call.set_server_up(server, false, DiskFate::kEmpty);
+    call.set_server_up(server, true);
+    call.run_for(5s);
+  }
+  for (const char* name : {"ada", "bo", "cy"}) call.restart(name);
+  ASSERT_TRUE(call.settle());
+  call.join("di");
+  EXPECT_THAT(call.chats("di"), ElementsAre("earlier"));
+}
+
 TEST(MeetingOfSleepers, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});

@@ -124,8 +124,10 @@ void Quorum::review_log() {
                     std::max(view_.newest.term, report.promised.term)};
     if (report.certified > view_.certified) view_.host = {};
     view_.certified = std::max(view_.certified, report.certified);
+    // A server that has only copied a reign's entries does not know its host, but counts as well.
     if (report.certified == view_.certified &&
-        (report.host != Holder{} || report.standing == Standing::kBanned)) {
+        (report.host != Holder{} || report.standing == Standing::kBanned ||
+         report.standing >= Standing::kForgotten)) {
       if (report.host != Holder{}) view_.host = report.host;
       view_.host_silence = std::min(view_.host_silence, report.host_silence);
     }
