@@ -257,6 +257,35 @@ TEST(DoorAsTheHostStalls, NoTalkerSendsToAVisitor) { stall_as_the_door_closes(tr
 
 TEST(DoorAsTheHostStalls, NorOneWhoHasYetToLearnThatItIsClosed) { stall_as_the_door_closes(false); }
 
+// Strangers outbid each other at the servers, and are refused as the host returns.
+TEST(DoorOutOfTheServersReach, ShowsNoChatToStrangersWhoStandMeanwhile) {
+  const Names members{"ada", "bo", "cy"};
+  const Names strangers{"sam", "tia", "uma"};
+  for (const uint64_t seed : {3, 4}) {
+    for (Duration outage = 3400ms; outage <= 4100ms; outage += 100ms) {
+      // They do learn addresses, which is a known issue.
+      play_unchecked(
+          seated_members(
+              {.seed = seed, .video_kbps = 0, .rtt_same_region_ms = 60, .first_invite = true}),
+          [&](Story& call) {
+            call.join_all(members);
+            call.run_for(5s);
+            say(call, "ada", "earlier");
+            call.run_for(1s);
+            call.partition(members, outage);
+            ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+            call.run_for(2s);
+            for (const std::string& name : strangers) {
+              call.arrive(name);
+              call.run_for(60ms);
+            }
+            call.run_for(8s);
+            for (const std::string& name : strangers) EXPECT_THAT(call.chats(name), IsEmpty());
+          });
+    }
+  }
+}
+
 TEST(DoorAfterAnEnd, IsNotClosedByAKickThatWasRefused) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});

@@ -402,8 +402,9 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     ask_for_support();
     const bool may_prevail = refusals == 1 || (supporters() > 0 && refusals < kQuickBallots);
     wait(Obstacle::kHostObjects, (may_prevail ? 1 : 2) * kBetweenBallots);
-    // This run may have been replaced, which nobody is left to tell it.
-    if (refusals > 2) catch_up();
+    // This run may have been replaced, which nobody is left to tell it. A newcomer has not been,
+    // and must not read at a keeper that has yet to learn of a closed door.
+    if (refusals > 2 && replica_.store.last() > 0) catch_up();
   } else if (refusal == Refusal::kNeedsToken) {
     wait(Obstacle::kNeedsToken, kBetweenVainTries);
   } else if (refusal == Refusal::kMustReopen ||
