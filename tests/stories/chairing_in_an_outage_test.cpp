@@ -246,6 +246,18 @@ TEST_F(ServerDown, AMuteThatIsObeyedIsNotRefusedAsItsRestartedAuthorLeaves) {
   EXPECT_EQ(call.await(mute), Answer::kUnknown);
 }
 
+TEST_F(ServerDown, AMicrophoneMuteThatIsObeyedIsNotRefusedBehindAnEnd) {
+  const Ticket end = call.order("ada", kEnd, "");
+  const std::array mutes{call.order("ada", kMuteMicrophone, "bo"), call.order("ada", kMuteAll, "")};
+  const Ticket unspread = call.order("ada", kDoor, "locked");
+  call.run_for(2s);
+  ASSERT_FALSE(call.diary("cy").all<MicrophoneMuted>().empty());
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(end), Answer::kAcked);
+  for (const Ticket& mute : mutes) EXPECT_EQ(call.await(mute), Answer::kUnknown);
+  EXPECT_EQ(call.await(unspread), Answer::kRefused);
+}
+
 // Its folder then holds a join that could not be saved.
 TEST(RestartInAnOutage, OneWhoHasRestartedTwiceGetsChatOnceTheHostHasGone) {
   Story call(with_a_lone_server());

@@ -262,8 +262,12 @@ void LogRules::on_acked(Seat seat, const Acked& acked) {
 void LogRules::on_refused(Seat seat, const Refused& refused) {
   const auto request = seats_[seat].pending.extract(refused.request);
   if (request.empty()) return;
-  if (refused.may_have_applied) {
-    seats_[seat].notice_in_doubt |= request.mapped().entry.kind == EventKind::kRecording;
+  // Such a mute is as sure to stay out of the log as any that is refused.
+  const EventKind kind = request.mapped().entry.kind;
+  const bool is_unstored = refused.why == kMayHaveBeenObeyed &&
+                           (kind == EventKind::kMuteMicrophone || kind == EventKind::kMuteAll);
+  if (refused.may_have_applied && !is_unstored) {
+    seats_[seat].notice_in_doubt |= kind == EventKind::kRecording;
     if (!seats_[seat].has_skipped) seats_[seat].given_up = request.mapped().entry;
     return;
   }

@@ -178,6 +178,10 @@ struct Refused {
   bool may_have_applied = false;  // or may yet: it was sent, and this peer cannot learn its fate
 };
 
+// Why the fate is not known of a microphone mute that the log has refused.
+inline constexpr std::string_view kMayHaveBeenObeyed =
+    "it was not stored, but may have switched microphones off while it waited";
+
 // The call will not take this peer, which has stopped: its name is taken, say, or the call is full.
 struct JoinRefused {
   std::string why;

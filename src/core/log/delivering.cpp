@@ -150,6 +150,7 @@ void ControlLog::spread_unsaved() {
       spreads ? requests_.waiting_orders() : std::vector<Unsaved::Order>{},
       spreads ? requests_.waiting_microphone_mutes() : std::vector<Unsaved::MicrophoneMute>{},
       requests_.last_number(), requests_.unanswered_since(), alarm_);
+  requests_.on_microphone_mutes_spread(unsaved_orders_.last_microphone_spread());
   unsaved_orders_.poll(alarm_);
   if (!is_current()) return;
   unsaved_orders_.obey_microphone_mutes();

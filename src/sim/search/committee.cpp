@@ -164,7 +164,8 @@ void Committee::on_event(Seat seat, const Event& event) {
     answers_[{seat, refused->request}] =
         refused->may_have_applied ? Answer::kUnknown : Answer::kRefused;
     // Nobody here loses a folder, so only a run that is shut out or has no host cannot know.
-    expect(!refused->may_have_applied || refused->why == explain(control::Verdict::kKicked) ||
+    expect(!refused->may_have_applied || refused->why == kMayHaveBeenObeyed ||
+               refused->why == explain(control::Verdict::kKicked) ||
                !call_.observer().can_acknowledge(call_.observer().host()),
            "answers `unknown` under a working host", seat);
   } else if (const auto* invite = std::get_if<InviteReplaced>(&event)) {

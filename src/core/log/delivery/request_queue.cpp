@@ -121,6 +121,17 @@ void RequestQueue::refuse(RequestId id, std::string_view why, bool may_have_appl
   replica_.context.driver.notify(Refused{id, std::string(why), may_have_applied});
 }
 
+// Other orders that were obeyed while they waited end by themselves.
+void RequestQueue::refuse(RequestId id, const Entry& entry, std::string_view why,
+                          bool may_have_applied) {
+  const bool switches_off =
+      entry.kind == EntryKind::kMuteAll || (entry.kind == EntryKind::kMuteMicrophone &&
+                                            !entry.targets.empty() && entry.targets[0] != kNobody);
+  if (switches_off && entry.number <= spread_through_ && !may_have_applied)
+    return refuse(id, kMayHaveBeenObeyed, true);
+  refuse(id, why, may_have_applied);
+}
+
 void RequestQueue::acknowledge(RequestId id, uint64_t index) {
   tokens_.erase(id);
   replica_.context.driver.notify(Acked{id, index != 0 ? std::optional(index) : std::nullopt});
@@ -402,7 +413,7 @@ void RequestQueue::give_up_for_next_meeting(Time since, Rejoin& rejoin) {
   for (const Waiting& request : std::exchange(waiting_, {})) {
     const Entry entry = decode_trusted(request.body);
     if (!request.leaves && (request.order || request.made_at < since)) {
-      if (request.id) refuse(*request.id, why);
+      if (request.id) refuse(*request.id, entry, why);
       rejoin.lines += entry.kind == EntryKind::kChat;
     } else {
       enqueue(request.id, entry, request.made_at);
@@ -461,7 +472,7 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   if (!id || again || is_under_way) return;
   if (outcome.verdict == Verdict::kNoSuchMember && replica_.ledger().lobby().expected(entry.name))
     return refuse(*id, "that visitor has not joined, and can only be admitted or turned away");
-  if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));
+  if (outcome.verdict != Verdict::kAccepted) return refuse(*id, entry, explain(outcome.verdict));
   acknowledge(*id, outcome.event ? outcome.event->index : 0);
 }
 
@@ -492,7 +503,8 @@ void RequestQueue::on_passed(uint64_t last_request) {
 
 void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
   for (Waiting& request : waiting_) {
-    if (request.id && request.number > last_request) refuse(*request.id, why);
+    if (request.id && request.number > last_request)
+      refuse(*request.id, decode_trusted(request.body), why);
   }
   waiting_.remove_if([&](const Waiting& request) { return request.number > last_request; });
 }
@@ -501,10 +513,11 @@ void RequestQueue::close(std::string_view why, bool saw_departure) {
   for (const Waiting& request : waiting_) {
     if (!request.id) continue;
     const bool only_enquires = by_name_ && by_name_->id == *request.id;
+    const Entry entry = decode_trusted(request.body);
     // An order that members obey while it waits goes on without its author.
-    const bool is_out = request.number <= last_offered_ ||
-                        (is_in_outage() && is_obeyed_unsaved(decode_trusted(request.body).kind));
-    refuse(*request.id, why, !saw_departure && is_out && !only_enquires);
+    const bool is_out =
+        request.number <= last_offered_ || (is_in_outage() && is_obeyed_unsaved(entry.kind));
+    refuse(*request.id, entry, why, !saw_departure && is_out && !only_enquires);
   }
   waiting_.clear();
   by_name_.reset();

@@ -57,6 +57,7 @@ class RequestQueue {
   std::vector<Unsaved::Order> waiting_orders() const;
   // Only those that have a number, by which their targets know them again in the log.
   std::vector<Unsaved::MicrophoneMute> waiting_microphone_mutes() const;
+  void on_microphone_mutes_spread(uint64_t through) { spread_through_ = through; }
   // This peer has applied all that a neighbour has, and so knows whom its lines could reach.
   void on_level_with_neighbour();
   // The text of the unanswered line that has so many others ahead of it, if it may be shown.
@@ -120,6 +121,8 @@ class RequestQueue {
   Secret fresh_secret() const;
   void keep_token(const Request& request);
   void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
+  void refuse(RequestId id, const Entry& entry, std::string_view why,
+              bool may_have_applied = false);
   void answer_changes_of_council();
 
   Replica& replica_;
@@ -138,6 +141,7 @@ class RequestQueue {
   uint64_t submitted_ = 0;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
+  uint64_t spread_through_ = 0;
   uint64_t offered_through_ = 0;  // by the present offer
   uint64_t offer_ends_at_ = 0;
   uint64_t held_back_ = 0;  // the request that is being offered alone

@@ -188,6 +188,8 @@ void UnsavedOrders::spread(std::span<const Unsaved::Order> own,
   while (moderator_of(unsaved) && unsaved.microphones.size() < microphones.size() &&
          !unsaved.microphones.full())
     unsaved.microphones.push_back(microphones[microphones_listed_++ % microphones.size()]);
+  for (const Unsaved::MicrophoneMute& mute : unsaved.microphones)
+    last_microphone_spread_ = std::max<uint64_t>(last_microphone_spread_, mute.number);
   const bool is_empty = unsaved.orders.empty() && unsaved.microphones.empty();
   if (is_empty && !is_spreading) return;
   if (!is_empty) spread_at_ = now;

@@ -35,6 +35,8 @@ class UnsavedOrders {
   std::vector<Signed> standing() const;
   // That request, or a later one of the same run, has muted this peer's microphone already.
   bool has_muted_microphone(const Seat& author, uint64_t number) const;
+  // The number of this peer's latest microphone mute that others have been told of.
+  uint64_t last_microphone_spread() const { return last_microphone_spread_; }
   // No member had given an order by then that this peer has not heard of, though no host says so.
   Time complete_at() const { return complete_at_; }
 
@@ -64,6 +66,7 @@ class UnsavedOrders {
   Time next_round_ = kLongAgo;
   uint64_t rounds_ = 0;
   size_t microphones_listed_ = 0;
+  uint64_t last_microphone_spread_ = 0;
   Time all_heard_at_ = kLongAgo;
   Time complete_at_ = kLongAgo;
   Position split_at_ = 0;
