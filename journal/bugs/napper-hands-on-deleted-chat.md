@@ -14,7 +14,7 @@
 
 **A second fix.** That list was taken from the roster as the doubt began, and any run's word struck a name from it. It is now read from the log as that stands, so it has a moderator whose promotion is learnt later. Only a run whose join is applied counts, since another may have lost its folder. And one who has really slept waits for moderators who had left too.
 
-**What is left.** One who stayed awake but heard nobody does not wait for those. It sees the same in a blip during an outage, after which chat must go on: `StaleMembers.OneWhoHeardNobodyCannotTellWhetherAModeratorCameAndWent` plays both, the leak as an expected failure.
+**What is left.** One who stayed awake but heard nobody does not wait for those. It sees the same in a blip during an outage, after which chat must go on: `StaleMembers.OneWhoHeardNobodyCannotTellWhetherAModeratorCameAndWent` plays both, the leak as an expected failure. One who lost its company and its host at the same moment could wait as a sleeper does, but the member in that test was alone before, so the leak would stay.
 
 **Cost.** If a moderator has vanished or restarted (or, for sleepers, has left), and all who hold a line have napped or been alone, whoever lacks it gets no later event or line until the servers return.
 
