@@ -10,4 +10,6 @@
 
 **Test.** `test_a_recording_that_the_browser_ends_does_not_go_on_in_the_next_meeting`, which holds the last part back. With real timing the stop won in three runs of three.
 
+A second file that was stopped before it began then said "Nothing was recorded", just after the first was saved. Only a first file says so now: `test_an_empty_second_file_is_not_called_a_lost_recording`.
+
 **Cost.** None.

@@ -87,6 +87,19 @@ def test_a_recording_that_the_browser_ends_is_told_of_and_goes_on(call: TabCall)
     all_see([ada], "#recorded", "recorded by you")
 
 
+def test_an_empty_second_file_is_not_called_a_lost_recording(call: TabCall) -> None:
+    ada = call.open_browser("chromium")
+    ada.run_in_each_page(NOTE_RECORDERS)
+    call.enter(ada)
+    press(ada, "#open-menu", "#record")
+    until(lambda: ada.evaluate(PARTS_STORED), "a part of the recording")
+    ada.evaluate("MediaRecorder.prototype.start = () => {}; recorders[0].stop()")
+    saved(ada, "recording-*.webm")
+    press(ada, "#open-menu", "#record")
+    until(lambda: ada.evaluate("onbeforeunload === null"), "the end of the recording")
+    assert "Nothing was recorded" not in "".join(ada.texts("#log .notice"))
+
+
 def test_a_recording_that_the_browser_ends_does_not_go_on_in_the_next_meeting(
     call: TabCall,
 ) -> None:

@@ -52,20 +52,20 @@ function begin() {
 }
 
 // One file. The next is not announced again, since the room may have ended the recording meanwhile.
-async function record() {
+async function record({ isFirst = true } = {}) {
   const own = (recorder = new Recorder(() => tiles));
   onbeforeunload = (event) => event.preventDefault();
   await own.finished;
   onbeforeunload = null;
   recorder = null;
   const goesOn = own.isWanted && own.hasParts;
-  if (goesOn) record().catch(complain);
+  if (goesOn) record({ isFirst: false }).catch(complain);
   else request({ do: "record", on: false });
   if (goesOn && latest) drawRecording(latest);
   if (own.isLost) notify(`The browser has deleted what was recorded${goesOn ? ", so a new file begins" : ""}.`);
   else if (own.unstored.length > 0) notify("The recording has stopped, because this browser will store no more of it.");
   else if (own.brokeOff) notify(`The browser stopped the recording${goesOn ? ", so it goes on in a new file" : ""}.`);
-  else if (!own.hasParts) notify("Nothing was recorded, so there is no file.");
+  else if (isFirst && !own.hasParts) notify("Nothing was recorded, so there is no file.");
   if (!own.isLost) await save(own.began, own.unstored);
   await drawKept();
 }
