@@ -85,6 +85,29 @@ TEST(PictureGap, AThinSpeakerSendsANewRootAKeyframeInPlaceOfALongReplay) {
   for (const char* name : {"bo", "cy"}) EXPECT_LT(picture_gap(call, name, since), 450ms) << name;
 }
 
+// The root is back before anyone has followed the backup, which reigns alone for half a second.
+TEST(PictureGap, ATalkerIsSeenThoughItTakesOverFromALivingRoot) {
+  for (const std::vector<double>& layers : {std::vector<double>{}, {100, 300, 900}}) {
+    int takeovers = 0;
+    for (Duration stall = 100ms; stall <= 160ms; stall += 10ms) {
+      Story call({.video_kbps = 900, .layers_kbps = layers, .rtt_same_region_ms = 40});
+      call.join_all({"ada", "bo", "cy", "di", "eli"});
+      call.give_floor("bo");
+      call.run_for(6s);
+      call.mark();
+      const Time since = call.now();
+
+      call.pause("ada", stall);
+      call.run_for(3s);
+
+      takeovers += call.count("bo", TraceKind::kRootEnded) > 0 ? 1 : 0;
+      for (const char* name : {"ada", "cy", "di", "eli"})
+        EXPECT_LT(picture_gap(call, name, since), 350ms) << name << ", " << to_ms(stall);
+    }
+    EXPECT_GT(takeovers, 0);
+  }
+}
+
 class AThinSpeaker : public testing::Test {
  protected:
   void SetUp() override {

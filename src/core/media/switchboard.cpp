@@ -308,7 +308,9 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
 // An order speaks for one root's tree. While there is another, that wants no less than before.
 void Switchboard::restate_upload() {
   restate(upload_, order_, true);
-  if (!context_.place.in_transfer && ordered_by_ == context_.place.root) return;
+  // The root that this peer has just replaced may be alive, and keep all the listeners.
+  const bool took_over = is_root_ && context_.now < old_order_ends_;
+  if (!context_.place.in_transfer && !took_over && ordered_by_ == context_.place.root) return;
   for (size_t index = 0; index < sources_.size(); ++index) {
     const Source& source = sources_[index];
     if (source.id.member != self()) continue;
