@@ -72,4 +72,4 @@ death was the only event.
 ## Not solved
 - **Bursts.** The receipts changed little. In 300 cut calls of `host-loss-bursts`, video went from 844 / 1,174 / 1,875 to 848 / 1,239 / 1,675. The backup waits 560 ms there, to
   keep the changes of root down, so the two targets pull against each other. In the first 30 s of 120 calls of `bursts`, the root changed 62 times before and 57 after.
-- **A needless takeover that nobody follows** lasts 600 ms, until the old root raises its epoch. If the backup is a talker, its picture stops for the whole call.
+- **A needless takeover that nobody follows** lasts 600 ms, until the old root raises its epoch. If the backup is a talker, its picture stopped for the whole call, [which is mended](bugs/needless-root-stops-its-own-picture.md).

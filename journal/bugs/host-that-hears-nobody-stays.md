@@ -17,9 +17,9 @@ It slowed down towards silent members, so that word left at about 2.3, 3.4 and 5
 | `--seed 481516 --calls 2000` | 1802, 1812 | 1648, 1802 |
 | `--pages --council servers --seed 7 --calls 400` | 130, 215, 391, 396 | 123, 130, 215, 391 |
 
-In 1648 a link is full, and a guest from the lobby says only `waiting` and `joining`, as in the known issue of a missed admission. Neither it nor 123 was traced to its cause.
+Neither new failure is its doing. Call 1648 was [a missed admission](admitted-guest-says-it-waits.md), and passes now. In 123 a crowd of pages floods a thin house, and of 300 calls of that scenario, 124 fail with the fix and 124 without it.
 
-About 16 calls of each scenario but `cellular`, on seed 640217, had no violation. Timely frames moved most in `host-loss-bursts`, from 95.7% to 94.7%, and timely audio in `all-phones`, from 99.08% to 98.85%.
-So few calls cannot tell that from chance.
+About 16 calls of each scenario but `cellular`, on seed 640217, had no violation. A point of timely frames seemed lost in `host-loss-bursts`, but that was chance. Over 140 calls on seed 77120,
+they were 95.9% without the fix and 96.0% with it, and timely audio 98.0% both times.
 
 **Left.** A host that loses touch with the keeper meanwhile can be elected again, and its 1.5 s begin anew. `KnownIssue.AHostThatHearsNobodyIsReplacedWithinSixSecondsThroughLoss` plays at 40% loss, so that it always fails.

@@ -32,18 +32,26 @@ TEST(MoveInAnOutage, MembersBehindNatsCannotTellItFromADeath) {
   }
 }
 
-const LinkKind kFar{.name = "far", .up_kbps = 15e3, .down_kbps = 1e5, .delay_ms = 260};
-
-TEST(KnownIssue, AFarRootHandsOverToTheOnlyNearMember) {
-  play_unchecked({.video_kbps = 0}, [](Story& call) {
-    call.join("ada", {.link = kFar});
-    for (const char* name : {"bo", "cy"}) call.arrive(name, {.link = kFar});
-    call.arrive("near");
-    call.run_for(40s);
-    ASSERT_EQ(call.stats("near").members.size(), 4U);
-
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.stats("near").depth, 0U), "depth");
+bool page_behind_a_symmetric_nat_joins(uint64_t seed, bool open_page_hosts) {
+  bool joined = false;
+  play_unchecked({.seed = seed, .video_kbps = 0, .has_pages = true}, [&](Story& call) {
+    if (open_page_hosts) call.join("open", {.client = Client::kTab});
+    call.join_all(numbered(10), {.nat = NatKind::kCone, .client = Client::kTab});
+    if (!open_page_hosts) call.join("open", {.client = Client::kTab});
+    call.run_for(5s);
+    call.arrive("new", {.nat = NatKind::kSymmetric, .client = Client::kTab});
+    joined = call.run_until([&] { return !call.parent("new").empty(); }, 6s);
   });
+  return joined;
+}
+
+// A page cannot tell that it has no NAT, so the rendezvous may name only pages that have one.
+TEST(KnownIssue, APageBehindASymmetricNatFindsTheOnlyPageWithoutANat) {
+  EXPECT_TRUE(page_behind_a_symmetric_nat_joins(1, true));
+  bool joined = true;
+  for (uint64_t seed = 1; seed <= 20 && joined; ++seed)
+    joined = page_behind_a_symmetric_nat_joins(seed, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(joined), "joined");
 }
 
 TEST(KnownIssue, ALateMemberClimbsThoughFarMembersHoldAllOfTheRootsSlots) {
