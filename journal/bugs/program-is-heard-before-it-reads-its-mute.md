@@ -8,7 +8,7 @@
 
 **Fix.** With `--json`, the peer sends nothing from its own mute until 300 ms after that line has left the pipe, or for at most 3 s. The first fix missed a mute that waits for the servers, as a test from outside showed.
 
-**Test.** `test_a_program_that_switches_off_as_it_reads_of_its_mute_is_not_heard`.
+**Test.** `test_a_program_is_not_heard_until_300_ms_after_it_has_read_of_its_mute`.
 
 **Cost.** A mute that is lifted at once, or that was slept through, takes 300 ms of speech. It takes 3 s from a program that does not read its output.
 

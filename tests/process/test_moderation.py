@@ -38,7 +38,7 @@ def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call
 
 
 @pytest.mark.parametrize("is_saved", [True, False])
-def test_a_program_that_switches_off_as_it_reads_of_its_mute_is_not_heard(
+def test_a_program_is_not_heard_until_300_ms_after_it_has_read_of_its_mute(
     call: Call, is_saved: bool
 ) -> None:
     call.council = "servers"
@@ -54,16 +54,13 @@ def test_a_program_that_switches_off_as_it_reads_of_its_mute_is_not_heard(
     muted_at = now()
     ada.request("unmute", target=bo.name)
     time.sleep(1)  # it is busy
-    # The answer goes first, so that no stall of this test counts as a slow reaction.
-    bo.request("devices", microphone=False, camera=False)
+    # Taken before the read, so that no stall can make the hold seem shorter.
+    held_until = min(now() + 0.3, mute.sent_at + 3)
     read = b""
-    while b'"acked"' not in read:
+    while b"mute" not in read:
         read += os.read(output.fileno(), 1 << 16)
-    assert b"mute" in read
-    time.sleep(1)
-    assert not ada.arrivals(floor, since=muted_at + SLACK_S)
-    bo.request("devices", microphone=True)
-    wait_until(lambda: ada.arrivals(floor, since=muted_at + SLACK_S), "sound again")
+    heard = wait_until(lambda: ada.arrivals(floor, since=muted_at + SLACK_S), "sound again")
+    assert min(arrival.at for arrival in heard) >= held_until
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
