@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**A second fix.** The first took `joining` to mean catching up, but a join of over 5 s says `disconnected`. The room now notes whether this run has been `connected`.
+**A second fix.** The first took `joining` to mean catching up, but a join of over 5 s says `disconnected`. A flag for having been `connected` then failed for a member who slept. The room now notes who is present whenever it becomes `connected`, and no longer at a kick or an end: `RoomTest.ALatecomerWhoSleptListsThoseOfItsOwnMeeting`.

@@ -178,11 +178,11 @@ void Room::follow_members(bool mute_since_switched_on) {
 
 void Room::take_minutes(const CallEvent& event) {
   if (event.begins_meeting) follow_members(false);  // the list may be of an earlier one
-  has_caught_up_ |= event.type == Type::kState && event.state == CallState::kConnected;
-  // The list is today's, and this member may be catching up on an earlier meeting.
-  if ((event.type == Type::kKick || event.type == Type::kEnd) && has_caught_up_ &&
-      minutes_.current().lists(own_.name))
+  // Only now is the list sure to be of the meeting that the minutes have come to.
+  if (event.type == Type::kState && event.state == CallState::kConnected) {
+    follow_members(false);
     note_who_is_present();
+  }
   if (event.type == Type::kState && event.state == CallState::kKicked && !own_.name.empty())
     minutes_.note_removal();
   minutes_.on_event(event);

@@ -79,10 +79,9 @@ class Room {
   CallMember own_;  // as it was last listed
   nlohmann::json view_;
   uint64_t version_ = 1;
-  uint64_t taken_ = 0;          // the number of the page's last request
-  uint64_t mutes_ = 0;          // how often one has switched the devices off
-  uint64_t quietings_ = 0;      // and a moderator only the microphone
-  bool has_caught_up_ = false;  // in this run
+  uint64_t taken_ = 0;      // the number of the page's last request
+  uint64_t mutes_ = 0;      // how often one has switched the devices off
+  uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;
   bool saw_mute_ = false;  // the order for that
   Time now_{};             // of the last tick

@@ -71,6 +71,20 @@ TEST_F(RoomTest, MinutesOfAMeetingThatIsCaughtUpOnListNobodyOfTodays) {
   EXPECT_THAT(answer, testing::Not(testing::HasSubstr("zed")));
 }
 
+TEST_F(RoomTest, ALatecomerWhoSleptListsThoseOfItsOwnMeeting) {
+  list({{"ada"}, {"pest"}});
+  room.on_event({.type = Type::kJoin, .name = "ada", .index = 50});
+  room.on_event({.type = Type::kState, .state = CallState::kConnected});
+  list({{"ada"}, {"zed"}});
+  room.on_event({.type = Type::kKick, .name = "bo", .target = "pest", .index = 51});
+  room.on_event({.type = Type::kJoin, .name = "zed", .index = 52, .begins_meeting = true});
+  room.on_event({.type = Type::kJoin, .name = "ada", .index = 53});
+  const std::string answer = room.receive(
+      json{{"number", 1}, {"request", {{"do", "save"}, {"what", "earlier_minutes"}}}}.dump());
+  EXPECT_THAT(answer, testing::HasSubstr("pest: from earlier until"));
+  EXPECT_THAT(answer, testing::Not(testing::HasSubstr("zed")));
+}
+
 TEST_F(RoomTest, APageThatConnectsAgainInTimeWasNeverAway) {
   room.attendance().arrive();
   room.attendance().depart(Time{5s});
