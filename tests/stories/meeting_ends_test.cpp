@@ -115,6 +115,25 @@ TEST(MeetingGoesOn, ThroughACrashOfAllThoughNoServerKnowsWhoHostedLast) {
   EXPECT_THAT(call.chats("di"), ElementsAre("earlier"));
 }
 
+// The returning host logs the newcomer's join, and is outvoted before it can tell the newcomer so.
+TEST(MeetingGoesOn, UnderANewcomerWhoIsElectedJustAsItsHostLetsItIn) {
+  for (Duration head_start = 2560ms; head_start <= 2680ms; head_start += 40ms) {
+    Story call({.seed = 2,
+                .video_kbps = 0,
+                .rtt_cross_region_ms = 100,
+                .council = CouncilPolicy::kServers});
+    call.join_all({"ada", "bo", "cy"});
+    say(call, "ada", "earlier");
+    ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "cy")), Answer::kAcked);
+    call.partition({"ada", "bo", "cy"}, 36s);
+    call.run_for(36s - head_start);
+    call.arrive("sam");
+    call.run_for(8s);
+    EXPECT_EQ(std::ranges::count(call.diary("bo").all<Applied>(), true, &Applied::begins_meeting),
+              1);
+  }
+}
+
 TEST(MeetingOfSleepers, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});

@@ -514,8 +514,11 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
   const Ledger& ledger = replica_.whole_ledger();
-  const bool begins_meeting =
-      !ledger.accounts().empty() && (finds_meeting_over() || !ledger.in_session());
+  // Whoever logged this run's join has hosted since the run began.
+  const bool was_just_let_in =
+      ledger.present(replica_.seat()) && replica_.now() - replica_.started < kMeetingEndsAfter;
+  const bool begins_meeting = !ledger.accounts().empty() &&
+                              ((finds_meeting_over() && !was_just_let_in) || !ledger.in_session());
   const Carryover carryover = opens ? Carryover::kNothing : carryover_at_upgrade(replica_);
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
