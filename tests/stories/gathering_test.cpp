@@ -309,6 +309,38 @@ TEST(AMemberWhoMissedWhatNobodyHas, IsToldSoAndJoinsTheMeeting) {
   }
 }
 
+// The servers are down for Ada's lines, and her successors have fetched few of them as she leaves.
+size_t lines_of_one_who_returns(bool ada_returns) {
+  size_t lines = 0;
+  play_unchecked({.video_kbps = 0, .council = CouncilPolicy::kMembers}, [&](Story& call) {
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, {"bo"});
+    call.join_all({"cy", "di"});
+    call.run_for(5s);
+    for (const size_t server : {0, 1, 2}) call.set_server_up(server, false);
+    for (int line = 0; line < 600; ++line) say(call, "ada", std::string(890, '.'));
+    call.set_server_up(0, true);
+    call.join_all({"ed", "flo", "gus"});
+    call.impair({"ada", "cy", "di"}, {.up_kbps = 400});
+    leave_in_turn(call, {"cy", "di", "ada"});
+    for (const size_t server : {1, 2}) call.set_server_up(server, true);
+    call.restart("bo");
+    call.run_for(1min);
+    if (ada_returns) call.restart("ada");
+    call.run_for(90s);
+    lines = call.chats("bo").size();
+  });
+  return lines;
+}
+
+// To go on without them would lose them for good, in the first story too.
+TEST(KnownIssue, AMemberGetsInThoughOnlyThoseWhoLeftHoldWhatItMissed) {
+  EXPECT_EQ(lines_of_one_who_returns(true), 600);
+  const size_t lines = lines_of_one_who_returns(false);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lines, 0), "lines");
+}
+
 TEST(AMemberFromBeforeAGap, GetsEveryLineAfterIt) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo"});
@@ -577,6 +609,37 @@ TEST(KnownIssue, AQuietMeetingHasAllOfItsThirtySecondsAfterSuchACrash) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, ACouncilOfMembers, testing::Values(Loss::kLogs, Loss::kRestored));
+
+Names latecomers_chat_after_a_reopening(Loss loss, Duration lull, Duration gap) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  call.run_for(50s);
+  say(call, "ada", "before");
+  call.run_for(lull);
+  for (const char* name : {"ada", "bo"}) call.kill(name);
+  suffer(call, loss);
+  call.run_for(gap);
+  for (const char* name : {"ada", "bo"}) call.restart(name);
+  reopen_when_told(call, "ada");
+  say(call, "ada", "after");
+  call.join("latecomer");
+  EXPECT_TRUE(call.settle());
+  return call.chats("latecomer");
+}
+
+TEST(AReopeningAfterACrashOfAll, EndsOnlyAMeetingThatHasLapsed) {
+  for (const Loss loss : {Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored}) {
+    EXPECT_THAT(latecomers_chat_after_a_reopening(loss, 3s, 0s), ElementsAre("before", "after"));
+    EXPECT_THAT(latecomers_chat_after_a_reopening(loss, 0s, 31s), ElementsAre("after"));
+  }
+}
+
+// Only voters' folders note their host.
+TEST(KnownIssue, AReopeningEndsNoQuietMeetingWhoseMembersJustCrashed) {
+  const Names chat = latecomers_chat_after_a_reopening(Loss::kLogs, 35s, 0s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat, Contains("before")), R"({ "after" })");
+}
 
 TEST(AnUnconfirmedLine, ComesUnderTheHistoryThatConfirmedIt) {
   play_unchecked(with_a_lone_server(), [](Story& call) {

@@ -558,9 +558,24 @@ void KeeperElection::note_outage() {
   unanswered_since_ = client && !client->in_touch() ? std::min(unanswered_since_, now) : kNever;
 }
 
+// A keeper that has lost the call has lost its latest word of a host too.
+bool KeeperElection::had_host_lately() const {
+  const auto is_late = [&](Duration date) {
+    return date != Duration{} &&
+           std::chrono::abs(replica_.wall_clock() - date) < keeper::kMeetingEndsAfter;
+  };
+  if (is_late(replica_.store.hosted_at())) return true;
+  for (Position at = replica_.store.last(); at > replica_.store.base(); --at) {
+    const Duration date = static_cast<int64_t>(replica_.store.entry_at(at).time_ms) * 1ms;
+    if (date != Duration{}) return is_late(date);
+  }
+  return false;
+}
+
 bool KeeperElection::finds_meeting_over() const {
   const auto is_meeting = [](const auto& answer) { return answer.second.is_meeting; };
   if (gathering_ && std::ranges::any_of(gathering_->answers(), is_meeting)) return false;
+  if (is_reopening() && !replica_.attendance.has_attended() && had_host_lately()) return false;
   const keeper::Client& client = *replica_.keeper.client();
   return solitude_.finds_meeting_over(
       replica_.attendance.has_joined() ? client.vacancy() : client.view().host_silence,

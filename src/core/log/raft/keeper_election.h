@@ -208,6 +208,7 @@ class KeeperElection {
   Outcome take_office(const Standing& standing);
   Mandate begin_reign(const Standing& standing, const LogEnd& base, bool was_empty);
   void note_outage();
+  bool had_host_lately() const;
   bool finds_meeting_over() const;
   bool awaits_last_host(Alarm& alarm);
   bool lets_members_go_first();

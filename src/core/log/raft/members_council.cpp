@@ -25,20 +25,6 @@ bool resumes_alone(const Replica& replica) {
          store.council().size() == 1 && seat_of(store.council(), replica.id());
 }
 
-// A keeper that has lost the call has lost its latest word of a host too.
-bool had_host_lately(const Replica& replica) {
-  const auto is_late = [&](Duration date) {
-    return date != Duration{} &&
-           std::chrono::abs(replica.wall_clock() - date) < keeper::kMeetingEndsAfter;
-  };
-  if (is_late(replica.store.hosted_at())) return true;
-  for (Position at = replica.store.last(); at > replica.store.base(); --at) {
-    const Duration date = static_cast<int64_t>(replica.store.entry_at(at).time_ms) * 1ms;
-    if (date != Duration{}) return is_late(date);
-  }
-  return false;
-}
-
 // The keeper has that entry after `shared`. If it begins a later term of the same voters, they
 // elected its host without the rest of this log, which was therefore never committed.
 bool was_replaced_by_successor(const LogStore& store, Position shared, const keeper::Entry& next) {
@@ -121,7 +107,7 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
     return Verdict::kKicked;
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
   const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
-  if (!has_joined && (is_admitted || (may_be_reopened(view) && !had_host_lately(replica_))) &&
+  if (!has_joined && (is_admitted || (may_be_reopened(view) && !had_host_lately())) &&
       view.host_silence >= keeper::kMeetingEndsAfter)
     meeting_is_over_ = true;
   if (is_admitted && wanted_term_ != 0 && now >= next_try_) {
