@@ -39,5 +39,19 @@ TEST(EmptiedServers, AreReopenedByAFounderWhoHasHostedAllAlong) {
   EXPECT_EQ(call.chats("cy").size(), 61);
 }
 
+TEST(EmptiedServers, NeedNoSecondReopenJustAfterOneAtTheirNewKey) {
+  play_unchecked(kThreeServers, [](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    for (int line = 0; line < 60; ++line) say(call, "ada", std::to_string(line));
+    for (size_t server = 0; server < 3; ++server) ++call.keeper_config(server).secret[0];
+    empty_all(call);
+    call.run_for(8s);
+    reopen_when_told(call, "ada");
+    empty_all(call);
+
+    say(call, "bo", "after", 20s);
+  });
+}
+
 }  // namespace
 }  // namespace lanternhall::story

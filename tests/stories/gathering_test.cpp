@@ -634,6 +634,18 @@ TEST(AReopeningAfterACrashOfAll, EndsOnlyAMeetingThatHasLapsed) {
   }
 }
 
+TEST(AReopeningAfterAllHaveLeft, RevivesNoMeetingWhoseLastLeaveIsLost) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  say(call, "ada", "secret");
+  leave_in_turn(call, {"ada", "bo"});
+  suffer(call, Loss::kLogs);
+  call.restart("ada");
+  reopen_when_told(call, "ada");
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), ElementsAre());
+}
+
 // Only voters' folders note their host.
 TEST(KnownIssue, AReopeningEndsNoQuietMeetingWhoseMembersJustCrashed) {
   const Names chat = latecomers_chat_after_a_reopening(Loss::kLogs, 35s, 0s);

@@ -575,7 +575,13 @@ bool KeeperElection::had_host_lately() const {
 bool KeeperElection::finds_meeting_over() const {
   const auto is_meeting = [](const auto& answer) { return answer.second.is_meeting; };
   if (gathering_ && std::ranges::any_of(gathering_->answers(), is_meeting)) return false;
-  if (is_reopening() && !replica_.attendance.has_attended() && had_host_lately()) return false;
+  // Those who are not here may all have left since, in entries that are lost.
+  const auto is_here = [this](const Member& member) {
+    return member.id == replica_.id() || gathering_->answers().contains(member.id);
+  };
+  if (gathering_ && !replica_.attendance.has_attended() && had_host_lately() &&
+      std::ranges::any_of(replica_.whole_ledger().roster().members(), is_here))
+    return false;
   const keeper::Client& client = *replica_.keeper.client();
   return solitude_.finds_meeting_over(
       replica_.attendance.has_joined() ? client.vacancy() : client.view().host_silence,
