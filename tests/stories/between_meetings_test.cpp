@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stories/kept_calls.h"
 
 // What may pass from one meeting into the next, and what may not.
@@ -292,6 +294,30 @@ TEST_P(BetweenMeetings, NorDoesAFreezeOfAllFromWhichOneWakesFirst) {
   }
   call.join("di");
   EXPECT_THAT(call.chats("di"), ElementsAre("in confidence"));
+}
+
+TEST_P(BetweenMeetings, NorOneFromWhichTheServersWakeLast) {
+  const Names all{"ada", "bo", "cy"};
+  meet(all);
+  const Term term = call.stats("bo").term;
+  for (const std::string& name : all) call.pause(name, 10min);
+  call.pause_servers(10min + 2s);
+  call.run_for(10min + 10s);
+  EXPECT_EQ(call.stats("bo").term, term);
+  call.join("di");
+  EXPECT_THAT(call.chats("di"), ElementsAre("in confidence"));
+}
+
+// It hears nobody for 1.5 s, as if it had slept alone.
+TEST_P(BetweenMeetings, KnownIssueNorOneFromWhichTheHostWakesBeforeAllElse) {
+  meet({"ada", "bo"});
+  call.pause("ada", 10min);
+  call.pause("bo", 10min + 2s);
+  call.pause_servers(10min + 2s);
+  call.run_for(10min + 10s);
+  call.join("di");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call.chats("di"), ElementsAre("in confidence")),
+                          "Actual: {}");
 }
 
 TEST_P(BetweenMeetings, AnHoursSleepOfTheServersAndAllMembersEndsTheirMeeting) {

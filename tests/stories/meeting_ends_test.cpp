@@ -147,6 +147,19 @@ TEST(MeetingOfSleepers, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {
   EXPECT_TRUE(call.run_until([&] { return call.stats("bo").term > term; }, 5s));
 }
 
+TEST(MeetingOfSleepers, HearsItsHostWhileItWaitsForServersThatMayHaveSleptToo) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 40s);
+  call.set_rendezvous_up(false);
+  call.run_for(40s);
+  call.give_floor("ada");
+  const Time woke = call.now();
+  const auto& arrivals = call.diary("bo").arrivals;
+  EXPECT_TRUE(call.run_until(
+      [&] { return !arrivals.empty() && arrivals.back().stamp.captured > woke; }, 3500ms));
+}
+
 class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {
  protected:
   MeetingInAnOutage() {

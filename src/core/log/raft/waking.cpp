@@ -20,8 +20,18 @@ bool Waking::is_shared_by_servers(Duration leap) const {
 
 // Those who froze together need not wake at the same moment.
 Time Waking::end_of_wait(const Leap& leap) const {
-  return leap.at + Currency::kServersAnswerWithin +
-         (is_shared_by_servers(leap.length) ? kAlikeWithin : Duration{});
+  const keeper::Client* client = replica_.keeper.client();
+  const bool may_be_shared = client && client->view().standing == keeper::Standing::kUnknown
+                                 ? is_shared_by_members() && leap.length <= kLongestSharedLeap
+                                 : is_shared_by_servers(leap.length);
+  const bool waits = may_be_shared && !replica_.attendance.is_leaving();
+  return leap.at + Currency::kServersAnswerWithin + (waits ? kAlikeWithin : Duration{});
+}
+
+void Waking::tell(Duration leap) {
+  told_ = {leap, tell_at_ = replica_.now()};
+  awaited_ = {replica_.leader.id()};
+  has_company_ = false;
 }
 
 bool Waking::awaits_host(Alarm& alarm) {
@@ -49,8 +59,10 @@ void Waking::ask(Duration leap) {
 }
 
 void Waking::on_members_leap(MemberId member, Duration leap) {
-  if (own_ && std::chrono::abs(leap - own_->length) < kAlikeWithin)
-    has_company_ |= awaited_.erase(member) > 0;
+  if (std::chrono::abs(leap - own_.value_or(told_).length) >= kAlikeWithin) return;
+  has_company_ |= awaited_.erase(member) > 0;
+  if (own_ && is_shared_by_members())
+    replica_.post.send(member, Woken{static_cast<uint32_t>(own_->length / 1s)});
 }
 
 void Waking::cancel() {
@@ -71,6 +83,8 @@ Waking::Finding Waking::poll(Alarm& alarm) {
   }
   const Time patience = end_of_wait(own);
   if (replica_.now() >= patience) return kWasAway;
+  // The others talk on meanwhile, and so may the host.
+  if (is_shared_by_members()) replica_.currency.review(false, alarm);
   alarm.no_later_than(patience);
   return kNoneYet;
 }

@@ -16,7 +16,8 @@ class Waking {
   explicit Waking(Replica& replica) : replica_(replica) {}
 
   // For any other member, which tells its host of the leap, and leaves it the time to find out.
-  void tell(Duration leap) { told_ = {leap, tell_at_ = replica_.now()}; }
+  // The host answers once all whom it heard have leapt alike.
+  void tell(Duration leap);
   bool awaits_host(Alarm& alarm);
 
   void ask(Duration leap);
@@ -32,11 +33,12 @@ class Waking {
   };
 
   bool is_shared_by_servers(Duration leap) const;
+  bool is_shared_by_members() const { return has_company_ && awaited_.empty(); }
   Time end_of_wait(const Leap& leap) const;
 
   Replica& replica_;
   std::optional<Leap> own_;
-  std::set<MemberId> awaited_;  // those whom it heard until the leap
+  std::set<MemberId> awaited_;  // those whom a host heard until the leap, or another member's host
   bool has_company_ = false;
   Leap told_;
   Time tell_at_;
