@@ -16,7 +16,7 @@ set(slow_tests
     "SilentCrowd"
     "ALargeCall.OfTabs|ALargeGallery|ASharedLink.IsNotOverfilled"
     "HomeLinks.ACallBehindOneBottleneck"
-    "KnownIssue.(AThinHouse|ChildrenLeave|AnUploadStops)"
+    "KnownIssue.(AThinHouse|ChildrenLeave|AnUploadStops|AHostThatHears)"
     "Homes\\.")
 
 list(JOIN slow_tests "|" slow)

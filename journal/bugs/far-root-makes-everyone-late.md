@@ -16,11 +16,10 @@ contacts that were never measured, or not since the paths grew longer. So when e
 and seven stories failed. Only a contact that is measured and is being heard now counts as a neighbour. The root's own figure had the same flaw:
 a dead member's old round trip hid that it was far.
 
-**The only near member** has no neighbour to report, so a far root stayed. The root now also hands over to a member that is 200 ms nearer to it than every other is, if each of those reports somebody
-who is 200 ms nearer than the root. The first alone would hold for a near root among members who are far and farther, and the role would go back and forth. A report's own delay is therefore no longer cut to 255 ms.
-`AFarMember.HandsOverToTheOnlyNearMemberAndOnlyOnce` was an expected failure.
+**Tried and undone.** The only near member has no neighbour to report, so a far root stays. In 04aea498 the root also handed over to a member that was 200 ms nearer to it than every other, if each of those reported somebody
+200 ms nearer than the root. Independent testing then had two far pairs swap the root every 6 s, for good: each root sees the same figures there. To tell the two apart, a report would have to name its sender's nearest member.
 
-**Left.** The wait and a transfer over such a path can still pass the checker's 6 s, as in seed 730102 call 455 at 1253f02b.
+**Left.** `KnownIssue.AFarRootHandsOverToTheOnlyNearMember` is an expected failure. The wait and a transfer over such a path can still pass the checker's 6 s, as in seed 730102 call 455 at 1253f02b.
 
 **Tests.** `AFarMember`. `CatchingUp.ANewcomerDoesNotKeepAskingAHostWhoseAnswersAreLost` needs its far host to stay, so that is now 380 ms away, and was 420.
 

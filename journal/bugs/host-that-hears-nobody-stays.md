@@ -22,4 +22,4 @@ Neither new failure is its doing. Call 1648 was [a missed admission](admitted-gu
 About 16 calls of each scenario but `cellular`, on seed 640217, had no violation. A point of timely frames seemed lost in `host-loss-bursts`, but that was chance. Over 140 calls on seed 77120,
 they were 95.9% without the fix and 96.0% with it, and timely audio 98.0% both times.
 
-**Left.** A host that loses touch with the keeper meanwhile can be elected again, and its 1.5 s begin anew. `KnownIssue.AHostThatHearsNobodyIsReplacedWithinSixSecondsThroughLoss` plays at 40% loss, so that it always fails.
+**Left.** A host that loses touch with the keeper meanwhile can be elected again, and its 1.5 s begin anew. `KnownIssue.AHostThatHearsNobodyIsReplacedWithinSixSecondsThroughLoss` plays seeds at 20% loss until one is late, as 3 of 2,400 were.

@@ -1,5 +1,4 @@
 #include "open_microphones.h"
-#include "stories/lost_calls.h"
 
 // Audio passes each parent's link twice, so a far member must not make it late for those below.
 namespace lanternhall::story {
@@ -42,38 +41,6 @@ TEST(AFarMember, HandsOverAboutFourSecondsAfterItsPathsHaveGrown) {
     total += call.now() - since;
   }
   EXPECT_LT(total / kCalls, 4300ms);
-}
-
-TEST(AFarMember, HandsOverToTheOnlyNearMemberAndOnlyOnce) {
-  const LinkKind far{.name = "far", .up_kbps = 15e3, .down_kbps = 1e5, .delay_ms = 260};
-  for (const Names& others : {Names{"bo", "cy"}, {"bo"}, {"bo", "cy", "di", "eli"}}) {
-    play_unchecked({.video_kbps = 0}, [&](Story& call) {
-      call.join("ada", {.link = far});
-      for (const std::string& name : others) call.arrive(name, {.link = far});
-      call.arrive("near");
-      call.run_for(40s);
-      ASSERT_EQ(call.stats("near").members.size(), others.size() + 2);
-      EXPECT_EQ(call.stats("near").depth, 0U) << others.size();
-
-      call.mark();
-      call.run_for(30s);
-      EXPECT_EQ(call.count("", TraceKind::kTransferPhase), 0U) << others.size();
-    });
-  }
-}
-
-// Each has another as its nearest, but none would be a better root.
-TEST(AFarMember, KeepsTheCallAmongOthersWhoAreFartherStill) {
-  const auto at = [](double ms) {
-    return Person{.link = {.name = "far", .up_kbps = 15e3, .down_kbps = 1e5, .delay_ms = ms}};
-  };
-  play_unchecked({.video_kbps = 0}, [&](Story& call) {
-    call.join("ada");
-    call.arrive("bo", at(220));
-    for (const char* name : {"cy", "di"}) call.arrive(name, at(480));
-    call.run_for(40s);
-    EXPECT_EQ(call.count("", TraceKind::kTransferPhase), 0U);
-  });
 }
 
 TEST(AFarMember, OutclassesNobodyByItsUplink) {

@@ -44,13 +44,13 @@ bool replaces_a_host_that_hears_nobody(Story& call, double loss) {
 }
 
 TEST(KnownIssue, AHostThatHearsNobodyIsReplacedWithinSixSecondsThroughLoss) {
-  const bool in_time = is_always_in_time({.video_kbps = 0}, 200, [](Story& call) {
-    return replaces_a_host_that_hears_nobody(call, 0.4);
+  const bool in_time = is_always_in_time({.video_kbps = 0}, 5000, [](Story& call) {
+    return replaces_a_host_that_hears_nobody(call, 0.2);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
-// At 20% loss that issue strikes one call in 400. This keeps it from growing.
+// That issue strikes one call in 800. This keeps it from growing.
 TEST(UnheardMembers, ReplaceTheirHostInTimeInNearlyEveryCall) {
   int late = 0;
   for (uint64_t seed = 1; seed <= 200; ++seed) {
@@ -58,7 +58,7 @@ TEST(UnheardMembers, ReplaceTheirHostInTimeInNearlyEveryCall) {
       late += replaces_a_host_that_hears_nobody(call, 0.2) ? 0 : 1;
     });
   }
-  EXPECT_LE(late, 4);
+  EXPECT_LE(late, 2);
 }
 
 }  // namespace

@@ -54,6 +54,20 @@ TEST(KnownIssue, APageBehindASymmetricNatFindsTheOnlyPageWithoutANat) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(joined), "joined");
 }
 
+const LinkKind kFar{.name = "far", .up_kbps = 15e3, .down_kbps = 1e5, .delay_ms = 260};
+
+TEST(KnownIssue, AFarRootHandsOverToTheOnlyNearMember) {
+  play_unchecked({.video_kbps = 0}, [](Story& call) {
+    call.join("ada", {.link = kFar});
+    for (const char* name : {"bo", "cy"}) call.arrive(name, {.link = kFar});
+    call.arrive("near");
+    call.run_for(40s);
+    ASSERT_EQ(call.stats("near").members.size(), 4U);
+
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.stats("near").depth, 0U), "depth");
+  });
+}
+
 TEST(KnownIssue, ALateMemberClimbsThoughFarMembersHoldAllOfTheRootsSlots) {
   play_unchecked({.video_kbps = 0}, [](Story& call) {
     call.join_all({"ada", "bo", "cy"}, {.max_children = 2});

@@ -59,9 +59,8 @@ Report Survey::own_report() {
       const bool measured = contact.least_round_trip != Duration{};
       if (fresh && measured && contact.round_trip < kNearRoundTrip) apart_ = false;
     }
-    const uint32_t measured = shortest == Duration::max()
-                                  ? kUnknownAccessMs
-                                  : std::min<int64_t>(shortest / 2ms, kLargestCount);
+    const uint32_t measured =
+        shortest == Duration::max() ? kUnknownAccessMs : clamp_byte(shortest / 2ms);
     if (has_moved(access_ms_, measured)) access_ms_ = measured;
   }
   const Room room = slots_.room();
@@ -582,7 +581,7 @@ TreeMap Survey::map() const {
                      .parent = node_of(report.parent),
                      .comfortable = static_cast<int>(report.comfortable),
                      .most = static_cast<int>(report.most),
-                     .access_ms = clamp_byte(report.access_ms),
+                     .access_ms = static_cast<int>(report.access_ms),
                      .domain = entry ? entry->domain : 0,
                      .orphaned = entry && entry != entries.data() && report.parent == kNobody,
                      .pinned = report.pinned,

@@ -258,28 +258,12 @@ MemberId Transfer::stronger_backup() const {
   return stronger ? backup->id : kNobody;
 }
 
-// A near member among far ones has no neighbour to show it. But this root is much nearer to it than
-// to any other, and each of those is much nearer to somebody than to this root.
-bool Transfer::is_only_near(const Contact& member) const {
-  size_t others = 0;
-  for (const Contact& other : around_.transport.contacts()) {
-    if (other.id == member.id || other.housemate || !survey_.has_reported(other.id)) continue;
-    const Duration nearer = std::max(member.round_trip / 2, survey_.access_of(other.id));
-    if (other.path != Path::kDirect || survey_.has_neighbour(other.id) ||
-        other.round_trip / 2 - nearer < kTooFar)
-      return false;
-    ++others;
-  }
-  return others > 0 && !member.housemate;
-}
-
 // When every path grows longer at once, the others take a while to report that too.
 MemberId Transfer::lasting_nearer() {
   const Time now = around_.now();
   const Contact* next =
       is_far(around_.self()) ? around_.transport.find(choose_successor()) : nullptr;
-  const bool near = next != nullptr && (survey_.has_neighbour(next->id) || is_only_near(*next)) &&
-                    can_carry_the_call(*next);
+  const bool near = next != nullptr && survey_.has_neighbour(next->id) && can_carry_the_call(*next);
   watch_.too_far_since = near ? std::min(watch_.too_far_since, now) : kNever;
   return near && watch_.too_far_since <= now - kTooFarFor ? next->id : kNobody;
 }

@@ -56,7 +56,6 @@ class Transfer {
   bool must_hurry() const;
   bool would_do_better(const Contact& member) const;
   bool is_frailer(const Contact& member) const;
-  bool is_only_near(const Contact& member) const;
   bool is_far(MemberId member) const;
   bool would_make_audio_late(MemberId member) const;
   bool can_carry_the_call(const Contact& member) const;
