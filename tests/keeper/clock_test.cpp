@@ -275,6 +275,44 @@ TEST_F(Leap, ThatIsNeverSetKeepsNoChatBeyondItsDays) {
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
+TEST_F(Leap, BackAfterATrueStopAgesNothingOnceItIsPutRight) {
+  ada.is_up = false;
+  stop_for(60 * kDay);
+  today += 60 * kDay;
+  bed.run_for(10min);
+  stop_for(-60 * kDay);
+  ada.date_ahead = today;
+  ada.is_up = true;
+  chat("fresh");
+  stop_for(60 * kDay);
+  bed.run_for(5min);
+  Member& reader = call(2);
+  ASSERT_TRUE(reader.read());
+  EXPECT_EQ(reader.texts().back(), ">fresh");
+}
+
+TEST_F(Leap, ThatCallersDisputedCancelsNoLaterStop) {
+  stop_for(60 * kDay);
+  bed.run_for(10min);
+  set_clock(-60 * kDay);
+  stop_for(40 * kDay);
+  EXPECT_EQ(line_for(2, 40 * kDay), ">");
+}
+
+TEST_F(Leap, OfADayLeavesTheRestOfATrueStopToCount) {
+  ada.date_ahead = today += 60 * kDay;
+  stop_for(61 * kDay);
+  EXPECT_EQ(line_for(2), ">");
+  bed.run_for(3min);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
+TEST_F(Leap, OfAServerThatWasAlreadyADayAheadHidesNothing) {
+  ada.date_ahead = today -= kDay;
+  stop_for(60 * kDay);
+  EXPECT_EQ(line_for(2), ">before");
+}
+
 TEST_F(Leap, ATrueStopCountsOnceAMemberBearsItOut) {
   stop_for(60 * kDay);  // Ada's clock has stood still
   today += 60 * kDay;

@@ -191,6 +191,26 @@ TEST_P(AFolderThatIsLonger, StopsNoHealthyCallByAskingToReopenIt) {
   });
 }
 
+TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCall) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+    leave_in_turn(call, {"bo"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo")), Answer::kAcked);
+    for (int line = 0; line < 10; ++line) say(call, "ada", "kept");
+    leave_in_turn(call, {"ada"});
+    suffer(call, Loss::kLogsAndKey);
+    call.restart("bo");
+    EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "bo"); }, 20s));
+    EXPECT_EQ(ask_though_kicked(call, "bo", {.kind = RequestKind::kReopen}), Answer::kAcked);
+    call.kill("bo");
+    call.restart("ada");
+    call.run_for(5s);
+    reopen_when_told(call, "ada");
+    EXPECT_EQ(call.chats("ada").size(), 10);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Councils, AFolderThatIsLonger,
                          testing::Values(CouncilPolicy::kServers, CouncilPolicy::kMembers));
 

@@ -18,8 +18,8 @@ Duration Calendar::since(Duration stamp) const {
   return age;
 }
 
-Duration Calendar::doubted_since(Duration stamp) const {
-  Duration left = doubted_;
+Duration Calendar::doubted_since(Duration stamp, Duration at_most) const {
+  Duration left = std::min(doubted_, at_most);
   Duration later{};
   for (auto stop = stops_.rbegin(); stop != stops_.rend(); ++stop) {
     if (stop->length < kShortestDoubtedStop) continue;
@@ -74,12 +74,18 @@ void Calendar::share_doubt(Duration length) {
   doubted_ = length;
 }
 
-void Calendar::advance(Duration time, Duration asleep, bool is_borne_out) {
+void Calendar::advance(Duration time, Duration asleep, std::optional<Duration> disputed) {
   now_ += time;
   boot_clock_ += time;
   slept_ += asleep;
-  undisputed_ = is_borne_out ? undisputed_ + time : Duration{};
-  if (undisputed_ >= kDateIsSetWithin) doubted_ = {};
+  is_disputed_ = disputed > Duration{};
+  if (doubted_ > Duration{} && disputed.value_or(doubted_) >= doubted_) {
+    undisputed_ = most_disputed_ = {};
+  } else {
+    undisputed_ += time;
+    most_disputed_ = std::max(most_disputed_, disputed.value_or(Duration{}));
+  }
+  if (undisputed_ >= kDateIsSetWithin) doubted_ = std::min(doubted_, most_disputed_);
   if (date_) *date_ += time;
 }
 
@@ -95,7 +101,12 @@ bool Calendar::set_date(Duration date) {
 }
 
 void Calendar::go_back(Duration step) {
-  const bool ends_a_leap = doubted_ > Duration{} && step <= doubted_ + kLeastStep;
+  // A stop that has only lacked a witness is more likely to be true than the step.
+  const bool is_suspect =
+      is_disputed_ || std::ranges::any_of(stops_, [this](const Stop& stop) {
+        return stop.length >= kShortestDoubtedStop && now_ - stop.ended < kDateIsSetWithin;
+      });
+  const bool ends_a_leap = is_suspect && doubted_ > Duration{} && step <= doubted_ + kLeastStep;
   if (!ends_a_leap) set_back_ += step;
   doubted_ -= std::min(step, doubted_);
   for (auto stop = stops_.rbegin(); stop != stops_.rend(); ++stop) {

@@ -32,14 +32,15 @@ class Calendar {
   // A machine may boot with any date. This much of the latest long stops may yet be disproved,
   // since NTP has not had time to set the clock, or no other clock has borne them out.
   Duration doubted() const { return doubted_; }
-  Duration doubted_since(Duration stamp) const;
+  // Of that much of it, what lies after the stamp.
+  Duration doubted_since(Duration stamp, Duration at_most = Duration::max()) const;
   // A new disk has had no stop, but what it copies has lain through its partner's.
   void share_doubt(Duration length);
   Duration date() const { return date_.value_or(Duration{}); }
 
   void start(Duration date, Duration boot_clock);
-  // A doubt ends once the date has been borne out for kDateIsSetWithin.
-  void advance(Duration time, Duration asleep, bool is_borne_out);
+  // A doubt shrinks to what other clocks have `disputed` for kDateIsSetWithin. With none, it stays.
+  void advance(Duration time, Duration asleep, std::optional<Duration> disputed);
   // False if the date is as expected.
   bool set_date(Duration date);
 
@@ -71,6 +72,8 @@ class Calendar {
   Duration set_back_{};  // how far the date is behind where it has been
   Duration doubted_{};
   Duration undisputed_{};
+  Duration most_disputed_{};  // meanwhile
+  bool is_disputed_ = false;
   Duration undated_{};
   Duration untimed_{};
   Duration boot_clock_{};

@@ -149,11 +149,12 @@ class Journal {
     return chat_days > 0 && whole_minutes_since(minute) / (24h / 1min) >= chat_days;
   }
   bool seems_expired(uint64_t minute) const {
-    if (is_outvoted) return has_expired(minute);
-    return chat_days > 0 && age_of(minute + 1) / 24h >= chat_days;
+    const Duration stamp = static_cast<int64_t>(minute + 1) * 1min;
+    return chat_days > 0 &&
+           (age_of(minute + 1) - meta_.calendar.doubted_since(stamp, overruled)) / 24h >= chat_days;
   }
-  uint32_t chat_days = 0;    // see Limits
-  bool is_outvoted = false;  // on the stops that are doubted. See Witnesses
+  uint32_t chat_days = 0;  // see Limits
+  Duration overruled{};    // see Witnesses
 
   RowId append(const RecordId& record, ByteView row);
   // Of one of the latest rows, which spares a partner's question a read of the disk.

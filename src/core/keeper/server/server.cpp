@@ -64,11 +64,12 @@ class Server::Parts {
   void set_time(Time now) {
     Meta& meta = journal.edit_meta();
     const bool had_doubt = doubts_date();
-    const bool is_borne_out = !had_doubt || is_date_borne_out();
+    const std::optional<Duration> disputed = had_doubt ? disputed_time() : std::nullopt;
     const Time before = std::exchange(context.now, now);
     meta.calendar.advance(now - before, now - std::min(now, std::max(before, alarm.due())),
-                          is_borne_out);
-    if (had_doubt && !doubts_date()) journal.hurry();
+                          disputed);
+    const Time settled = context.started + Calendar::kDateIsSetWithin;
+    if (had_doubt && (!doubts_date() || (before < settled && now >= settled))) journal.hurry();
     meta.minute = meta.calendar.now() / 1min;
   }
 
@@ -80,14 +81,15 @@ class Server::Parts {
   }
 
   // A server that is short of room cannot wait for a witness, since only erasing makes any.
-  bool is_date_borne_out() const {
-    if (!context.is_lone()) return !is_date_disputed();
-    return !witnesses_.disputes() && (witnesses_.agree > 0 || quotas.is_short_of_room());
+  std::optional<Duration> disputed_time() const {
+    if (!context.is_lone())
+      return is_date_disputed() ? journal.meta().calendar.doubted() : Duration{};
+    return !witnesses_.disputed && quotas.is_short_of_room() ? Duration{} : witnesses_.disputed;
   }
 
   // The operator's word stands for a witness.
   bool may_remove_by_date() const {
-    return !doubts_date() || (context.is_lone() && !witnesses_.disputes() &&
+    return !doubts_date() || (context.is_lone() && witnesses_.disputed <= Duration{} &&
                               context.now >= context.started + Calendar::kDateIsSetWithin);
   }
 
@@ -201,7 +203,7 @@ class Server::Parts {
   void count_witnesses() {
     if (!context.is_lone() || !doubts_date()) return;
     witnesses_ = context.commons->witnesses.tally(context.now, journal.meta().calendar);
-    journal.is_outvoted = witnesses_.outvotes();
+    journal.overruled = witnesses_.overruled;
   }
 
   void hear_witness(Visitor& visitor) {

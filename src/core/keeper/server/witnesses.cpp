@@ -1,5 +1,6 @@
 #include "core/keeper/server/witnesses.h"
 
+#include <algorithm>
 #include <mutex>
 
 namespace lanternhall::keeper {
@@ -19,14 +20,16 @@ void Witnesses::hear(Time now, MemberId member, Duration date) {
 
 Witnesses::Tally Witnesses::tally(Time now, const Calendar& calendar) {
   const std::lock_guard lock(mutex_);
-  Tally tally;
+  std::vector<Duration> lags{Duration{}};  // with the server's own
   for (const auto& [member, lead] : leads_) {
-    const Duration behind = calendar.date() - (now.time_since_epoch() + lead);
-    // A date from before the stop is wrong in either case.
-    if (behind <= calendar.doubted() + kWrongZone)
-      ++(behind <= kWrongZone ? tally.agree : tally.disagree);
+    const Duration lag = calendar.date() - (now.time_since_epoch() + lead);
+    // A date from long before the stop is wrong in either case.
+    if (lag <= 2 * calendar.doubted() + kWrongZone)
+      lags.push_back(lag <= kWrongZone ? Duration{} : lag);
   }
-  return tally;
+  if (lags.size() == 1) return {};
+  std::ranges::sort(lags);
+  return {lags[lags.size() / 2], lags[(lags.size() - 1) / 2]};
 }
 
 }  // namespace lanternhall::keeper

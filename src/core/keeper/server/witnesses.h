@@ -12,13 +12,10 @@ namespace lanternhall::keeper {
 // stop from a leap of its date. All shards share this.
 class Witnesses {
  public:
+  // How far the server's date is ahead.
   struct Tally {
-    int agree = 0;
-    int disagree = 0;
-
-    bool disputes() const { return disagree > agree; }
-    // One member alone is as likely to be wrong as the server.
-    bool outvotes() const { return disagree > agree + 1; }
+    std::optional<Duration> disputed;  // at the most, by half of the witnesses, if there are any
+    Duration overruled{};              // at the least, by a majority of them and the server
   };
 
   void hear(Time now, MemberId member, Duration date);

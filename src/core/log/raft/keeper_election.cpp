@@ -377,10 +377,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     let_rival_finish();
     return {};
   }
-  if (standing.purpose == Purpose::kReopen && examined_history_ < client.view().history) {
-    examine_again();
-    return {};
-  }
+  if (standing.purpose == Purpose::kReopen && yields_to_later_history()) return {};
   if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
     stand(standing.purpose, standing.out_of_turn_until);
     return {};

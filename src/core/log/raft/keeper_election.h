@@ -190,8 +190,8 @@ class KeeperElection {
   bool tries_unasked(Alarm& alarm);
   bool whole_meeting_answers(const std::map<MemberId, Holdings>& answers);
   void decide_to_reopen();
-  // The keeper has a later history than the one that this peer decided on.
-  void examine_again();
+  // If the keeper has one that this peer has not examined, it gives up or checks again.
+  bool yields_to_later_history();
   Outcome give_up_reopening(std::string_view why, Alarm& alarm);
 
   // One short of what is committed, so that a fork shows.

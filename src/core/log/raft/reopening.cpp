@@ -170,15 +170,20 @@ void KeeperElection::decide_to_reopen() {
   state_ = Salvaging{true};
 }
 
-void KeeperElection::examine_again() {
+bool KeeperElection::yields_to_later_history() {
   const keeper::View& view = replica_.keeper.open().view();
+  if (std::exchange(examined_history_, view.history) >= view.history) return false;
   if (!view.may_take_back && view.host.member != replica_.id() &&
       view.host_silence < kOwnKeeperWithin) {
     reopening_failure_ = "another member hosts it";
-    return wait(Obstacle::kNone, {});
+    wait(Obstacle::kNone, {});
+    return true;
   }
+  // A keeper with a new key takes no receipt, and so cannot know that its founder was kicked.
+  if (replica_.has_kicked(view.founder)) return false;
   wait(obstacle_, {});
   state_ = Checking{replica_.now()};
+  return true;
 }
 
 KeeperElection::Outcome KeeperElection::step(const Salvaging& salvaging, Alarm& alarm) {
