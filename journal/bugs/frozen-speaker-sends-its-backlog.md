@@ -19,3 +19,5 @@ Media that is over 400 ms late, and was due before the thaw ended, is now droppe
 **After a long freeze.** Those stamps wrap, so what had waited for over 8 s did not look late. A test from outside showed that on real programs.
 After a freeze of over 4 s, a member now takes no media until a probe that it has sent since is answered, for that answer waits behind all that is old. It probes whoever sends it media meanwhile.
 That costs up to a round trip, in which it is usually still finding a parent. The test is `AFrozenMember.PlaysNothingThatWaitedThroughALongFreeze`, which was an expected failure.
+
+**The packet in hand (open).** Under the sanitizers at a load of 140, the host's case of the process test failed 2 runs of 40. The late packet had been sent 3 ms before the stop, so the stop presumably fell between its check and its sending. It is played on waking. No program can close that gap, though a second look at the clock before each batch would narrow it. That was not built, since a slow turn would then lose control datagrams too. The test now leaves out what was sent in the 100 ms before the stop, and still judges the 3 s that waited.
