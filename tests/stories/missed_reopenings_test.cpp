@@ -191,8 +191,9 @@ TEST_P(AFolderThatIsLonger, StopsNoHealthyCallByAskingToReopenIt) {
   });
 }
 
-TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCall) {
-  play_unchecked(with_a_lone_server(), [](Story& call) {
+Answer founders_reopening_after_a_kicked_ones(CouncilPolicy council, bool he_stays) {
+  Answer answer = Answer::kNone;
+  play_unchecked(with_a_lone_server(council), [&](Story& call) {
     call.join_all({"ada", "bo"});
     EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
     leave_in_turn(call, {"bo"});
@@ -203,12 +204,28 @@ TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCall) {
     call.restart("bo");
     EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "bo"); }, 20s));
     EXPECT_EQ(ask_though_kicked(call, "bo", {.kind = RequestKind::kReopen}), Answer::kAcked);
-    call.kill("bo");
+    if (!he_stays) call.kill("bo");
     call.restart("ada");
-    call.run_for(5s);
-    reopen_when_told(call, "ada");
-    EXPECT_EQ(call.chats("ada").size(), 10);
+    call.run_for(10s);
+    answer = call.await(call.submit("ada", {.kind = RequestKind::kReopen}), 15s);
+    if (answer == Answer::kAcked) {
+      EXPECT_EQ(call.chats("ada").size(), 10);
+    }
   });
+  return answer;
+}
+
+TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCall) {
+  for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers})
+    EXPECT_EQ(founders_reopening_after_a_kicked_ones(council, false), Answer::kAcked);
+}
+
+// The server takes no receipt of its earlier key, so she cannot show it the kick.
+TEST(KnownIssue, AKickedModeratorWhoHostsAtANewKeyDoesNotKeepTheCall) {
+  for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
+    const Answer answer = founders_reopening_after_a_kicked_ones(council, true);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "kAcked");
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Councils, AFolderThatIsLonger,
