@@ -157,7 +157,38 @@ TEST(MeetingOfSleepers, HearsItsHostWhileItWaitsForServersThatMayHaveSleptToo) {
   const Time woke = call.now();
   const auto& arrivals = call.diary("bo").arrivals;
   EXPECT_TRUE(call.run_until(
-      [&] { return !arrivals.empty() && arrivals.back().stamp.captured > woke; }, 3500ms));
+      [&] { return !arrivals.empty() && arrivals.back().stamp.captured > woke; }, 5s));
+}
+
+bool is_heard_before_the_next_meeting(Story& call, const std::string& talker) {
+  const Time woke = call.now();
+  const Term term = call.stats("cy").term;
+  const auto& arrivals = call.diary("cy").arrivals;
+  const auto is_heard = [&] { return !arrivals.empty() && arrivals.back().stamp.captured > woke; };
+  EXPECT_TRUE(call.run_until([&] {
+    call.give_floor(talker);
+    return is_heard() || call.stats(talker).term > term;
+  }));
+  return is_heard();
+}
+
+TEST(MeetingOfSleepers, HearsNoGuestWhileItWaitsForAHostThatHasDied) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  for (const char* name : {"bo", "cy"}) call.pause(name, 40s);
+  call.pause_servers(40s);
+  call.kill("ada");
+  call.run_for(40s);
+  EXPECT_FALSE(is_heard_before_the_next_meeting(call, "bo"));
+}
+
+TEST(MeetingOfSleepers, NorItsHostWhileTheirNetworkTakesAMomentToReturn) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 40s);
+  call.partition({"ada", "bo", "cy"}, 42500ms);
+  call.run_for(40s);
+  EXPECT_FALSE(is_heard_before_the_next_meeting(call, "ada"));
 }
 
 class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {

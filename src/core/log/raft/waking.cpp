@@ -37,6 +37,8 @@ void Waking::tell(Duration leap) {
 bool Waking::awaits_host(Alarm& alarm) {
   const Time now = replica_.now();
   if (now >= end_of_wait(told_)) return false;
+  // Or Currency would take the servers for absent, and let this member talk.
+  replica_.keeper.open().stay_connected(true);
   if (tell_at_ == told_.at) replica_.keeper.open().refresh();
   if (now >= tell_at_) {
     replica_.post.send(replica_.leader.id(), Woken{static_cast<uint32_t>(told_.length / 1s)});
@@ -83,8 +85,11 @@ Waking::Finding Waking::poll(Alarm& alarm) {
   }
   const Time patience = end_of_wait(own);
   if (replica_.now() >= patience) return kWasAway;
-  // The others talk on meanwhile, and so may the host.
-  if (is_shared_by_members()) replica_.currency.review(false, alarm);
+  // With no server, it may talk again as this wait ends, and need not then begin another.
+  if (view.standing == keeper::Standing::kUnknown && is_shared_by_members()) {
+    const Time due = patience - Currency::kServersAnswerWithin - kHeartbeatInterval;
+    replica_.now() < due ? alarm.no_later_than(due) : replica_.currency.review(false, alarm);
+  }
   alarm.no_later_than(patience);
   return kNoneYet;
 }
