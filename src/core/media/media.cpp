@@ -55,7 +55,7 @@ Media::Media(Context& context, Transport& transport, const CallView& call, FeedG
       keyframes_(context, transport, streams_),
       intake_(context, transport, streams_, outlet_),
       studio_(context),
-      uploads_(context, transport, streams_, outlet_, keyframes_),
+      uploads_(context, transport, call, streams_, outlet_, keyframes_),
       pictures_(context, streams_, outlet_, keyframes_),
       viewer_(context, streams_, keyframes_),
       switchboard_(context, transport, call, streams_, outlet_, pictures_, keyframes_, studio_,

@@ -54,9 +54,10 @@ void Uploads::review() {
 // Two hops that each repair their own loss beat one relayed path with twice the loss and delay.
 bool Uploads::goes_by_parent() const {
   const Contact* root = transport_.find(context_.place.root);
-  if (root == nullptr || root->path == Path::kDirect ||
-      context_.place.parent == context_.place.root)
-    return false;
+  // There is no other way to a root that feeds this peer, and that it has yet to meet.
+  const bool is_indirect = root != nullptr ? root->path != Path::kDirect
+                                           : call_.roster().find(context_.place.source) != nullptr;
+  if (!is_indirect || context_.place.parent == context_.place.root) return false;
   const Contact* parent = transport_.find(context_.place.parent);
   return parent != nullptr && parent->path == Path::kDirect &&
          context_.now - parent->last_heard < kParentSuspect + outlet_.idle_pause();

@@ -3,6 +3,7 @@
 #include "core/flow/rate_meter.h"
 #include "core/media/gallery/keyframes.h"
 #include "core/media/outlet.h"
+#include "core/membership/call_view.h"
 
 namespace lanternhall::media {
 
@@ -10,10 +11,11 @@ namespace lanternhall::media {
 // the backup root. It does the same for a child that cannot reach the root itself.
 class Uploads {
  public:
-  Uploads(Context& context, Transport& transport, const Streams& streams, Outlet& outlet,
-          KeyframeRequests& keyframes)
+  Uploads(Context& context, Transport& transport, const CallView& call, const Streams& streams,
+          Outlet& outlet, KeyframeRequests& keyframes)
       : context_(context),
         transport_(transport),
+        call_(call),
         streams_(streams),
         outlet_(outlet),
         keyframes_(keyframes) {}
@@ -43,6 +45,7 @@ class Uploads {
 
   Context& context_;
   Transport& transport_;
+  const CallView& call_;
   const Streams& streams_;
   Outlet& outlet_;
   KeyframeRequests& keyframes_;
