@@ -26,6 +26,8 @@ The load average passed 500 in the third run. Pages that relayed at 20% loss too
 
 `soak_hour.py` has two pages that talk and film, and a new guest each minute. It ran for 32 minutes, and failed while the call of sixty had its cores at real-time priority: a picture did not come for 90 s. From minute 4 to minute 32, the whole of Chromium went from 885 to 904 MB, and Firefox stayed between 606 and 653. That does not rule out a leak of 0.7 MB a minute. The driver's ten scripts a second are a possible cause too.
 
+At 2b75eedb it passed the whole hour, on three cores that it shared with builds and other tests. The least of minutes 11 to 20 and of the last ten was 907 and 941 MB for Chromium, and 604 and 625 for Firefox. That is within the test's 10%, but Chromium's 0.8 MB a minute did not level off. Which of its processes grows has not been traced.
+
 ## The benchmark
 
 `make bench-browser` ran on a quiet machine, with its parts side by side on cores of their own. The leaf's 30% of a core became 16% with no change of code, so the earlier figure came from the busy machine. The part with twelve pages and a killed host was cut off after 280 s, before it had printed anything, and was not run again.
