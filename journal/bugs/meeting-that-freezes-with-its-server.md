@@ -13,6 +13,6 @@ The last fix only narrows the case. A laptop that is shut on the server and all 
 
 A member who wakes before both the server and another member has no sign that the sleep was shared, and the meeting still ends: `BetweenMeetings.KnownIssueNorOneFromWhichTheHostWakesBeforeAllElse`. To wait then would cost everyone who wakes out of the servers' reach 3 s.
 
-**Tests.** `BetweenMeetings.NorDoesAFreezeOfAllFromWhichOneWakesFirst` and `.AnHoursSleepOfTheServersAndAllMembersEndsTheirMeeting`, which were expected failures, `.NorOneFromWhichTheServersWakeLast` and `MeetingOfSleepers.*`.
+**Tests.** `BetweenMeetings.NorDoesAFreezeOfAllFromWhichOneWakesFirst` and `.AnHoursSleepOfTheServersAndAllMembersEndsTheirMeeting`, which were expected failures, `.NorOneFromWhichTheServersWakeLast` and `SleepingMeeting.*`.
 
 **Cost.** A machine that is paused for over 15 minutes ends its meetings. After a shared sleep from which a member does not return, a new host can take 3 s longer. So it does under `members`, if all slept alike and no server answers. The host is then heard after 4.5 s, where it took 3 s, or 1.7 s under `members`. Each member asks the servers once as it wakes.

@@ -8,6 +8,6 @@
 
 **Fix.** The outage is taken to end at the waking, unless the servers are still silent 2 s later.
 
-**Test.** `MeetingOfSleepers.IsFollowedInTimeThoughTheyFellAsleepInAnOutage`.
+**Test.** `SleepingMeeting.IsFollowedInTimeThoughTheyFellAsleepInAnOutage`.
 
 **Cost.** None that is known.

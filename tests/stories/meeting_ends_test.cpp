@@ -134,7 +134,7 @@ TEST(MeetingGoesOn, UnderANewcomerWhoIsElectedJustAsItsHostLetsItIn) {
   }
 }
 
-TEST(MeetingOfSleepers, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {
+TEST(SleepingMeeting, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});
   call.set_rendezvous_up(false);
@@ -147,7 +147,7 @@ TEST(MeetingOfSleepers, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {
   EXPECT_TRUE(call.run_until([&] { return call.stats("bo").term > term; }, 5s));
 }
 
-TEST(MeetingOfSleepers, HearsItsHostWhileItWaitsForServersThatMayHaveSleptToo) {
+TEST(SleepingMeeting, HearsItsHostWhileItWaitsForServersThatMayHaveSleptToo) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});
   for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 40s);
@@ -172,7 +172,7 @@ bool is_heard_before_the_next_meeting(Story& call, const std::string& talker) {
   return is_heard();
 }
 
-TEST(MeetingOfSleepers, HearsNoGuestWhileItWaitsForAHostThatHasDied) {
+TEST(SleepingMeeting, HearsNoGuestWhileItWaitsForAHostThatHasDied) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});
   for (const char* name : {"bo", "cy"}) call.pause(name, 40s);
@@ -182,7 +182,7 @@ TEST(MeetingOfSleepers, HearsNoGuestWhileItWaitsForAHostThatHasDied) {
   EXPECT_FALSE(is_heard_before_the_next_meeting(call, "bo"));
 }
 
-TEST(MeetingOfSleepers, NorItsHostWhileTheirNetworkTakesAMomentToReturn) {
+TEST(SleepingMeeting, NorItsHostWhileTheirNetworkTakesAMomentToReturn) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});
   for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 40s);
