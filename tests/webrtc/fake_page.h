@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <thread>
 #include <utility>
 
 #include "webrtc/page_connections.h"
@@ -54,17 +55,27 @@ struct FakePage {
     native.pages.receive(native.now, source,
                          make_check(theirs.ice_user + ":page", theirs.ice_password, random));
   }
+  // OpenSSL's timers run on real time, so a stall here can cost a flight. A browser repeats it.
   void shake_hands() {
-    dtls.poll();
-    while (!outgoing.empty()) {
+    for (int tries = 0; tries < 50 && !srtp; ++tries) {
+      if (tries > 0) {
+        std::this_thread::sleep_for(100ms);
+        native.wait(100ms);
+      }
+      dtls.poll();
+      exchange_flights();
+      if (const auto keys = dtls.keys_shared_with(native.tickets[name].fingerprint))
+        srtp = Srtp::make(*keys);
+    }
+  }
+  void exchange_flights() {
+    do {
       for (const Bytes& bytes : std::exchange(outgoing, {}))
         native.pages.receive(native.now, source, bytes);
       for (const Native::Sent& one : std::exchange(native.sent, {})) {
         if (one.to == source && one.bytes[0] > 1) dtls.receive(one.bytes);
       }
-    }
-    if (const auto keys = dtls.keys_shared_with(native.tickets[name].fingerprint))
-      srtp = Srtp::make(*keys);
+    } while (!outgoing.empty());
   }
   void connect() {
     send_ticket();
