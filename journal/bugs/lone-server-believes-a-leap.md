@@ -16,6 +16,6 @@ A doubt can now last, so it covers only the lines from before the stop. Otherwis
 
 **What is left.** One member against the server is a tie: a machine with no clock battery wakes with the date at which it stopped. The server then keeps its promise of expiry, and that member is told `forgotten`, but the text stays for the others. A server that is short of room erases without a witness, since nothing else makes room. A member on the server's own machine confirms its date, unless two others call.
 
-**Tests.** `Leap.*`, of which two are expected failures.
+**Tests.** `Leap.*`, of which four are expected failures.
 
-**Cost.** After a true stop, a lone server keeps expired text on its disk until a member calls, or until its running time alone has expired it. Two members with slow clocks can read, and keep stored, chat that expired in that stop. While its date stays ahead, later chat can stay for as much longer.
+**Cost.** After a true stop, a lone server keeps expired text on its disk until a member calls, or until its running time alone has expired it. Two members with slow clocks can read, and keep stored, chat that expired in that stop. While its date stays ahead, or if that is set between two runs, a later true stop may not count, so chat can be read for as much longer. A cure would store which stop was disputed.

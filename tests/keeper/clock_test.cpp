@@ -299,6 +299,28 @@ TEST_F(Leap, ThatCallersDisputedCancelsNoLaterStop) {
   EXPECT_EQ(line_for(2, 40 * kDay), ">");
 }
 
+// The disk does not say which stop was disputed, so the latest is doubted, or taken for a repair.
+TEST_F(Leap, KnownIssueThatOutlastsItsRunCancelsNoLaterStop) {
+  stop_for(60 * kDay);
+  bed.run_for(10min);
+  chat("meanwhile");
+  ada.date_ahead = today += 40 * kDay;
+  stop_for(40 * kDay);
+  Member& reader = call(2);
+  ASSERT_TRUE(reader.read());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.texts().back(), ">"), "meanwhile");
+}
+
+TEST_F(Leap, KnownIssueThatIsSetBetweenRunsCancelsNoLaterStop) {
+  stop_for(60 * kDay);
+  bed.run_for(10min);
+  stop_for(-60 * kDay);
+  ada.date_ahead = today += 40 * kDay;
+  stop_for(40 * kDay);
+  const std::string line = line_for(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(line, ">"), "before");
+}
+
 TEST_F(Leap, OfADayLeavesTheRestOfATrueStopToCount) {
   ada.date_ahead = today += 60 * kDay;
   stop_for(61 * kDay);
