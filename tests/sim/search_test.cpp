@@ -69,6 +69,15 @@ TEST(Search, ASeededSliceOfMeetingsLetsNothingAcrossAndDividesNobody) {
   }
 }
 
+// In this call, a kick waits through an outage for a member who has restarted, and then lapses.
+TEST(Search, AMemberWhoseKickLapsesIsGivenTheTextOfItsChat) {
+  Fleet fleet = search_fleet(99103, 946, "lanternhall search --meetings", Telling::kSilent, {},
+                             Clients::kPrograms, Family::kMeetings);
+  fleet.calls = {945};
+
+  EXPECT_EQ(run_fleet(fleet, 1, 5).failures.describe(fleet.replay), "");
+}
+
 // What the search makes of a call after these events, which need not end.
 std::vector<std::string> flaws_after(std::string_view events, int size = 5,
                                      CouncilPolicy council = CouncilPolicy::kMembers) {

@@ -324,8 +324,11 @@ void ControlLog::run_roles() {
 void ControlLog::poll_roles() {
   if (leader()) follow_keeper();
   if (!leader()) follow_keepers_door();
-  if (!stopped() && !leaves_hosting_to_others() && !leader() && !waking_.awaits_host(alarm_))
+  if (!stopped() && leaves_hosting_to_others()) {
+    keeper_election_.give_up_reading();
+  } else if (!stopped() && !leader() && !waking_.awaits_host(alarm_)) {
     poll_elections();
+  }
   if (stopped()) return;
   joiner_.join_only_after(keeper_election_.unchecked_end());
   guests_.doubt_hearsay(keeper_election_.holds_out());

@@ -86,6 +86,11 @@ class KeeperElection {
   // Fetches from the keeper what no member has given this peer. With `may_skip`, it goes on
   // without whatever the keeper lacks too.
   void catch_up(bool may_skip = false);
+  // For a peer that will not poll. It would later take Reentry's read, which has no text, as its
+  // own.
+  void give_up_reading() {
+    if (std::holds_alternative<Reading>(state_)) state_ = Waiting{};
+  }
 
   // These three are for a log whose council seats members. See Election::wants_keeper_for().
   void want_vote_for(Term term) { wanted_term_ = term; }
