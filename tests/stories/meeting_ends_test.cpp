@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stories/kept_calls.h"
 
 // A meeting ends although its last member's program runs on, asleep or offline.
@@ -189,6 +191,17 @@ TEST(SleepingMeeting, NorItsHostWhileTheirNetworkTakesAMomentToReturn) {
   call.partition({"ada", "bo", "cy"}, 42500ms);
   call.run_for(40s);
   EXPECT_FALSE(is_heard_before_the_next_meeting(call, "ada"));
+}
+
+// It takes the servers for absent after 1.5 s, and their later answer does not silence it again.
+TEST(KnownIssue, AWokenGuestFallsSilentOnceTheServersSayThatItsMeetingIsOver) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+  call.join_all({"ada", "bo", "cy"});
+  for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 40s);
+  call.partition({"ada", "bo", "cy"}, 41800ms);
+  call.run_for(43500ms);
+  const bool is_heard = is_heard_before_the_next_meeting(call, "bo");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_heard), "is_heard");
 }
 
 class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {
