@@ -181,3 +181,30 @@ and [a false `duplicate`](bugs/checker-doubts-a-withdrawn-notice.md). These are 
 | With pages and no TURN, a newcomer behind a symmetric NAT stays out. Listing a program among the anchors did not help | 7:739 and 7:388 with pages |
 
 In 60 calls of 16 to 30 pages with houses on 1 Mbit/s, 43 had an orphan. Sending no trains to a contact with a queue made that 39, slowing a page's greetings from the first retry 42, and both 43. Neither was kept.
+
+## The last searches of 0.5.1
+
+Each seed was fresh. Counts this small move by chance.
+
+| commit | search | failing calls | with a link full | `silent_failure` |
+| --- | --- | --- | --- | --- |
+| 1253f02b | `--seed 730101 --calls 5000` | 3 | 2 | 0 |
+| 1253f02b | `--seed 730102 --calls 6000` | 11 | 4 | 3 |
+| 04aea498 | `--seed 882302 --calls 10000` | 10 | 6 | 0 |
+| 04aea498 | `--pages --council servers --seed 882301 --calls 1000` | 13 | 10 | 0 |
+| e5cabdee | `--seed 615208 --calls 10000` | 6 | 5 | 0 |
+| e5cabdee | `--pages --council servers --seed 615207 --calls 1000` | 14 | 11 | 1 |
+| e5cabdee | `--meetings --seed 615209 --calls 500` | 0 | 0 | 0 |
+
+These were read, as seed:call.
+
+| mechanism | calls | outcome |
+| --- | --- | --- |
+| [A speaker has never met the root](bugs/speaker-who-never-met-the-root.md) | 882302:3917 | Mended |
+| [A guest misses its admission](bugs/admitted-guest-says-it-waits.md) | 730102:3298, 730102:4232; 615207:691 with pages | The first two are mended. In the last, two servers of three keep restarting. It was not traced further |
+| The keeper stores the closing of the door as every member dies. Newcomers rightly wait, but the checker knows only what a member has applied | 481516:9824 | The checker's fault. It was left as it is |
+| Audio comes, but too late, on a link that a crowd or a cap has filled. `disconnected` is said only once all of it is a second late | 882301:128, 616, 678 and 826 with pages | Open, and the commonest. Their mean ages were 0.5 to 1.1 s |
+| Without TURN, a page behind a symmetric NAT reaches nobody. A page cannot tell that it has no NAT, so such pages are not listed first | 11:167, 368 and 520 with pages | Open. It says `disconnected`. The expected failure is `APageBehindASymmetricNatFindsTheOnlyPageWithoutANat` |
+| A page loses its connections while no server can pass on an offer | 11:502, 882301:66 and 905 with pages | Open. It says `disconnected`, and is a second root meanwhile |
+
+A flood of chat from 60 members, which once cost a frame, cost none on seeds 1 to 112 of `BusyChatAtOnce`.
