@@ -201,7 +201,7 @@ These were read, as seed:call.
 | mechanism | calls | outcome |
 | --- | --- | --- |
 | [A speaker has never met the root](bugs/speaker-who-never-met-the-root.md) | 882302:3917 | Mended |
-| [A guest misses its admission](bugs/admitted-guest-says-it-waits.md) | 730102:3298, 730102:4232; 615207:691 with pages | The first two are mended. In the last, two servers of three keep restarting. It was not traced further |
+| [A guest misses its admission](bugs/admitted-guest-says-it-waits.md) | 730102:3298, 730102:4232; 615207:691 with pages | The first two are mended. In the last, two servers of three keep restarting. The guest has no answer after 8.6 s, yet from 11.2 s takes it that nobody is inside, and dates its wait by the servers again. That is open, and has no test |
 | The keeper stores the closing of the door as every member dies. Newcomers rightly wait, but the checker knows only what a member has applied | 481516:9824 | The checker's fault. It was left as it is |
 | Audio comes, but too late, on a link that a crowd or a cap has filled. `disconnected` is said only once all of it is a second late | 882301:128, 616, 678 and 826 with pages | Open, and the commonest. Their mean ages were 0.5 to 1.1 s |
 | Without TURN, a page behind a symmetric NAT reaches nobody. A page cannot tell that it has no NAT, so such pages are not listed first | 11:167, 368 and 520 with pages | Open. It says `disconnected`. The expected failure is `APageBehindASymmetricNatFindsTheOnlyPageWithoutANat` |
