@@ -258,6 +258,32 @@ TEST_F(ServerDown, AMicrophoneMuteThatIsObeyedIsNotRefusedBehindAnEnd) {
   EXPECT_EQ(call.await(unspread), Answer::kRefused);
 }
 
+TEST(KickBehindAnOrderThatPassesNoChat, HoldsUpNobodysRequests) {
+  for (const RequestKind kind : {kEnd, kDeleteChat}) {
+    for (const Names& moderators : {Names{"ada"}, Names{"ada", "bo"}}) {
+      Story call(with_a_lone_server());
+      call.join_all({"ada", "bo", "cy", "pest"});
+      ASSERT_EQ(call.await(call.order("ada", kPromote, "bo")), Answer::kAcked);
+      call.run_for(3s);
+      call.set_rendezvous_up(false);
+      call.run_for(1s);
+      std::vector<Ticket> asked;
+      for (const std::string& name : moderators) {
+        for (const char letter : {'x', 'y', 'z'})
+          asked.push_back(call.chat(name, std::string(800, letter)));
+        asked.push_back(call.order(name, kind, ""));
+        asked.push_back(call.order(name, kKick, "pest"));
+      }
+      call.run_for(7s);
+      asked.push_back(call.chat("cy", "hello?"));
+      call.run_for(2s);
+      call.set_rendezvous_up(true);
+      for (const Ticket& ticket : asked) ASSERT_NE(call.await(ticket, 15s), Answer::kNone);
+      EXPECT_TRUE(call.run_until([&] { return !call.is_up("pest"); }, 15s));
+    }
+  }
+}
+
 // Its folder then holds a join that could not be saved.
 TEST(RestartInAnOutage, OneWhoHasRestartedTwiceGetsChatOnceTheHostHasGone) {
   Story call(with_a_lone_server());

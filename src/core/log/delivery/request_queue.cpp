@@ -73,6 +73,19 @@ bool is_obeyed_unsaved(EntryKind kind) {
          kind == kMuteMicrophone || kind == kMuteAll;
 }
 
+bool passes_no_chat(RequestKind kind) {
+  return kind == RequestKind::kDeleteChat || kind == RequestKind::kEnd;
+}
+
+// One of these orders is a kick, and stands behind another that waits for that line.
+bool kick_waits_for(const auto& line, const auto& orders) {
+  const auto barrier = std::ranges::find_if(orders, [&](const auto& order) {
+    return order.serial > line.serial && passes_no_chat(order.request.kind);
+  });
+  return std::any_of(barrier, orders.end(),
+                     [](const auto& order) { return order.request.kind == RequestKind::kKick; });
+}
+
 // What a request that sets something may have as its target.
 struct Choice {
   std::span<const std::string_view> words;
@@ -201,13 +214,12 @@ bool RequestQueue::is_in_outage() const {
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (!tokens_.empty() && !has_caught_up()) return false;
   if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
-  if (&queue == &chats_ && (chat_is_held_ || by_name_)) return false;
+  if (&queue == &chats_ && by_name_) return false;
+  // Chat is held until the kicks are stored.
+  if (&queue == &chats_ && chat_is_held_ && !kick_waits_for(chats_.front(), orders_)) return false;
   const std::list<Unnumbered>& other = &queue == &chats_ ? orders_ : chats_;
   const bool passes = !other.empty() && other.front().serial < queue.front().serial;
-  const RequestKind kind = queue.front().request.kind;
-  if (passes &&
-      (&queue == &chats_ || kind == RequestKind::kDeleteChat || kind == RequestKind::kEnd))
-    return false;
+  if (passes && (&queue == &chats_ || passes_no_chat(queue.front().request.kind))) return false;
   // An order that is obeyed while it waits needs a number, by which its target knows it in the log.
   if (&queue == &orders_ && is_in_outage()) return true;
   size_t bytes = 0;
