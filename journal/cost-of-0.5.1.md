@@ -35,3 +35,18 @@ Later, on seed 913377, with 2,000 calls of `handoff.toml` (`--scale 0.05`) besid
 The machine's noise hides any change in CPU. With the new code, the report shows up to 5.8 s without a host after a relay's death. [The traces show at most 149 ms](bugs/relay-death-seems-to-cost-the-host.md).
 
 An earlier comparison, of 9f1d35d9 on seed 771203, had delay, acknowledgement and join no worse within 1%. Each fix's cost in availability is in its own file, and the largest is in [pledges](pledges.md).
+
+Last, on seed 660913, with 400 calls of each:
+
+| | a5fcafb5 | f7423464 |
+| --- | --- | --- |
+| audio gap at the host's death | 95 / 606 | 95 / 639 |
+| time without a host | 406 / 819 | 406 / 983 |
+| listeners who missed sound, and whose picture froze | 10.6%, 10.6% | 9.7%, 12.2% |
+| acknowledgement | 133 / 299 | 135 / 344 |
+| `handoff`: p99 and worst gap at a move | 109, 178 | 103, 222 |
+| the same at a transfer | 86, 164 | 83, 151 |
+| violations | 0 | 0 |
+| CPU s of each run | 1,170, 1,093, 1,057 | 1,369, 1,187, 1,074 |
+
+The p99 without a host has been 12 to 20% worse on all three seeds. The new code took more CPU in each of these pairs, by 2 to 17%.

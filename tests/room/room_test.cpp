@@ -1,6 +1,7 @@
 #include "room/room.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "room/recording_participant.h"
 
@@ -83,6 +84,18 @@ TEST_F(RoomTest, ALatecomerWhoSleptListsThoseOfItsOwnMeeting) {
       json{{"number", 1}, {"request", {{"do", "save"}, {"what", "earlier_minutes"}}}}.dump());
   EXPECT_THAT(answer, testing::HasSubstr("pest: from earlier until"));
   EXPECT_THAT(answer, testing::Not(testing::HasSubstr("zed")));
+}
+
+// A program that restarts replays its events, and has no list of who was there before it came.
+TEST_F(RoomTest, KnownIssueARestartedLatecomerListsASilentMemberWhoWasRemoved) {
+  room.on_event({.type = Type::kJoin, .name = "ada", .index = 50});
+  room.on_event({.type = Type::kKick, .name = "bo", .target = "pest", .index = 51});
+  list({{"ada"}, {"bo"}});
+  room.on_event({.type = Type::kState, .state = CallState::kConnected});
+  const std::string answer =
+      room.receive(json{{"number", 1}, {"request", {{"do", "save"}, {"what", "minutes"}}}}.dump());
+  EXPECT_THAT(answer, testing::HasSubstr("bo: from earlier"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::HasSubstr("pest: from earlier")), "pest");
 }
 
 TEST_F(RoomTest, APageThatConnectsAgainInTimeWasNeverAway) {
