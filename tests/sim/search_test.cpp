@@ -78,6 +78,15 @@ TEST(Search, AMemberWhoseKickLapsesIsGivenTheTextOfItsChat) {
   EXPECT_EQ(run_fleet(fleet, 1, 5).failures.describe(fleet.replay), "");
 }
 
+// In this one, a host reads a server's answer after 40 s asleep, and its next request is lost.
+TEST(Search, AHostThatHasSleptTakesNoOldAnswerForASlowPath) {
+  Fleet fleet = search_fleet(99106, 1687, "lanternhall search --meetings", Telling::kSilent, {},
+                             Clients::kPrograms, Family::kMeetings);
+  fleet.calls = {1686};
+
+  EXPECT_EQ(run_fleet(fleet, 1, 5).failures.describe(fleet.replay), "");
+}
+
 // What the search makes of a call after these events, which need not end.
 std::vector<std::string> flaws_after(std::string_view events, int size = 5,
                                      CouncilPolicy council = CouncilPolicy::kMembers) {

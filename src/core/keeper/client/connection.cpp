@@ -169,6 +169,7 @@ void Connection::on_report(const Report& report) {
   if (report.serial > answered_ + 1) lossy_until_ = context_.now + kLossyFor;
   answered_ = std::max(answered_, report.serial);
   const Duration took = context_.now - sent;
+  if (took > kBehindFor) return;  // the answer has lain in the socket through a sleep
   round_trip_ = has_timed_ ? (7 * round_trip_ + took) / 8 : took;
   has_timed_ = true;
 }
