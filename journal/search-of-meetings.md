@@ -30,6 +30,20 @@ None is mended. Eight traces were read, and they show three situations:
 - In an outage, a member leaves or restarts, and the others then hear nothing (77003, calls 74 and 223).
 - A newcomer arrives 3 s before all the sleepers wake, is elected, and hears nobody while it says `connected` (77006, call 81).
 
+Seeds 99101 to 99110, with 2,000 calls each and no pages, were run once on 12e3114d. Of the 20,000, 54 failed:
+
+| rule | calls | seed and call | state |
+| --- | --- | --- | --- |
+| No media for 6 s | 39 | | Open. Of 16 such calls of seed 88001, about 14 had given the floor to a member who only listens after a restart in an outage. |
+| No host for 6 s | 10 | | Open. [One cause](bugs/sleep-in-an-outage-delays-the-next-host.md) was mended before this run. |
+| A newcomer got 80 ms of an earlier meeting's media | 1 | 99106, 1686 | [Mended](bugs/meeting-that-freezes-with-its-server.md) after this run. |
+| A member was told that fresh chat was forgotten | 1 | 99103, 945 | [Mended](bugs/member-whose-kick-lapses-loses-chat.md) after this run. |
+| One who had seen its own leave got `unknown` | 1 | 99108, 922 | Open. In a like call, 721 of seed 88001, the member had been dropped, and was then kicked. |
+| A member was not shown an unsaved line | 1 | 99102, 1243 | Open and untraced. Its author's kick and unban both waited. |
+| Media went to a member after its kick was applied | 1 | 99104, 1003 | Open and untraced. The member had been unbanned, and had joined again 20 ms before. |
+
+In three of the stalls, the member did not say so. One call broke a rule of meetings. The search was not run again after those two fixes. Before it, 5,000 calls of seed 88001 found [another](bugs/newcomer-ends-the-meeting-that-let-it-in.md), and 2,000 with `--pages`, of seed 88002, had 12 stalls and nothing else.
+
 With `--pages`, 18 of 400 calls [left a device on](bugs/sleepers-who-talk-on-are-heard-in-the-next-meeting.md). Others were the script's fault: it restarted the pair who were to hear each other through an outage, but no link to a page opens without a server.
 
 Three findings of the first family were the checker's mistakes. It kept an admission after `turn_away`. It blamed a stranger for applying the log that opened the door. And it bound a newcomer by a mute whose end, with its
