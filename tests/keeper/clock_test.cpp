@@ -335,6 +335,17 @@ TEST_F(Leap, OfAServerThatWasAlreadyADayAheadHidesNothing) {
   EXPECT_EQ(line_for(2), ">before");
 }
 
+TEST_F(Leap, ATrueStopCountsWholeThoughItsFirstCallerIsSlow) {
+  ada.is_up = false;
+  today += 40 * kDay;
+  stop_for(40 * kDay);
+  call(2, -20 * kDay);
+  bed.run_for(5s);
+  for (const uint8_t person : {3, 4, 5}) call(person);
+  bed.run_for(6min);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
 TEST_F(Leap, ATrueStopCountsOnceAMemberBearsItOut) {
   stop_for(60 * kDay);  // Ada's clock has stood still
   today += 60 * kDay;

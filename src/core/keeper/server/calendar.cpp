@@ -85,7 +85,10 @@ void Calendar::advance(Duration time, Duration asleep, std::optional<Duration> d
     undisputed_ += time;
     most_disputed_ = std::max(most_disputed_, disputed.value_or(Duration{}));
   }
-  if (undisputed_ >= kDateIsSetWithin) doubted_ = std::min(doubted_, most_disputed_);
+  if (undisputed_ >= kDateIsSetWithin) {
+    doubted_ = std::min(doubted_, most_disputed_);
+    if (doubted_ > Duration{}) undisputed_ = most_disputed_ = {};  // the rest is weighed anew
+  }
   if (date_) *date_ += time;
 }
 
