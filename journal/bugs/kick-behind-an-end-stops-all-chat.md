@@ -8,6 +8,8 @@
 
 **Fix.** A line that its author's own kick waits for is not held.
 
-**Cost.** Such a line can be stored just ahead of another moderator's kick that it followed, whose target may then read it.
+**A second fix.** A test from outside showed that such a line then passed another moderator's kick, whose target read it. A kick that has a number waits for no chat, so it holds every line again.
 
-**Test.** `KickBehindAnOrderThatPassesNoChat.HoldsUpNobodysRequests`.
+**Cost.** If both moderators' kicks stand behind their own chat and an `end`, one's line can still pass the other's kick.
+
+**Test.** `KickBehindAnOrderThatPassesNoChat.HoldsUpNobodysRequests` and `.LetsNoLinePassAnothersKick`.

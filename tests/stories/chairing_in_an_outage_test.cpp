@@ -258,6 +258,41 @@ TEST_F(ServerDown, AMicrophoneMuteThatIsObeyedIsNotRefusedBehindAnEnd) {
   EXPECT_EQ(call.await(unspread), Answer::kRefused);
 }
 
+TEST(KickBehindAnOrderThatPassesNoChat, LetsNoLinePassAnothersKick) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy", "di", "pest"});
+  for (const char* name : {"bo", "cy"})
+    ASSERT_EQ(call.await(call.order("ada", kPromote, name)), Answer::kAcked);
+  call.run_for(3s);
+  call.set_rendezvous_up(false);
+  call.kill("ada");
+  call.run_for(2s);
+  call.order("cy", kKick, "pest");
+  call.run_for(2s);
+  call.chat("bo", "now that he has gone");
+  call.order("bo", kEnd, "");
+  call.order("bo", kKick, "di");
+  call.run_for(1s);
+  call.set_rendezvous_up(true);
+  call.run_for(20s);
+  EXPECT_THAT(call.chats("pest"), testing::IsEmpty());
+  EXPECT_THAT(call.chats("cy"), testing::ElementsAre("now that he has gone"));
+}
+
+TEST(AWaitingKick, KnownIssueKeepsNoHostFromReopening) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "pest"});
+  call.run_for(3s);
+  call.set_rendezvous_up(false);
+  call.run_for(1s);
+  const Ticket kick = call.order("ada", kKick, "pest");
+  call.run_for(7s);
+  call.set_rendezvous_up(true);
+  suffer(call, Loss::kLogs);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.await(kick, 20s), Answer::kAcked), "kAcked");
+  reopen_when_told(call, "ada");
+}
+
 TEST(KickBehindAnOrderThatPassesNoChat, HoldsUpNobodysRequests) {
   for (const RequestKind kind : {kEnd, kDeleteChat}) {
     for (const Names& moderators : {Names{"ada"}, Names{"ada", "bo"}}) {

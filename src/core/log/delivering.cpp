@@ -158,7 +158,9 @@ void ControlLog::spread_unsaved() {
   guests_.shun(waiting_orders_.shunned());
   keeper_election_.shun(waiting_orders_.shunned());
   // Or a line could be saved ahead of the kick that it followed, where the kicked may read it.
-  requests_.hold_chat(spreads && !waiting_orders_.kicked().empty());
+  using enum RequestQueue::Hold;
+  const auto hold = waiting_orders_.has_numbered_kick() ? kAll : kAllButWhatAKickWaitsFor;
+  requests_.hold_chat(spreads && !waiting_orders_.kicked().empty() ? hold : kNone);
   if (spreads) unsaved_lines_.poll(requests_, alarm_);
 }
 

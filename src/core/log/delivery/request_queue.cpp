@@ -214,9 +214,9 @@ bool RequestQueue::is_in_outage() const {
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (!tokens_.empty() && !has_caught_up()) return false;
   if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
-  if (&queue == &chats_ && by_name_) return false;
-  // Chat is held until the kicks are stored.
-  if (&queue == &chats_ && chat_is_held_ && !kick_waits_for(chats_.front(), orders_)) return false;
+  if (&queue == &chats_ && (by_name_ || hold_ == Hold::kAll)) return false;
+  if (&queue == &chats_ && hold_ != Hold::kNone && !kick_waits_for(chats_.front(), orders_))
+    return false;
   const std::list<Unnumbered>& other = &queue == &chats_ ? orders_ : chats_;
   const bool passes = !other.empty() && other.front().serial < queue.front().serial;
   if (passes && (&queue == &chats_ || passes_no_chat(queue.front().request.kind))) return false;
@@ -610,8 +610,8 @@ void RequestQueue::refuse_for_want_of_room(size_t shown) {
   if (refused > 0) number_more();
 }
 
-void RequestQueue::hold_chat(bool held) {
-  if (std::exchange(chat_is_held_, held) && !held) number_more();
+void RequestQueue::hold_chat(Hold hold) {
+  if (std::exchange(hold_, hold) > hold) number_more();
 }
 
 Submit::Hand RequestQueue::raised_hand() const {

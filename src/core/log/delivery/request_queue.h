@@ -63,10 +63,11 @@ class RequestQueue {
   // The text of the unanswered line that has so many others ahead of it, if it may be shown.
   std::optional<std::pair<std::string_view, RequestToken>> waiting_line(size_t ahead) const;
   bool order_would_pass_chat() const {
-    return !chats_.empty() && orders_.empty() && !by_name_ && !chat_is_held_;
+    return !chats_.empty() && orders_.empty() && !by_name_ && hold_ == Hold::kNone;
   }
-  // While it is held, no further line is offered to a host.
-  void hold_chat(bool held);
+  // Which further lines are not offered to a host.
+  enum class Hold : uint8_t { kNone, kAllButWhatAKickWaitsFor, kAll };
+  void hold_chat(Hold hold);
   // Since when chat has waited without a line being answered, or kNever.
   Time chat_waits_since() const { return chat_waits() ? chat_moved_at_ : kNever; }
   // The same for any request that has a number.
@@ -136,7 +137,7 @@ class RequestQueue {
   // Of such changes, by any run. Until then a retry is a request like the first.
   std::vector<AppliedRequests::Effect> effects_under_way_;
   bool leave_waits_ = false;
-  bool chat_is_held_ = false;
+  Hold hold_ = Hold::kNone;
   bool kicks_someone_unseen_ = false;
   uint64_t submitted_ = 0;
   uint64_t last_number_ = 0;

@@ -49,6 +49,7 @@ void WaitingOrders::review() {
   const std::vector<Signed> listed = lists_.standing();
   std::vector<MemberId> silenced = muted_by_name_;
   kicked_.clear();
+  has_numbered_kick_ = false;
   // Its author may have seen the order applied, unless this peer's ledger is as far on.
   const auto obey = [&](const Unsaved::Order& order, const Seat& author, const auto& precedes) {
     const auto is_lifted_by = [&](const Signed& lift) {
@@ -59,6 +60,7 @@ void WaitingOrders::review() {
     if (order.lifts || std::ranges::any_of(listed, is_lifted_by)) return;
     silenced.push_back(order.target);
     if (order.kicks && !kicks(order.target)) kicked_.push_back(order.target);
+    has_numbered_kick_ |= order.kicks && order.number != 0;
   };
   for (const Logged& order : logged_) {
     obey(order, order.author, [&](const Unsaved& list) {

@@ -19,6 +19,8 @@ class WaitingOrders {
   // They are sent no chat.
   const std::vector<MemberId>& kicked() const { return kicked_; }
   bool kicks(MemberId member) const { return std::ranges::count(kicked_, member) > 0; }
+  // Such a kick waits for no chat any more.
+  bool has_numbered_kick() const { return has_numbered_kick_; }
   // Those of them whose kick no host can be counted on to carry out. Nobody listens to them.
   const std::vector<MemberId>& shunned() const { return shunned_; }
 
@@ -53,6 +55,7 @@ class WaitingOrders {
   std::vector<Mute> own_logged_mutes_;
   std::vector<Mute> own_mutes_;
   bool has_new_mute_ = false;
+  bool has_numbered_kick_ = false;
 };
 
 }  // namespace lanternhall::control
