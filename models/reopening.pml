@@ -1,5 +1,5 @@
 /* A lone server loses a call, and a member reopens it: gathering.cpp and reopening.cpp in
- * src/core/log/raft, and applying.cpp beside them.
+ * src/core/log/election and recovery, and applying.cpp beside them.
  *
  * Three members each have a log, of which they know a prefix to be committed. Hosts come and go. Then
  * the server's log is cut short. The server knows that, or else goes on and may grant a term again.

@@ -3,7 +3,7 @@
 
 #include "core/base/require.h"
 #include "core/discovery/letter_body.h"
-#include "core/log/raft/delivery_messages.h"
+#include "core/log/replica/delivery_messages.h"
 #include "core/log/store/entry.h"
 #include "core/membership/lobby.h"
 #include "core/membership/proceedings.h"

@@ -22,7 +22,11 @@ ORDER = """
     src/core/network
     src/core/log/store
     src/core/membership
-    src/core/log/raft
+    src/core/log/replica
+    src/core/log/catch_up
+    src/core/log/recovery
+    src/core/log/election
+    src/core/log/replication
     src/core/log/council
     src/core/membership/admission
     src/core/log/delivery

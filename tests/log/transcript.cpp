@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "core/log/raft/delivery_messages.h"
-#include "core/log/raft/election_messages.h"
+#include "core/log/replica/delivery_messages.h"
+#include "core/log/replica/election_messages.h"
 
 namespace lanternhall::log_test {
 namespace {

@@ -6,7 +6,7 @@
 
 namespace lanternhall::log_test {
 
-// A message's type and then its fields, in the order of core/log/raft/messages.h.
+// A message's type and then its fields, in the order of core/log/replica/messages.h.
 std::string spell(ByteView message);
 
 }  // namespace lanternhall::log_test

@@ -1,4 +1,4 @@
-#include "core/log/raft/delivery_messages.h"
+#include "core/log/replica/delivery_messages.h"
 #include "support/story.h"
 
 // How soon a committed event reaches the members who have no seat, and so get no heartbeats.

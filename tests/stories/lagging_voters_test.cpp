@@ -1,4 +1,4 @@
-#include "core/log/raft/delivery_messages.h"
+#include "core/log/replica/delivery_messages.h"
 #include "support/story.h"
 
 // Members whose line passes heartbeats, and is too full for anything that carries an entry.

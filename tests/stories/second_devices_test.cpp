@@ -1,4 +1,4 @@
-#include "core/log/raft/delivery_messages.h"
+#include "core/log/replica/delivery_messages.h"
 #include "support/story.h"
 
 // Members who come back with their identities and without their logs.

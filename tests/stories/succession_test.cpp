@@ -1,4 +1,4 @@
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 #include "support/story.h"
 
 // Who takes the host's role in a planned transfer, and how the tree makes way.

@@ -1,4 +1,4 @@
-#include "core/log/raft/messages.h"
+#include "core/log/replica/messages.h"
 #include "open_microphones.h"
 #include "stories/lost_calls.h"
 

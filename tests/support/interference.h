@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "check/base/forwarding_suite.h"
-#include "core/log/raft/messages.h"
+#include "core/log/replica/messages.h"
 #include "core/media/wire/messages.h"
 #include "core/tree/messages.h"
 #include "scenario/network/network.h"

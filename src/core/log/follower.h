@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/log/delivery/fetcher.h"
-#include "core/log/raft/transfer_record.h"
+#include "core/log/replica/transfer_record.h"
 
 namespace lanternhall::control {
 

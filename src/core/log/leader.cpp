@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/log/raft/access_list.h"
+#include "core/log/replica/access_list.h"
 
 namespace lanternhall::control {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/log/council/voter_changes.h"
-#include "core/log/raft/replication.h"
+#include "core/log/replication/replication.h"
 #include "core/membership/admission/admission.h"
 
 namespace lanternhall::control {

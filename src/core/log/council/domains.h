@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/log/council/domain_sampler.h"
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 
 namespace lanternhall::control {
 

@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 
 namespace lanternhall::control {
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/log/raft/quorum.h"
+#include "core/log/replica/quorum.h"
 
 namespace lanternhall::control {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "core/log/council/domains.h"
 #include "core/log/council/placement.h"
-#include "core/log/raft/replication.h"
+#include "core/log/replication/replication.h"
 
 namespace lanternhall::control {
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/log/raft/text_gate.h"
+#include "core/log/replica/text_gate.h"
 
 namespace lanternhall::control {
 namespace {

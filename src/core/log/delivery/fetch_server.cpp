@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "core/log/raft/access_list.h"
-#include "core/log/raft/text_gate.h"
+#include "core/log/replica/access_list.h"
+#include "core/log/replica/text_gate.h"
 
 namespace lanternhall::control {
 namespace {

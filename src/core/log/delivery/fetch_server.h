@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 
 namespace lanternhall::control {
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "core/crypto/cipher_suite.h"
-#include "core/log/raft/access_list.h"
+#include "core/log/replica/access_list.h"
 #include "core/membership/names.h"
 #include "core/membership/targets.h"
 

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "core/log/delivery/applied_requests.h"
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 
 namespace lanternhall::control {
 

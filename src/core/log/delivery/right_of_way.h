@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 
 namespace lanternhall::control {
 

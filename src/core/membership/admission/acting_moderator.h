@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/log/raft/replication.h"
+#include "core/log/replication/replication.h"
 
 namespace lanternhall::control {
 

@@ -1,6 +1,6 @@
 #include "core/membership/admission/guest_list.h"
 
-#include "core/log/raft/access_list.h"
+#include "core/log/replica/access_list.h"
 #include "core/membership/admission/join_policy.h"
 
 namespace lanternhall::control {

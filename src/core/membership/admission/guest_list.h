@@ -4,7 +4,7 @@
 #include <set>
 
 #include "core/link/guest_table.h"
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 
 namespace lanternhall::control {
 

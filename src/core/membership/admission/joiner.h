@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 #include "core/membership/admission/guest_list.h"
 
 namespace lanternhall::control {

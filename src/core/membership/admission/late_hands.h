@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/log/raft/replication.h"
+#include "core/log/replication/replication.h"
 
 namespace lanternhall::control {
 

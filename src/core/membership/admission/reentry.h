@@ -6,7 +6,7 @@
 #include <set>
 #include <tuple>
 
-#include "core/log/raft/replica.h"
+#include "core/log/replica/replica.h"
 #include "core/membership/admission/joiner.h"
 
 namespace lanternhall::control {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/base/rate_limit.h"
-#include "core/log/raft/replication.h"
+#include "core/log/replication/replication.h"
 
 namespace lanternhall::control {
 

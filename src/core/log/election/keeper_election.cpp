@@ -1,0 +1,462 @@
+#include "core/log/election/keeper_election.h"
+
+#include "core/keeper/wire/channel.h"
+#include "core/log/replica/access_list.h"
+
+namespace lanternhall::control {
+namespace {
+
+using keeper::kMeetingEndsAfter;
+using keeper::Office;
+using keeper::Purpose;
+using keeper::Refusal;
+
+constexpr int kQuickBallots = 12;
+constexpr Duration kBetweenVainTries = 3s;
+// A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
+constexpr uint64_t kTermsSkipped = 1000;
+
+bool is_at_door(keeper::Standing standing) {
+  return standing == keeper::Standing::kLockedOut || standing == keeper::Standing::kMustWait;
+}
+
+bool has_lost_call(keeper::Standing standing) {
+  using enum keeper::Standing;
+  return standing == kNoRecord || standing == kInDoubt || standing == kForgotten;
+}
+
+bool is_moderator(const Ledger& ledger, MemberId member) {
+  const Account* account = ledger.account(member);
+  return account && account->member.appointed();
+}
+
+// It may end in a branch that an earlier reopening gave up.
+bool is_outdated_backup(HistoryId history, const LogEnd& end, const Replica& replica) {
+  const LogStore& store = replica.store;
+  const Position settled = replica.settled();
+  return store.is_kept() &&
+         std::pair(start_of(history), end) < std::pair(start_of(store.seating_at(settled).history),
+                                                       LogEnd{store.term_at(settled), settled});
+}
+
+}  // namespace
+
+bool KeeperElection::creates() const {
+  const LogStore& store = replica_.store;
+  if (!store.is_kept() || call_exists_) return false;
+  // An earlier run may have had the votes, and stopped before the keeper had stored anything.
+  const Position last_try = store.council_position();
+  return store.seating().keeper == kAnyKeeper ||
+         (store.voted_for() == replica_.id() && replica_.settled() < last_try &&
+          store.seating_at(last_try - 1).keeper == kAnyKeeper);
+}
+
+KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
+  note_leader();
+  note_outage();
+  if (const keeper::Client* client = replica_.keeper.client();
+      client && client->view().standing == keeper::Standing::kRemoved)
+    return Verdict::kCallRemoved;
+  // By value, since a step may change the state.
+  Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
+  if (appealed_at_ != kNever && std::holds_alternative<std::monostate>(outcome))
+    outcome = hear_appeal(alarm);
+  const auto* verdict = std::get_if<Verdict>(&outcome);
+  if (!verdict || (*verdict != Verdict::kForked && *verdict != Verdict::kKicked) ||
+      (!may_take_back() && !is_usurped()))
+    return outcome;
+  wait(Obstacle::kForked, kLongestRead);
+  return {};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& alarm) {
+  const Time now = replica_.now();
+  const Time turn = this->turn();
+  if (keeper::Client* client = replica_.keeper.client();
+      client && client->office() != Office::kNone)
+    client->resign();
+  if (seats_members()) return wait_beside_members(alarm);
+  if (tries_unasked(alarm)) return {};
+  // A moderator's receipt is its right to reopen the call, and its view says when it must.
+  if (replica_.store.is_kept() &&
+      (replica_.leader.is_close() || is_moderator(replica_.ledger(), replica_.id()))) {
+    replica_.keeper.open().stay_connected(true);
+  } else if (now < turn && replica_.leader.is_heard() && replica_.attendance.has_joined()) {
+    replica_.keeper.close();
+  }
+  if (const Time due = std::max(turn, next_try_); now < due) {
+    alarm.no_later_than(due);
+    return {};
+  }
+  const Attendance& attendance = replica_.attendance;
+  if (replica_.transport.budget().deaf || (attendance.is_leaving() && !attendance.has_joined())) {
+    alarm.no_later_than(next_try_ = now + kTurn);
+  } else if (creates()) {
+    stand(Purpose::kCreate, kNever);
+  } else if (attendance.has_joined()) {
+    stand(Purpose::kElect, kLongAgo);
+  } else {
+    return look_before_standing(alarm);
+  }
+  return {};
+}
+
+// A peer that has yet to join may only be slow to find the host, and would read the log in vain.
+KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const bool has_log = replica_.store.last() > 0;
+  // Each new host gets the same time to be found as the first.
+  if (view.certified > sought_reign_ && std::exchange(sought_reign_, view.certified).term != 0)
+    sought_since_ = replica_.now();
+  // The host may be a guest whom nobody can reach. A former member has little to read, and a
+  // newcomer stands only once it has support.
+  // In a large call, it is more likely to be waiting its turn among a crowd.
+  const bool has_waited = replica_.now() - sought_since_ >= 2 * kLookAfter &&
+                          (has_log || !replica_.transport.is_large_call());
+  const bool is_locked_out = has_waited && (has_log || supporters() > 0);
+  if (has_waited && !is_locked_out && view.standing == keeper::Standing::kAdmitted)
+    ask_for_support();
+  if (has_waited && obstacle_ == Obstacle::kOtherKeeper && hears_only_others(view) &&
+      replica_.now() >= next_read_) {
+    read_abroad();
+    alarm.no_later_than(replica_.now());
+    return {};
+  }
+  if (view.standing == keeper::Standing::kBanned) return Verdict::kKicked;
+  // A lone host gives way to a second device, which must not end it only to be refused.
+  const Account* own = has_log && view.host.member == replica_.id()
+                           ? replica_.whole_ledger().present({view.host.member, view.host.boot})
+                           : nullptr;
+  if (own && replica_.whole_ledger().roster().members().size() == 1 &&
+      own->member.name != replica_.context.config.name && view.host_silence < kUnableFor) {
+    if (replica_.now() - replica_.started > 2 * kUnableFor && client.in_touch())
+      return Verdict::kOtherName;
+    client.refresh();
+    alarm.no_later_than(next_try_ = replica_.now() + kBetweenBallots);
+    return {};
+  }
+  if (view.standing == keeper::Standing::kAdmitted &&
+      (has_log || read_through_ != std::pair(view.history, view.end)) &&
+      (view.host_silence >= kUnableFor || view.host.member == replica_.id() || is_locked_out)) {
+    if (!awaits_last_host(alarm)) stand(Purpose::kElect, kLongAgo);
+    return {};
+  }
+  if (view.standing == keeper::Standing::kNoRecord && !has_log) {
+    replica_.keeper.close();  // the call is yet to be created, or imported
+    wait(Obstacle::kNone, kBetweenVainTries);
+  } else {
+    const bool forgot = has_lost_call(view.standing);
+    const bool shut_out = view.standing == keeper::Standing::kShutOut;
+    client.stay_connected(true);
+    client.refresh();
+    const Duration waited = replica_.now() - replica_.started;
+    wait(forgot                               ? Obstacle::kMustReopen
+         : is_at_door(view.standing)          ? Obstacle::kDoor
+         : shut_out                           ? Obstacle::kShutOut
+         : has_log && hears_only_others(view) ? Obstacle::kOtherKeeper
+                                              : Obstacle::kNone,
+         std::clamp(waited / 8, kBetweenBallots / 4, kBetweenVainTries / 3));
+  }
+  alarm.no_later_than(next_try_);
+  return {};
+}
+
+void KeeperElection::stand_now() {
+  if (!is_reopening() && !std::holds_alternative<Standing>(state_))
+    stand(Purpose::kElect, replica_.now() + 2 * kPatience);
+}
+
+void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
+  const LogStore& store = replica_.store;
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const bool knows = view.standing >= keeper::Standing::kForgotten;
+  keeper::Reign reign{knows ? view.history : store.history(),
+                      std::max(view.newest.term, store.term()) + 1};
+  if (purpose == Purpose::kElect && wanted_term_ != 0)
+    reign.term = std::max(view.newest.term + 1, wanted_term_);
+  if (purpose == Purpose::kReopen || (purpose == Purpose::kCreate && store.imported())) {
+    const Context& context = replica_.context;
+    const Duration clock = context.config.wall_clock + (context.now - replica_.started);
+    const uint64_t last = std::max(view.newest.history, store.history());
+    const uint64_t began =
+        std::max<uint64_t>(std::max<int64_t>(clock / 1s, 0), (last >> kLowBitsInHistory) + 1);
+    Random& random = replica_.context.random;
+    reign = {began << kLowBitsInHistory | random.below(1 << (kLowBitsInHistory - 1)),
+             reign.term + kTermsSkipped + random.below(kTermsSkipped)};
+    if (hears_only_others(view)) replica_.keeper.accept_any_keeper();
+  }
+  replica_.keeper.take_reading();
+  if (reads_whole_log_) client.read_whole_log();
+  // A shorter log may end in another branch.
+  const bool is_shorter = purpose == Purpose::kReopen && view.end.position > store.base() + 1 &&
+                          view.end.position < replica_.settled();
+  const Position after = purpose == Purpose::kElect || shared_through_ != 0 ? resume_after()
+                         : is_shorter                                       ? view.end.position - 1
+                                                                            : read_after();
+  client.stand({purpose, reign, after, supporters(), solitude_.is_meeting(), bursts_last_,
+                examined_history_});
+  if (purpose != Purpose::kReopen) gathering_.reset();
+  replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
+  stood_at_ = replica_.now();
+  state_ = Standing{purpose, reign, out_of_turn_until};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& alarm) {
+  keeper::Client& client = replica_.keeper.open();
+  const Time now = replica_.now();
+  Outcome outcome;
+  if (client.office() == Office::kElected) {
+    outcome = take_office(standing);
+    // It may be waiting for its disk.
+    if (std::holds_alternative<std::monostate>(outcome) &&
+        std::holds_alternative<Standing>(state_) &&
+        replica_.keeper.open().office() == Office::kElected) {
+      alarm.no_later_than(now + kDiskTurn);
+      return {};
+    }
+  } else if (client.office() != Office::kStanding) {
+    outcome = on_refusal(standing);
+  } else if (now >= standing.out_of_turn_until &&
+             ((now < turn() && !client.in_touch()) || standing.purpose == Purpose::kReopen)) {
+    // A ballot that the keeper has is seen through. Votes that nobody uses would stop the host.
+    if (standing.purpose == Purpose::kReopen) reopening_failure_ = "the rendezvous does not answer";
+    wait(obstacle_, {});
+  } else {
+    const keeper::View& view = client.view();
+    if (hears_only_others(view)) obstacle_ = Obstacle::kOtherKeeper;
+    if (now < standing.out_of_turn_until) alarm.no_later_than(standing.out_of_turn_until);
+    return {};
+  }
+  alarm.no_later_than(now);
+  return outcome;
+}
+
+KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::Standing told = client.view().standing;
+  const Refusal refusal = client.office() == Office::kRefused ? client.refusal() : Refusal::kNone;
+  const bool guessed_wrong = refusal == Refusal::kTermTaken || refusal == Refusal::kTermTooHigh ||
+                             refusal == Refusal::kOtherHistory;
+  const int refusals = ++refusals_;
+  if (told == keeper::Standing::kBanned) return Verdict::kKicked;
+  if (refusal == Refusal::kNeedsToken && creates()) return Verdict::kNeedsToken;
+  if (refusal == Refusal::kTermTaken && standing.purpose == Purpose::kElect &&
+      client.view().newest > client.view().certified) {
+    let_rival_finish();
+    return {};
+  }
+  if (standing.purpose == Purpose::kReopen && yields_to_later_history()) return {};
+  if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
+    stand(standing.purpose, standing.out_of_turn_until);
+    return {};
+  }
+  if (standing.purpose == Purpose::kReopen) {
+    reopening_failure_ = refusal == Refusal::kHostObjects ? "another member is reopening it"
+                                                          : keeper::explain(refusal);
+    next_unasked_try_ = replica_.now() + kBetweenVainTries;
+    wait(obstacle_, {});
+  } else if (refusal == Refusal::kExists) {
+    call_exists_ = true;
+    wait(Obstacle::kNone, {});
+  } else if (refusal == Refusal::kHostObjects && standing.purpose == Purpose::kElect &&
+             std::ranges::count(shunned_, client.view().host.member) > 0 &&
+             is_moderator(replica_.ledger(), replica_.id())) {
+    stand(Purpose::kOverrule, replica_.now() + 2 * kPatience);
+  } else if (refusal == Refusal::kHostObjects) {
+    // The host gives way to a larger part of the call, so the next ballot says how large this is.
+    ask_for_support();
+    const bool may_prevail = refusals == 1 || (supporters() > 0 && refusals < kQuickBallots);
+    wait(Obstacle::kHostObjects, (may_prevail ? 1 : 2) * kBetweenBallots);
+    // This run may have been replaced, which nobody is left to tell it. A newcomer has not been,
+    // and must not read at a keeper that has yet to learn of a closed door.
+    if (refusals > 2 && replica_.store.last() > 0) catch_up();
+  } else if (refusal == Refusal::kNeedsToken) {
+    wait(Obstacle::kNeedsToken, kBetweenVainTries);
+  } else if (refusal == Refusal::kMustReopen ||
+             (has_lost_call(told) && standing.purpose != Purpose::kCreate)) {
+    wait(Obstacle::kMustReopen, kBetweenVainTries);
+  } else if (is_at_door(told)) {
+    wait(Obstacle::kDoor, kBetweenVainTries);
+  } else if (told == keeper::Standing::kShutOut) {
+    wait(Obstacle::kShutOut, kBetweenVainTries);
+  } else if (refusal >= Refusal::kServerFull) {
+    wait(Obstacle::kFull, kBetweenVainTries);
+  } else {
+    // Candidates that split the servers' votes would do so again, unless chance parted them.
+    wait(Obstacle::kNone,
+         replica_.context.random.between({}, std::min(refusals, 3) * kBetweenBallots));
+  }
+  return {};
+}
+
+// The rival needs a round trip to show its votes. If that has not been enough, disks may be slow,
+// and it gets as long as this ballot took. Chance parts those who keep splitting the vote.
+void KeeperElection::let_rival_finish() {
+  const Duration took = refusals_ > 1 ? replica_.now() - stood_at_ : Duration{};
+  const Duration trip = replica_.keeper.open().round_trip();
+  wait(Obstacle::kNone, std::max(trip, std::min(took, 3 * kTurn)) +
+                            replica_.context.random.between({}, std::min(refusals_, 4) * trip));
+}
+
+void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
+  if (keeper::Client* client = replica_.keeper.client()) {
+    client->resign();
+    // The keeper has lost nothing of the other branch, so nobody is advised to replace that.
+    if (obstacle == Obstacle::kMustReopen && client->view().may_take_back)
+      obstacle = Obstacle::kForked;
+  }
+  // It may have been let loose from the call's own keeper.
+  if (!reopening_failure_.empty()) replica_.keeper.close();
+  state_ = Waiting{};
+  gathering_.reset();
+  replica_.older_entries.salvaged = {};
+  obstacle_ = obstacle;
+  next_try_ = replica_.now() + before_next_try;
+}
+
+KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
+  LogStore& store = replica_.store;
+  keeper::Client& client = replica_.keeper.open();
+  LogEnd base{client.base().term, client.base().position};
+  const bool was_empty = store.last() == 0;
+  const bool opens = keeper::opens(standing.purpose);
+  const bool was_reopened =
+      !opens && start_of(standing.reign.history) > start_of(store.seating().history);
+  // A member's committed entries may have brought a later term than this one.
+  if (store.term() >= standing.reign.term && standing.reign.term != wanted_term_) {
+    wait(Obstacle::kNone, kBetweenBallots);
+    return {};
+  }
+  if (drop_late_snapshot()) {
+    stand(standing.purpose, replica_.now() + 2 * kPatience);
+    return {};
+  }
+  if (waits_as_stranger() || (!opens && lets_members_go_first())) return {};
+  const bool loses_events = would_lose_events();
+  const bool takes_back = opens && (client.view().may_take_back || obstacle_ == Obstacle::kForked);
+  const bool is_outdated = opens && is_outdated_backup(client.view().history, base, replica_);
+  if (!takes_back && !loses_events && !skip_what_the_keeper_lacks()) return {};
+  const bool fits = !loses_events && take_reading();
+  const bool is_fork = !fits || (base.position < replica_.settled() && !store.holds(base));
+  if (is_fork && !takes_back && !is_outdated && begins_to_seek_fork()) {
+    stand(standing.purpose, replica_.now() + kReopenWithin);
+    return {};
+  }
+  if ((takes_back || is_outdated || (opens && is_fork && is_usurped())) &&
+      !(fits && store.holds(base))) {
+    client.disown_base();
+    base = {};
+  } else if (!fits) {
+    return Verdict::kForked;
+  }
+  if (base.position < replica_.settled() && (was_reopened || !store.holds(base)))
+    return Verdict::kForked;
+  if (!store.holds(base) ||
+      (base.position < replica_.settled() && !opens && store.seating_at(base.position).is_kept())) {
+    wait(store.holds(base) ? Obstacle::kMustReopen : Obstacle::kUnreadable, kBetweenVainTries);
+    if (standing.purpose == Purpose::kReopen) reopening_failure_ = why_waiting();
+    return {};
+  }
+  // Members may have committed more than the keeper has, unless it was their whole council.
+  if (!opens && store.seating_at(base.position).is_kept()) store.truncate(base.position);
+  if (!opens && !store.is_kept()) {
+    if (wanted_term_ == 0) {
+      wait(Obstacle::kNone, {});
+    } else {
+      client.claim();
+      state_ = Claiming{standing.reign.term, replica_.now(), replica_.now() + kIdlePatience};
+    }
+    return {};
+  }
+  return begin_reign(standing, base, was_empty);
+}
+
+Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base, bool was_empty) {
+  LogStore& store = replica_.store;
+  const keeper::Client& client = replica_.keeper.open();
+  const bool opens = keeper::opens(standing.purpose);
+  store.set_vote(standing.reign.term, replica_.id());
+  const Duration silence =
+      replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
+  const Ledger& ledger = replica_.whole_ledger();
+  // Whoever logged this run's join has hosted since the run began.
+  const bool was_just_let_in =
+      ledger.present(replica_.seat()) && replica_.now() - replica_.started < kMeetingEndsAfter;
+  const bool begins_meeting = !ledger.accounts().empty() &&
+                              ((finds_meeting_over() && !was_just_let_in) || !ledger.in_session());
+  const Carryover carryover = opens ? Carryover::kNothing : carryover_at_upgrade(replica_);
+  if (begins_meeting && was_empty && !ledger.account(replica_.id()))
+    skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
+  const Position confirmed =
+      store.imported() ? store.last()
+                       : std::max({replica_.settled(), std::min(base.position, client.view().kept),
+                                   Position{1}});
+  Mandate mandate{
+      .seating = {.council = with({}, kKeepersSeat),
+                  .history = opens ? standing.reign.history : store.seating().history,
+                  .keeper = client.view().keeper.value_or(kAnyKeeper),
+                  .policy = replica_.whole_ledger().policy(),
+                  .history_follows = standing.purpose == Purpose::kReopen ? confirmed : 0,
+                  .permit = opens ? replica_.keeper.permit() : store.seating().permit},
+      .by_keeper = standing.purpose,
+      .begins_meeting = begins_meeting,
+      .silence = std::min(silence, client.view().uptime)};
+  mandate.carry_over(carryover);
+  state_ = Waiting{};
+  gathering_.reset();
+  obstacle_ = Obstacle::kNone;
+  refusals_ = 0;
+  return mandate;
+}
+
+std::string KeeperElection::why_waiting() const {
+  if (obstacle_ == Obstacle::kNone && (seats_members() || keepers_ledger_))
+    return why_members_wait();
+  const keeper::Client* client = replica_.keeper.client();
+  switch (obstacle_) {
+    case Obstacle::kHostObjects:
+      return "the call has a host, which this peer cannot reach";
+    case Obstacle::kShutOut:
+      return std::string(explain(Verdict::kReplacedInvite));
+    case Obstacle::kDoor:
+      return std::string(explain(Verdict::kMustWait));
+    case Obstacle::kMustReopen:
+      return std::string(kKeeperForgot);
+    case Obstacle::kOtherKeeper:
+      return std::string(kKeeperReplaced);
+    case Obstacle::kUnreadable:
+      return "the rendezvous cannot give this peer the events that it has missed, so it waits for "
+             "a member who has them. To go on without them, leave, delete state.db* from the state "
+             "folder, and keep the identity";
+    case Obstacle::kFull:
+      return "the rendezvous has no room to store this call's events. Try later, or use another";
+    case Obstacle::kNeedsToken:
+      return "this call is from an earlier release, and the rendezvous takes it in only with its "
+             "operator's token, which was missing or wrong. Give the token, or wait for a member "
+             "who has it";
+    case Obstacle::kForked:
+      if (is_usurped()) return std::string(kUsurped);
+      return "the call has forked: it has gone on without events of this state folder. Nothing was "
+             "deleted. To join it, use a new state folder with this one's identity. Or `reopen` "
+             "the call from this folder, in place of the other branch";
+    case Obstacle::kNone:
+      if (!client || !replica_.store.is_kept() || creates()) break;
+      if (has_lost_call(client->view().standing)) return std::string(kKeeperForgot);
+      if (!client->in_touch() && client->view().other_keeper) return std::string(kKeeperReplaced);
+      break;
+  }
+  const bool is_silent = replica_.store.is_kept() && client && !client->in_touch();
+  return is_silent ? std::string(why_silent(client->view())) : "";
+}
+
+std::string_view why_silent(const keeper::View& view) {
+  if (view.other_version > keeper::kProtocolVersion)
+    return "the rendezvous runs a newer version of Lanternhall: upgrade to use it";
+  if (view.other_version != 0)
+    return "the rendezvous runs an older version of Lanternhall: its operator must upgrade it";
+  return kKeeperIsSilent;
+}
+
+}  // namespace lanternhall::control

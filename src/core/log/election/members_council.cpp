@@ -1,0 +1,270 @@
+// The part of KeeperElection that serves a council in which members hold seats.
+
+#include "core/log/election/keeper_election.h"
+#include "core/log/replica/quorum.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Duration kQuickestLook = 100ms;
+constexpr Duration kSlowestLook = 1s;
+
+std::string listed(std::span<const std::string> names) {
+  std::string text;
+  for (const std::string& name : names) {
+    if (!text.empty()) text += &name == &names.back() ? " and " : ", ";
+    text += name;
+  }
+  return text;
+}
+
+// The only voter of an earlier release, whose folder shows that it has not gone on elsewhere.
+bool resumes_alone(const Replica& replica) {
+  const LogStore& store = replica.store;
+  return store.imported() && store.imported()->wrote_last && !store.is_forgetful() &&
+         store.council().size() == 1 && seat_of(store.council(), replica.id());
+}
+
+// The keeper has that entry after `shared`. If it begins a later term of the same voters, they
+// elected its host without the rest of this log, which was therefore never committed.
+bool was_replaced_by_successor(const LogStore& store, Position shared, const keeper::Entry& next) {
+  const std::optional<Entry> entry = decode(next.body);
+  const Seating before = store.seating_at(shared);
+  return entry && entry->kind == EntryKind::kCouncil && next.term > store.end().term &&
+         before.members() > 1 && start_of(entry->seating.history) == start_of(before.history) &&
+         std::ranges::is_permutation(entry->seating.council, before.council, {}, &Seat::member,
+                                     &Seat::member);
+}
+
+}  // namespace
+
+// A keeper has an imported log only together with the entries of whoever imported it.
+bool KeeperElection::has_news() const {
+  const LogStore& store = replica_.store;
+  const keeper::View& view = replica_.keeper.client()->view();
+  return view.standing == keeper::Standing::kAdmitted &&
+         (store.imported() || start_of(view.history) > start_of(store.history()) ||
+          LogEnd{view.end.term, view.end.position} > store.end());
+}
+
+// A moderator may have reopened the call since. An imported one may also have been forked.
+bool KeeperElection::lets_folders_vote() const {
+  const keeper::Client* client = replica_.keeper.client();
+  if (!client) return false;
+  const keeper::Standing standing = client->view().standing;
+  if (replica_.store.imported()) return standing == keeper::Standing::kNoRecord;
+  if (standing == keeper::Standing::kUnknown)
+    return replica_.now() - replica_.started >= kOwnKeeperWithin;
+  return !has_news();
+}
+
+void KeeperElection::on_elected_by_members(Mandate& mandate) {
+  const auto* claiming = std::get_if<Claiming>(&state_);
+  if (!claiming || claiming->term != replica_.store.term()) replica_.keeper.open().resign();
+  // No voter vouches for the meeting. A new run knows only from the keeper how long that has been.
+  mandate.begins_meeting &=
+      std::exchange(meeting_is_over_, false) || replica_.attendance.has_joined();
+  mandate.carry_over(carryover_at_upgrade(replica_));
+  state_ = Waiting{};
+  obstacle_ = Obstacle::kNone;
+  wanted_term_ = 0;
+}
+
+KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
+  const Time now = replica_.now();
+  const KnownLeader& leader = replica_.leader;
+  const bool has_joined = replica_.attendance.has_joined();
+  // Most elections are over by then, and need no server.
+  const Time look_at = leader.suspect_at() + (has_joined ? kLookAfter : Duration{});
+  const keeper::Client* open = replica_.keeper.client();
+  const bool was_reopened =
+      open && start_of(open->view().history) > start_of(replica_.store.history());
+  if (now < look_at && wanted_term_ == 0 && !was_reopened) {
+    if (leader.is_close() && replica_.store.seating().counts_keeper()) {
+      replica_.keeper.open().stay_connected(true);
+    } else if (leader.is_heard() && has_joined) {
+      replica_.keeper.close();
+    }
+    alarm.no_later_than(look_at);
+    return {};
+  }
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  client.stay_connected(true);
+  if (now >= next_look_) {
+    client.refresh();
+    if (!has_joined && now >= leader_named_at_ + kLookAfter) replica_.transport.seek_members();
+    next_look_ = now + std::clamp((now - look_at) / 8, kQuickestLook, kSlowestLook);
+  }
+  alarm.no_later_than(next_look_);
+  // The keeper may lag behind members who have lifted the ban, so a host must have written to it
+  // since.
+  const bool is_fresh =
+      client.in_touch() &&
+      view.host_silence < std::min(now - look_at - 2 * kSlowestLook, kHostIsGoneAfter);
+  if (view.standing == keeper::Standing::kBanned && (view.is_closed || is_fresh) &&
+      now >= std::max(look_at, leader_named_at_) + kLookAfter)
+    return Verdict::kKicked;
+  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
+  if (!has_joined && (is_admitted || (may_be_reopened(view) && !had_host_lately())) &&
+      view.host_silence >= keeper::kMeetingEndsAfter)
+    meeting_is_over_ = true;
+  if (is_admitted && wanted_term_ != 0 && now >= next_try_) {
+    stand(keeper::Purpose::kElect, kLongAgo);
+  } else if (has_news() && read_through_ != std::pair(view.history, view.end)) {
+    // Members who name a host bring the same entries, unless they are of another history.
+    if (now >= leader_named_at_ + kLookAfter ||
+        start_of(view.history) != start_of(replica_.store.history()))
+      catch_up();
+  } else if (hears_only_others(view) && !leader.is_heard() &&
+             now >= std::max({next_read_, look_at, replica_.started}) + kOwnKeeperWithin) {
+    read_abroad();
+  } else if (is_new && resumes_alone(replica_) && now >= next_try_ &&
+             !replica_.attendance.is_leaving()) {
+    stand(keeper::Purpose::kCreate, kNever);
+  }
+  return {};
+}
+
+bool KeeperElection::is_about_to_win() const { return std::holds_alternative<Claiming>(state_); }
+
+KeeperElection::Outcome KeeperElection::step(const Claiming& claiming, Alarm& alarm) {
+  const keeper::Client& client = replica_.keeper.open();
+  const Term term = replica_.store.term();
+  const bool stands =
+      claiming.is_counted ? term == claiming.term && wanted_term_ == 0 : term <= claiming.term;
+  if (!stands || client.office() != keeper::Office::kHosting || replica_.leader.is_heard() ||
+      replica_.now() >= claiming.ends) {
+    wait(Obstacle::kNone, {});
+  } else if (claiming.is_counted || client.unsaved_bytes() > 0) {
+    alarm.no_later_than(claiming.ends);
+    return {};
+  }
+  alarm.no_later_than(replica_.now());
+  if (!std::holds_alternative<Claiming>(state_)) return {};
+  state_ = Claiming{claiming.term, claiming.began, replica_.now() + kIdlePatience, true};
+  return KeepersVote{claiming.term, claiming.began};
+}
+
+// Members may have acknowledged any event in a folder, and another history need not have it.
+bool KeeperElection::would_lose_events() const {
+  const LogStore& store = replica_.store;
+  const keeper::View& view = replica_.keeper.client()->view();
+  // A keeper that has voted to reopen says that it has forgotten.
+  const auto least = store.imported() ? keeper::Standing::kForgotten : keeper::Standing::kAdmitted;
+  if (!seats_members() || replica_.attendance.has_joined() || view.standing < least ||
+      start_of(view.history) == start_of(store.history())) {
+    return false;
+  }
+  const KeeperLink::Reading& reading = replica_.keeper.reading();
+  Position position = reading.entries.empty() ? view.end.position : reading.after;
+  for (const keeper::Entry& entry : reading.entries) {
+    const bool differs = position >= store.base() && position < store.last() &&
+                         (store.term_at(position + 1) != entry.term ||
+                          !is_same_entry(store.body_at(position + 1), entry.body));
+    if (differs && was_replaced_by_successor(store, position, entry)) return false;
+    if (differs) break;
+    ++position;
+  }
+  if (position < store.base()) return true;
+  while (position++ < store.last()) {
+    if (store.entry_at(position).kind != EntryKind::kCouncil) return true;
+  }
+  return false;
+}
+
+KeeperElection::Outcome KeeperElection::take_news(bool may_skip) {
+  LogStore& store = replica_.store;
+  const keeper::View& view = replica_.keeper.open().view();
+  const KeeperLink::Reading& reading = replica_.keeper.reading();
+  if (drop_late_snapshot()) {
+    next_read_ = replica_.now();
+    return {};
+  }
+  read_through_ = {view.history, view.end};
+  if (would_lose_events()) {
+    const Account* own = replica_.whole_ledger().account(replica_.id());
+    if (!store.imported() || !own || !own->member.appointed()) return Verdict::kForked;
+    obstacle_ = Obstacle::kForked;
+    return {};
+  }
+  const bool was_reopened = start_of(view.history) > start_of(store.history());
+  // One server may hold entries that a later host has replaced.
+  if (reading.entries.empty() ||
+      (!was_reopened &&
+       LogEnd{reading.entries.back().term, reading.after + reading.entries.size()} <= store.end()))
+    return {};
+  // With no host, no member would give this peer what the keeper lacks.
+  if ((may_skip || view.host_silence >= kIdlePatience) && !skip_what_the_keeper_lacks()) {
+    read_through_ = {0, keeper::LogEnd{}};
+    next_read_ = replica_.now();
+    return {};
+  }
+  // The host that could fill the gap may yet turn out to be gone.
+  if (reading.snapshot && reading.after > store.last() && store.last() > 0)
+    read_through_ = {0, keeper::LogEnd{}};
+  if (!take_reading()) return was_reopened ? Outcome{Verdict::kForked} : Outcome{};
+  if (!store.holds({view.end.term, view.end.position})) {
+    if (was_reopened) store.follow_history(view.history);  // a member may have what lies between
+  } else if (replica_.attendance.has_joined()) {
+    replica_.commit_through(std::min(view.kept, view.end.position));
+  }
+  return {};
+}
+
+// A newcomer who cannot be elected must not keep the last meeting's chat, only whom it waits for.
+bool KeeperElection::waits_as_stranger() {
+  if (replica_.store.last() > 0) return false;
+  auto ledger = std::make_unique<Ledger>(replica_.ledger_of_reading());
+  keepers_ledger_.reset();
+  if (ledger->seating().members() == 0 || ledger->account(replica_.id())) return false;
+  const keeper::View& view = replica_.keeper.open().view();
+  read_through_ = {view.history, view.end};
+  keepers_ledger_ = std::move(ledger);
+  replica_.keeper.take_reading();
+  wait(Obstacle::kNone, kSlowestLook);
+  return true;
+}
+
+std::string KeeperElection::why_members_wait() const {
+  const Time now = replica_.now();
+  const keeper::Client* client = replica_.keeper.client();
+  if (!client || replica_.leader.is_heard() || now - leader_named_at_ < kIdlePatience) return {};
+  if (client->view().standing == keeper::Standing::kBanned)
+    return "you were kicked, and the call has no host who could say whether that was undone";
+  const Ledger& ledger = seats_members() ? replica_.whole_ledger() : *keepers_ledger_;
+  const Seating& seating = ledger.seating();
+  std::vector<std::string> absent;
+  Tally present(seating);
+  for (const MemberId id : electors(seating)) {
+    const Contact* voter =
+        id == replica_.id() ? &replica_.transport.self() : replica_.transport.find(id);
+    const Account* account = ledger.account(id);
+    if (voter && (id == replica_.id() || now - voter->last_heard < kIdlePatience)) {
+      present.add({id, voter->boot}, true, false);
+    } else {
+      absent.push_back(account ? account->member.name : "a member");
+    }
+  }
+  std::ranges::sort(absent);
+  const bool needs_keeper = !present.elects() || seating.is_imported();
+  present.add_keeper();
+  const bool has_quorum = present.elects() || resumes_alone(replica_);
+  const keeper::View& view = client->view();
+  if (has_quorum && needs_keeper && !client->in_touch())
+    return std::string(view.other_keeper ? kKeeperReplaced : why_silent(view));
+  if (has_quorum && needs_keeper && !seating.is_imported() &&
+      view.standing != keeper::Standing::kAdmitted)
+    return std::string(kKeeperForgot);
+  if (present.seated_majority() || resumes_alone(replica_) || (seating.is_ceded && has_quorum))
+    return {};
+  const std::string why = absent.empty()
+                              ? "the call waits for a voter whose state folder is empty or old, or "
+                                "on a full disk, to come with the one that it used last"
+                              : "the call waits for " + listed(absent) +
+                                    ", since they may hold events that nobody here has";
+  return why + std::string(kMayReopenWithoutVoters);
+}
+
+}  // namespace lanternhall::control

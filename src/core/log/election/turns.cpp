@@ -1,0 +1,99 @@
+// The part of KeeperElection that decides when this peer misses the host, and whose turn it is.
+
+#include "core/log/election/keeper_election.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr int kTurnsBeforeTheRest = 3;
+// The tree's silence limit under scattered loss of 20%.
+constexpr Duration kLimitWithoutBursts = 250ms;
+constexpr Duration kSupportHolds = 2s;
+
+}  // namespace
+
+void KeeperElection::on_host_lost_root(MemberId new_root, Duration silence_limit) {
+  const Contact* host = replica_.transport.find(replica_.leader.id());
+  if (host && (replica_.leader.is_close() || new_root == replica_.id()))
+    replica_.leader.suspect_no_later_than(host->last_heard + silence_limit);
+}
+
+// A burst that hides the host from this peer may hide it from the keeper's probe too. Events can
+// wait longer than media, so they sit out much rarer ones.
+void KeeperElection::set_silence_limit(Duration limit) {
+  bursts_last_ = std::max(4 * (limit - kLimitWithoutBursts), Duration{});
+}
+
+void KeeperElection::note_leader() {
+  const std::pair leader(replica_.store.term(), replica_.leader.id());
+  if (std::exchange(followed_, leader) != leader) following_since_ = replica_.now();
+  if (replica_.now() < missed_since() && replica_.leader.is_heard()) {
+    refusals_ = 0;
+    next_try_ = kLongAgo;
+    obstacle_ = Obstacle::kNone;
+    meeting_is_over_ = false;
+    keepers_ledger_.reset();
+  }
+}
+
+// A host that is heard may still be of no use: it may not hear this peer, or not reach the keeper.
+Time KeeperElection::missed_since() const {
+  const KnownLeader& leader = replica_.leader;
+  if (leader.is_heard() && replica_.now() - leader.unheard_at() < kIdlePatience) return kLongAgo;
+  const Time able_at = std::max(replica_.host.able_at(), following_since_);
+  const bool watches = leader.id() != kNobody && leader.is_close();
+  return watches ? std::min(leader.suspect_at(), able_at + kUnableFor) : leader.suspect_at();
+}
+
+Time KeeperElection::turn() const {
+  if (creates()) return kLongAgo;
+  if (seats_members()) return replica_.leader.suspect_at();
+  const MemberId self = replica_.id();
+  const Time missed = missed_since();
+  if (!replica_.attendance.has_joined()) {
+    // A member's long patience is for the deputies' turns, but nobody else may be left.
+    const Time silent = std::min(missed, replica_.leader.heard_at() + kPatience);
+    return std::max({silent, replica_.started, leader_named_at_ + kLookAfter}) + kLookAfter;
+  }
+  const MemberList& succession = replica_.host.succession();
+  const bool fit = replica_.attendance.fitness() == Fitness::kFit;
+  if (fit && replica_.tree.root() == self) return missed;
+  if (fit && succession.contains(self)) {
+    const bool root_is_ahead = replica_.tree.root() != replica_.host.id();
+    const auto is_ahead = [&](MemberId one) { return one != replica_.tree.root(); };
+    const auto ahead =
+        std::count_if(succession.begin(), std::ranges::find(succession, self), is_ahead);
+    return missed + (ahead + (root_is_ahead ? 1 : 0)) * kTurn;
+  }
+  // The rest share one turn, in which their ids part them. Others may tell them of a host.
+  const Duration offset(static_cast<uint64_t>(self) % static_cast<uint64_t>(kTurn.count()));
+  const int turns = std::min(1 + static_cast<int>(succession.size()), kTurnsBeforeTheRest);
+  // Those ahead have had their turns while this peer bore a longer silence.
+  const Time able_at = replica_.host.able_at();
+  const Time after_others =
+      std::clamp(missed + turns * kTurn, able_at + kUnableFor, able_at + kIdlePatience);
+  return std::max(missed, after_others) + offset;
+}
+
+void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicion) {
+  if (supporters_.size() > kMaxMembers) supporters_.clear();
+  if (replica_.store.last() == 0 || replica_.whole_ledger().may_read(from.id))
+    supporters_[from.id] = replica_.now();
+  // Support needs less proof than a ballot: one heartbeat that is overdue.
+  const Duration sooner = replica_.leader.is_close() ? Duration{} : kIdlePatience / 2;
+  if (!suspicion.is_reply && replica_.now() + sooner >= missed_since())
+    replica_.post.send_urgently(from.id, Suspicion{.is_reply = true});
+}
+
+void KeeperElection::ask_for_support() {
+  for (const Contact& contact : replica_.transport.contacts())
+    replica_.post.send_urgently(contact.id, Suspicion{});
+}
+
+uint32_t KeeperElection::supporters() const {
+  return static_cast<uint32_t>(std::ranges::count_if(supporters_, [this](const auto& one) {
+    return replica_.now() - one.second <= kSupportHolds;
+  }));
+}
+
+}  // namespace lanternhall::control

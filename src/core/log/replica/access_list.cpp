@@ -1,0 +1,222 @@
+#include "core/log/replica/access_list.h"
+
+#include <set>
+#include <utility>
+
+#include "core/log/replica/keeper_link.h"
+
+namespace lanternhall::control {
+namespace {
+
+using keeper::Change;
+
+// Members who have missed more replacements than this need the present invite.
+constexpr size_t kMostRetiredLinks = 16;
+
+static_assert(static_cast<int>(keeper::Door::kLocked) == static_cast<int>(DoorState::kLocked));
+
+std::optional<Change> change_by_order(const Entry& order, MemberId target,
+                                      const CipherSuite& suite) {
+  switch (order.kind) {
+    case EntryKind::kKick:
+      return Change::ban(target);
+    case EntryKind::kUnban:
+      return Change::unban(target);
+    case EntryKind::kPromote:
+      return Change::promote(target);
+    case EntryKind::kReplaceInvite:
+      return Change::link(suite, order.secret);
+    case EntryKind::kDoor:
+      return Change::set_door(keeper::Door{order.setting});
+    case EntryKind::kDeleteChat:
+      return Change::deletion();
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Change> change_by(const Warrant& warrant, const Ledger& ledger,
+                                const CipherSuite& suite) {
+  Entry order{.kind = warrant.kind};
+  order.secret = ledger.secret().value_or(Secret{});
+  order.setting = warrant.setting;
+  std::optional<Change> change = change_by_order(order, warrant.target, suite);
+  if (change)
+    change->endorsement = {warrant.author, warrant.consent.nonce, warrant.consent.signature};
+  return change;
+}
+
+std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const Ledger& ledger,
+                               const CipherSuite& suite) {
+  if (outcome.verdict != Verdict::kAccepted) return {};
+  if (entry.kind == EntryKind::kJoin) return {Change::admit(outcome.subject)};
+  if (entry.kind == EntryKind::kLeave) return {Change::leave(outcome.subject)};
+  if (entry.kind == EntryKind::kInviteCode && entry.secret != kDoorShut)
+    return {Change::code(suite, entry.secret)};
+  std::optional<Change> change = change_by_order(entry, outcome.subject, suite);
+  if (!change) return {};
+  if (const std::optional<Consent>& consent = entry.consent) {
+    change->endorsement = {ledger.account(entry.author.member)->key, consent->nonce,
+                           consent->signature};
+  }
+  // The keeper makes a stranger of the unbanned, and the ledger a guest who has left.
+  if (entry.kind == EntryKind::kUnban && ledger.may_read(outcome.subject))
+    return {*change, Change::admit(outcome.subject), Change::leave(outcome.subject)};
+  return {*change};
+}
+
+}  // namespace
+
+std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
+  const Outcome outcome = ledger.apply(entry);
+  std::vector<Change> changes = changes_by(entry, outcome, ledger, suite);
+  if (outcome.forgotten != kNobody) changes.push_back(Change::forget(outcome.forgotten));
+  if (ledger.meeting_began() == ledger.applied()) changes.push_back(Change::meeting());
+  return changes;
+}
+
+keeper::Entry entry_for_keeper(Term term, ByteView body) {
+  Entry blank = decode_trusted(body);
+  blank.is_blank = true;
+  return {term, {body.begin(), body.end()}, {}, body.size() - encode(blank).size()};
+}
+
+std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  std::vector<Change> list;
+  // The links below make strangers of these, who keep only their right to earlier text.
+  for (const auto& [id, account] : ledger.accounts()) {
+    if (!ledger.has_lapsed(id)) continue;
+    list.insert(list.end(),
+                {Change::meeting(account.reads_after), Change::admit(id), Change::leave(id)});
+  }
+  const std::span retired(ledger.retired_secrets());
+  for (const Secret& secret : retired.last(std::min(retired.size(), kMostRetiredLinks)))
+    list.push_back(Change::link(suite, secret));
+  list.push_back(Change::link(suite, ledger.secret().value_or(config.call_secret)));
+  for (const auto& [id, account] : ledger.accounts()) {
+    list.push_back(Change::meeting(account.reads_after));
+    if (account.presence == Presence::kKicked) list.push_back(Change::ban(id));
+    if (!ledger.may_read(id)) continue;
+    list.push_back(Change::admit(id));
+    if (account.member.appointed()) list.push_back(Change::promote(id));
+    if (account.presence == Presence::kLeft) list.push_back(Change::leave(id));
+  }
+  list.push_back(Change::meeting(ledger.meeting_began()));
+  list.push_back(Change::deletion(ledger.deleted_through()));
+  list.push_back(Change::set_door(static_cast<keeper::Door>(ledger.ordered_door())));
+  if (const std::optional<Secret>& code = ledger.invite_code(); code && code != kDoorShut)
+    list.push_back(Change::code(suite, *code));
+  return list;
+}
+
+std::vector<Change> with_warrants_of(const Ledger& ledger, std::vector<Change> earlier,
+                                     const CipherSuite& suite) {
+  for (const Warrant& warrant : ledger.warrants()) {
+    std::erase_if(earlier, [&](const Change& order) {
+      return order.endorsement && order.endorsement->signature == warrant.consent.signature;
+    });
+    if (const std::optional<Change> change = change_by(warrant, ledger, suite))
+      earlier.push_back(*change);
+  }
+  return earlier;
+}
+
+std::vector<Change> recalls(const Ledger& ledger, const LogStore& store, const PeerConfig& config) {
+  std::vector<Change> changes;
+  for (const auto& [id, account] : ledger.accounts()) {
+    // That release tagged no term, and this one tags all but a log's first entry.
+    if (ledger.has_lapsed(id) && store.tag_at(account.reads_after + 2) == TermTag::kUnknown)
+      changes.push_back(Change::recall(id, account.reads_after));
+  }
+  if (changes.empty()) return changes;
+  changes.push_back(Change::recall(kNobody, 0));
+  const CipherSuite& suite = *config.suite;
+  const SigningKey key = suite.signing_key(config.identity);
+  for (Change& change : changes)
+    change.endorsement = keeper::endorse(suite, key, record_of(config), change, 0);
+  return changes;
+}
+
+Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite) {
+  Promotions promotions;
+  std::set<MemberId> promoted;
+  const std::vector newest_first(ledger.warrants().rbegin(), ledger.warrants().rend());
+  for (const Warrant& warrant : newest_first) {
+    if (warrant.kind != EntryKind::kPromote || warrant.target != member || promotions.full())
+      continue;
+    promotions.push_back(warrant);
+    promoted.insert(std::exchange(member, suite.member_id(warrant.author)));
+  }
+  for (const Warrant& warrant : newest_first) {
+    if (warrant.kind == EntryKind::kUnban && promoted.erase(warrant.target) > 0 &&
+        !promotions.full())
+      promotions.push_back(warrant);
+  }
+  return promotions;
+}
+
+bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,
+                 const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  std::vector<Warrant> missed;
+  for (const Warrant& order : promotions) {
+    // The ledger knows better what has become of one that it has applied.
+    const auto is_same = [&](const Warrant& known) {
+      return known.consent.signature == order.consent.signature;
+    };
+    const std::optional<Change> change = change_by(order, ledger, suite);
+    if (std::ranges::none_of(ledger.warrants(), is_same) && change &&
+        keeper::is_endorsed(suite, record_of(config), *change))
+      missed.push_back(order);
+  }
+  std::set<std::pair<EntryKind, MemberId>> proved;
+  const auto has_right = [&](MemberId one) {
+    const Account* account = ledger.account(one);
+    const bool is_banned = account && account->presence == Presence::kKicked &&
+                           !proved.contains({EntryKind::kUnban, one});
+    return moderates(one, ledger) || (proved.contains({EntryKind::kPromote, one}) && !is_banned);
+  };
+  for (size_t round = 0; round < missed.size(); ++round) {
+    for (const Warrant& order : missed) {
+      if (has_right(suite.member_id(order.author))) proved.insert({order.kind, order.target});
+    }
+  }
+  return has_right(member);
+}
+
+bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
+                 const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  const auto is_same = [&](const Warrant& known) {
+    return known.consent.signature == order.consent.signature;
+  };
+  if (order.kind != EntryKind::kUnban || order.target != member ||
+      !moderates(suite.member_id(order.author), ledger) ||
+      std::ranges::any_of(ledger.warrants(), is_same))
+    return false;
+  const std::optional<Change> change = change_by(order, ledger, suite);
+  return change && keeper::is_endorsed(suite, record_of(config), *change);
+}
+
+bool moderates(MemberId member, const Ledger& ledger) {
+  const Account* account = ledger.account(member);
+  return account && account->member.appointed() && account->presence != Presence::kKicked;
+}
+
+Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config) {
+  return keeper::encode(std::string_view("lanternhall vouch"), config.beacon, keeper);
+}
+
+void endorse_order(Entry& order, const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
+  const std::optional<Change> change = change_by_order(order, target, suite);
+  if (!change) return;
+  const uint64_t nonce = static_cast<uint64_t>(order.author.boot) + order.number;
+  const keeper::Endorsement endorsement =
+      keeper::endorse(suite, suite.signing_key(config.identity), record_of(config), *change, nonce);
+  order.consent = {nonce, endorsement.signature};
+}
+
+}  // namespace lanternhall::control

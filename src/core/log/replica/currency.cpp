@@ -1,0 +1,112 @@
+#include "core/log/replica/currency.h"
+
+#include "core/log/replica/replica.h"
+
+namespace lanternhall::control {
+
+void Currency::on_woken() {
+  woke_at_ = replica_.now();
+  unserved_since_ = kNever;
+  begin_doubt();
+}
+
+void Currency::begin_doubt() {
+  doubted_since_ = replica_.now();
+  company_since_ = kNever;
+  level_with_.emplace();
+}
+
+// A run that has yet to join may have lost its folder, and with it a deletion of its own.
+void Currency::on_members_word(const Seat& run, Position commit) {
+  const Ledger& ledger = replica_.ledger();
+  if (level_with_ && commit <= ledger.applied() && ledger.present(run))
+    level_with_->insert(run.member);
+}
+
+// Behind a sleeper's back the call has most likely had a host, who would let any moderator in.
+std::vector<MemberId> Currency::unheard_moderators() const {
+  std::vector<MemberId> unheard;
+  if (!level_with_ || !replica_.store.is_kept()) return unheard;
+  for (const auto& [id, account] : replica_.ledger().accounts()) {
+    if (!account.member.appointed() || id == replica_.id() || level_with_->contains(id)) continue;
+    if (replica_.ledger().roster().find(id) ||
+        (has_slept() && account.presence != Presence::kKicked))
+      unheard.push_back(id);
+  }
+  return unheard;
+}
+
+void Currency::on_host_word(Position commit, Time as_of) {
+  if (replica_.ledger().applied() < awaited_.commit) return;
+  complete_at_ = complete_at();
+  awaited_ = {commit, as_of};
+}
+
+void Currency::review(bool is_meeting, Alarm& alarm) {
+  const Time now = replica_.now();
+  const bool is_unserved = replica_.keeper.client() && !is_served_by_keeper();
+  unserved_since_ = is_unserved ? std::min(unserved_since_, now) : kNever;
+  if (now - replica_.host.current_at() < kHostIsGoneAfter || !replica_.attendance.has_attended()) {
+    doubted_since_ = company_since_ = kNever;
+    level_with_.reset();
+    return;
+  }
+  const Time heard_at = replica_.transport.anyone_heard_at();
+  if (heard_at <= now - kHostIsGoneAfter) begin_doubt();
+  // What a sleeper hears as it thaws has lain in its socket.
+  if (heard_at <= std::max(doubted_since_, replica_.context.thawed_at)) return;
+  if (company_since_ == kNever) {
+    company_since_ = unserved_since_ = now;
+    replica_.keeper.open().refresh();
+  }
+  // Its meeting may have ended, and the keeper is about to elect someone who will say.
+  if (!is_meeting && replica_.store.is_kept() && is_served_by_keeper() && !keeper_hears_host())
+    company_since_ = now;
+  // A host, or the keeper's log, has told it the rest by then.
+  const bool awaits_more = !lacks_keeper() && (is_behind_keeper() || !is_meeting);
+  const Time due = company_since_ + (awaits_more ? kHostIsGoneAfter : kServersAnswerWithin);
+  if (now < due) return alarm.no_later_than(due);
+  doubted_since_ = company_since_ = kNever;
+}
+
+Time Currency::complete_at() const {
+  if (replica_.host.is_self()) return replica_.host.able_at();
+  const bool reached = replica_.ledger().applied() >= awaited_.commit;
+  return std::max(complete_at_, reached ? awaited_.as_of : kLongAgo);
+}
+
+bool Currency::has_slept() const { return replica_.host.current_at() < woke_at_; }
+
+bool Currency::is_served_by_keeper() const {
+  const keeper::Client* client = replica_.keeper.client();
+  return client && client->in_touch() && client->view().standing == keeper::Standing::kAdmitted;
+}
+
+bool Currency::is_behind_keeper() const {
+  const Position held =
+      replica_.attendance.has_joined() ? replica_.ledger().applied() : replica_.store.last();
+  return is_served_by_keeper() && held > 0 && held < replica_.keeper.client()->view().kept;
+}
+
+bool Currency::keeper_hears_host() const {
+  return is_served_by_keeper() && replica_.keeper.client()->view().host_silence < kHostIsGoneAfter;
+}
+
+bool Currency::lacks_keeper() const {
+  return unserved_since_ <= replica_.now() - kServersAnswerWithin;
+}
+
+Time Currency::door_known_at() const {
+  const LogStore& store = replica_.store;
+  if (replica_.attendance.has_joined()) return replica_.host.current_at();
+  // A new call has no door yet, and voters must find each other before any can learn more.
+  const bool founds = replica_.context.config.creates_call && replica_.settled() == 0;
+  if (founds || (store.last() > 0 && !store.is_kept())) return replica_.now();
+  const keeper::Client* client = replica_.keeper.client();
+  const bool has_answer = client && client->view().standing != keeper::Standing::kUnknown;
+  // With a host in the call, the rendezvous shows where the members are.
+  const bool is_sure = has_answer && (!is_behind_keeper() || keeper_hears_host());
+  return is_sure ? replica_.now() : replica_.host.current_at();
+}
+
+}  // namespace lanternhall::control

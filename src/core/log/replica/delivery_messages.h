@@ -1,0 +1,286 @@
+#pragma once
+
+#include <utility>
+
+#include "core/boundary/config.h"
+#include "core/boundary/requests.h"
+#include "core/log/replica/messages.h"
+#include "core/membership/warrants.h"
+
+// What any two members exchange of the committed log, and what they pass on to the host.
+namespace lanternhall::control {
+
+// Whether packed entries can all be stored, given the terms that they must lie between.
+inline bool well_formed(ByteView entries, Term least, Term most) {
+  for (Reader in(entries); in.remaining() > 0;) {
+    const Term term = in.varint_up_to(most);
+    if (!decode(in.blob()) || term < std::exchange(least, term)) return false;
+  }
+  return true;
+}
+
+// Marks the datagrams of an answer.
+struct InAnswer {
+  uint64_t question = 0;  // 0 if nobody asked
+  bool last = false;
+  bool busy = false;  // the sender has what was asked for, but too many others to send it to
+
+  static void fields(auto& self, auto& codec) { codec(self.question, self.last, self.busy); }
+};
+
+// How far the sender's log is committed, and perhaps some of its entries.
+struct News {
+  static constexpr MessageType kType = MessageType::kNews;
+  LogEnd commit;
+  MemberId host = kNobody;
+  uint32_t host_run = 0;  // see KnownHost
+  Term host_term = 0;
+  Duration host_age{};           // since that host was known to be able to acknowledge
+  MemberId host_root = kNobody;  // that fed it then
+  bool wants_reply = false;
+  InAnswer answer;
+  LogEnd previous;  // its term is 0 if the sender no longer knows it
+  ByteView entries;
+  // The ids of those who are muted as of `commit`, for a member that cannot get the log that far.
+  std::optional<ByteView> muted;
+  bool sparing = false;  // a link above is overloaded, so nothing should be sent twice
+  TermTag commit_tag{};
+  TermTag earlier_tag{};  // of `previous`, if that has another term
+
+  TermTag previous_tag() const { return previous.term == commit.term ? commit_tag : earlier_tag; }
+  static void fields(auto& self, auto& codec) {
+    codec(self.commit, self.host, self.host_run, self.host_term, self.host_age, self.host_root,
+          self.wants_reply, self.answer, self.previous, self.entries, self.muted);
+    const TermTag hosts_tag = tag_of(self.host_term, BootId{self.host_run});
+    bool has_other_tag = self.commit_tag != hosts_tag;
+    codec.flags(self.sparing, has_other_tag);
+    if constexpr (std::is_same_v<decltype(codec), Decoder&>) self.commit_tag = hosts_tag;
+    if (has_other_tag) codec(self.commit_tag);
+    if (self.previous.term != self.commit.term) codec(self.earlier_tag);
+  }
+};
+
+// Entries have no time. This tells one who knocks how long ago, at least, it was last unmuted.
+struct Unmuted {
+  static constexpr MessageType kType = MessageType::kUnmuted;
+  Position position = 0;
+  Duration age{};
+
+  static void fields(auto& self, auto& codec) { codec(self.position, self.age); }
+};
+
+// Leader to member: its requests are heard, and the next only waits for its share of the log.
+struct Deferral {
+  static constexpr MessageType kType = MessageType::kDeferral;
+  static constexpr Duration kLongest = 1s;
+  Duration wait{};
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.wait);
+    codec.require(self.wait <= kLongest);
+  }
+};
+
+// To a restarted member that knocks while no host works: it is on the roster as of that entry.
+// Neighbours in the tree send it to each other too, for its last part.
+struct Witness {
+  static constexpr MessageType kType = MessageType::kWitness;
+  LogEnd commit;
+  bool mute_waits = false;  // so it may only listen
+  // These have been without a host too, and had committed no more.
+  ShortList<MemberId, 128> hostless;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.commit, self.mute_waits, self.hostless);
+  }
+};
+
+// One moderator's mutes and kicks that are yet to be committed. It passes through the tree.
+struct Unsaved {
+  static constexpr MessageType kType = MessageType::kUnsaved;
+  struct Order {
+    MemberId target = kNobody;
+    bool kicks = false;
+    uint32_t number = 0;  // of the request, once it has one
+    bool lifts = false;   // it is the unmute or unban, which ends such an order that still waits
+
+    static void fields(auto& self, auto& codec) {
+      codec(self.target, self.number);
+      codec.flags(self.kicks, self.lifts);
+    }
+  };
+
+  struct MicrophoneMute {
+    MemberId target = kNobody;  // or all guests
+    uint32_t number = 0;
+
+    static void fields(auto& self, auto& codec) { codec(self.target, self.number); }
+  };
+
+  Seat author;
+  Generation rank;           // higher in each later run of that member
+  uint64_t round = 0;        // rises with each repeat
+  Position after = 0;        // its earlier orders are in the log by there
+  uint64_t last_number = 0;  // of the requests that it takes into account
+  ShortList<Order, 64> orders;
+  Signature signature{};
+  ShortList<MicrophoneMute, 12> microphones;
+  Duration spent{};  // of the time that it holds under a working host. Not signed
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.author, self.rank, self.round, self.after, self.last_number, self.orders,
+          self.signature, self.microphones, self.spent);
+  }
+};
+
+// A line of chat that is yet to be committed. It passes through the tree too.
+struct SignedLine {
+  static constexpr MessageType kType = MessageType::kSignedLine;
+
+  Seat author;
+  uint64_t ordinal = 0;  // among that run's lines, from 1
+  // Together these two are every kick that its author knew of.
+  Position after = 0;
+  ShortList<MemberId, 12> kicked;
+  std::string_view text;
+  Signature signature{};
+  uint64_t token = 0;  // of its request, which an earlier run may have made too
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.author, self.ordinal, self.after, self.kicked, self.text, self.signature);
+    codec.fixed(self.token);
+    codec.require(self.text.size() <= kMaxChatBytes);
+  }
+};
+
+// The answer to one: the sender has, or has applied, that run's lines so far.
+struct LinesHeld {
+  static constexpr MessageType kType = MessageType::kLinesHeld;
+
+  Seat author;
+  uint64_t through = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.author, self.through); }
+};
+
+struct Stretch {
+  Position after = 0;
+  Position through = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.after, self.through); }
+};
+
+inline constexpr size_t kMostStretches = 12;
+using Stretches = ShortList<Stretch, kMostStretches>;
+inline constexpr uint64_t kMostDatagramsInAnAnswer = 96;
+inline constexpr uint64_t kMostSnapshotParts = 1024;
+
+struct Fetch {
+  static constexpr MessageType kType = MessageType::kFetch;
+  enum class Purpose : uint8_t {
+    kStart,            // parts of a snapshot, or else the first entries
+    kFreshStart,       // the same, for a device that is owed nothing of earlier visits
+    kCatchUp,          // entries that the asker waits to apply
+    kOrder,            // the same, and an order may be among them
+    kReentry,          // as kCatchUp, for a restarted member who could not join
+    kBackfill,         // entries from before its snapshot
+    kSalvage,          // to reopen the call with: any entries that Holdings has named
+    kSalvageSnapshot,  // the same for the parts of one of its snapshots
+  };
+  uint64_t question = 0;
+  Purpose purpose = Purpose::kCatchUp;
+  uint64_t datagrams = 0;  // at most
+  Stretches wanted;
+  Position snapshot = 0;  // what that one covers
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.question, self.purpose, self.datagrams, self.wanted);
+    if (self.purpose == Purpose::kSalvageSnapshot) codec(self.snapshot);
+    codec.require(!self.wanted.empty() && self.datagrams > 0 &&
+                  self.datagrams <= kMostDatagramsInAnAnswer);
+  }
+};
+
+struct SnapshotPart {
+  static constexpr MessageType kType = MessageType::kSnapshotPart;
+  InAnswer answer;
+  Position covers = 0;
+  uint64_t number = 0;
+  uint64_t parts = 0;
+  ByteView bytes;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.answer, self.covers, self.number, self.parts, self.bytes);
+    codec.require(self.number < self.parts && self.parts <= kMostSnapshotParts);
+  }
+};
+
+// From a moderator's own, back through those of whoever gave it, and then their unbans.
+using Promotions = ShortList<Warrant, 8>;
+
+// To everyone, from one who means to reopen the call.
+struct Canvass {
+  static constexpr MessageType kType = MessageType::kCanvass;
+  Duration stamp{};
+  LogEnd acknowledged;  // no later entry of the sender's log can have been
+  Promotions promotions;
+  MemberId of = kNobody;  // who sent it and has vanished, if it is only passed on
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.stamp, self.acknowledged, self.promotions, self.of);
+  }
+};
+
+// The answer: what of its log the sender will give.
+struct Holdings {
+  static constexpr MessageType kType = MessageType::kHoldings;
+  Duration stamp{};  // echoed
+  Term term = 0;
+  bool is_meeting = false;  // and nobody but the last host that it knows of can have hosted since
+  Position oldest = 0;      // its entries follow this one
+  Position last_gap = 0;    // it lacks none after this one
+  ShortList<Position, 32> starts;  // what the snapshots that follow its gaps cover, newest first
+  Position settled = 0;
+  LogEnd end;
+  HistoryId history = 0;  // at `settled`
+  Lineage lineage;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.stamp, self.term, self.is_meeting, self.oldest, self.last_gap, self.starts,
+          self.settled, self.end, self.history, self.lineage);
+    codec.require(self.settled <= self.end.position);
+  }
+};
+
+// Packed entries, which may be uncommitted.
+struct Salvage {
+  static constexpr MessageType kType = MessageType::kSalvage;
+  InAnswer answer;
+  Position after = 0;
+  ByteView entries;
+
+  static void fields(auto& self, auto& codec) { codec(self.answer, self.after, self.entries); }
+};
+
+// A stranger has knocked at a member by letter, and waits. With no name, it has given up.
+struct Visit {
+  std::string_view name;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.name);
+    codec.require(self.name.size() <= kMaxNameBytes);
+  }
+};
+
+// For the host, from a peer that does not reach it.
+struct Errand {
+  static constexpr MessageType kType = MessageType::kErrand;
+  Seat from;
+  PublicKey key{};
+  uint64_t hops = 0;
+  std::variant<Knock, Submit, Visit> body;
+
+  static void fields(auto& self, auto& codec) { codec(self.from, self.key, self.hops, self.body); }
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "core/log/replica/messages.h"
+#include "core/log/store/entry.h"
+#include "core/log/store/tenants.h"
+
+// The messages by which a call finds its host.
+namespace lanternhall::control {
+
+// Voter to voters: a pre-vote, given unasked to whoever has a log as good as this one.
+struct Suspicion {
+  static constexpr MessageType kType = MessageType::kSuspicion;
+  Term term = 0;  // the newest that the sender has heard of
+  LogEnd log;
+  bool forgetful = false;  // see LogStore::is_forgetful()
+  bool is_reply = false;
+  Tenants tenants;  // of its folder; left out if this run is the only one
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.log, self.forgetful, self.is_reply, self.tenants);
+  }
+};
+
+struct Ballot {
+  static constexpr MessageType kType = MessageType::kBallot;
+  Term term = 0;
+  LogEnd log;
+
+  static void fields(auto& self, auto& codec) { codec(self.term, self.log); }
+};
+
+struct Vote {
+  static constexpr MessageType kType = MessageType::kVote;
+  Term term = 0;
+  LogEnd log;
+  bool granted = false;
+  bool is_meeting = false;  // the voter knows that the last meeting has not ended
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.log, self.granted, self.is_meeting);
+  }
+};
+
+// Member to leader: its clock has just leapt by as much as ends a meeting.
+struct Woken {
+  static constexpr MessageType kType = MessageType::kWoken;
+  uint32_t seconds = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.seconds); }
+};
+
+// Member to leader: its least round trips, from which failure domains are inferred.
+struct Distances {
+  static constexpr MessageType kType = MessageType::kDistances;
+  struct To {
+    uint16_t tag = 0;  // the end of the member's id
+    uint8_t ms = 0;
+
+    static void fields(auto& self, auto& codec) { codec(self.tag, self.ms); }
+  };
+  ShortList<To, 160> members;
+
+  static void fields(auto& self, auto& codec) { codec(self.members); }
+};
+
+}  // namespace lanternhall::control

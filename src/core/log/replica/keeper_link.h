@@ -1,0 +1,106 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include "core/keeper/client/client.h"
+#include "core/link/transport.h"
+#include "core/log/replica/messages.h"
+#include "core/log/store/log_store.h"
+
+namespace lanternhall::control {
+
+// What the keeper knows the call by. A log that release 0.3 set aside has a record of its own.
+keeper::RecordId record_of(const PeerConfig& config);
+
+inline bool may_be_reopened(const keeper::View& view) {
+  return view.standing == keeper::Standing::kForgotten ||
+         view.standing == keeper::Standing::kNoRecord || view.may_take_back;
+}
+
+inline bool hears_only_others(const keeper::View& view) {
+  return view.other_keeper && view.standing == keeper::Standing::kUnknown;
+}
+
+// This peer's connection to the keeper. It exists only while the peer hosts, may have to, or reads
+// there, so most members of a call never talk to the keeper.
+class KeeperLink final : private keeper::Client::Listener {
+ public:
+  // What has been read of the keeper's log. Any of it may be uncommitted.
+  struct Reading {
+    std::optional<keeper::Snapshot> snapshot;
+    Position after = 0;
+    std::vector<keeper::Entry> entries;
+
+    Position last() const { return after + entries.size(); }
+  };
+
+  using RetiredSecrets = std::function<std::vector<Secret>()>;
+
+  KeeperLink(Context& context, Transport& transport, const LogStore& store,
+             RetiredSecrets retired_secrets)
+      : context_(context),
+        transport_(transport),
+        store_(store),
+        retired_secrets_(std::move(retired_secrets)) {}
+
+  keeper::Client& open();
+  void close();
+  // Null while it is closed.
+  keeper::Client* client() { return client_.get(); }
+  const keeper::Client* client() const { return client_.get(); }
+
+  // Until it is closed, or the log comes to name yet another.
+  void accept_any_keeper();
+
+  // Since then, the keeper ran out of this peer's reach for long enough to have had other hosts.
+  bool was_cut_off_since(Time time) const;
+  // A lone server votes for no host just after its start, and so cannot yet take the seats over.
+  bool is_about_to_vote() const;
+
+  // What it shows to create a record, once it has been opened.
+  std::optional<Permit> permit() const {
+    return told_.permit != 0 ? std::optional(Permit{told_.permit}) : std::nullopt;
+  }
+
+  void on_datagram(const Address& from, ByteView datagram);
+  void poll(Alarm& alarm);
+  const Reading& reading() const { return reading_; }
+  Reading take_reading();
+  // What came before that, each up to a gap. All of it is committed.
+  std::deque<Reading>& before_gaps() { return before_gaps_; }
+
+  // Each member must know them before the one that the invite names dies, so the host tells them.
+  const UnnamedServers& unnamed_servers() const { return unnamed_; }
+  void set_unnamed_servers(const UnnamedServers& servers) { unnamed_ = servers; }
+
+  // Whether this peer, as the host, objects to a candidate that so many members support.
+  std::function<bool(const Seat& candidate, uint32_t supporters)> objects;
+  std::function<Duration()> wall_clock;
+
+ private:
+  std::optional<PublicKey> own_keeper() const;
+  std::vector<Address> servers() const;
+  void send(const Address& to, ByteView datagram) override;
+  void on_snapshot(const keeper::Snapshot& snapshot) override;
+  void on_entry(Position position, Term term, ByteView body) override;
+  bool objects_to(const keeper::Holder& candidate, uint32_t hears) override;
+  Duration date() const override { return wall_clock(); }
+
+  Context& context_;
+  Transport& transport_;
+  const LogStore& store_;
+  RetiredSecrets retired_secrets_;
+  UnnamedServers unnamed_;
+  std::unique_ptr<keeper::Client> client_;
+  keeper::ClientConfig told_;  // to the client, of what may change
+  uint64_t opened_ = 0;
+  Time heard_at_ = kLongAgo;
+  Time heard_again_at_ = kLongAgo;  // after a long silence
+  Reading reading_;
+  std::deque<Reading> before_gaps_;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <memory>
+
+#include "core/log/replica/attendance.h"
+#include "core/log/replica/currency.h"
+#include "core/log/replica/delivery_messages.h"
+#include "core/log/replica/election_messages.h"
+#include "core/log/replica/keeper_link.h"
+#include "core/log/replica/known_host.h"
+#include "core/log/replica/known_leader.h"
+#include "core/log/replica/known_tree.h"
+#include "core/log/replica/older_entries.h"
+#include "core/log/replica/post.h"
+#include "core/log/replica/snapshots.h"
+#include "core/membership/ledger.h"
+
+namespace lanternhall::control {
+
+// One peer's copy of the log: how far it is committed, and the ledger that it builds. It also holds
+// the parts that the peer's roles share, each of which alone writes its own fields.
+class Replica {
+ public:
+  Replica(Context& shared, Transport& links, const StoredState& stored);
+
+  Time now() const { return context.now; }
+  // Unix time.
+  Duration wall_clock() const {
+    return std::max(context.driver.date().value_or(context.config.wall_clock + (now() - started)),
+                    {});
+  }
+  MemberId id() const { return transport.self().id; }
+  Seat seat() const { return {id(), transport.self().boot}; }
+
+  Position commit() const { return commit_; }
+  // No entry up to here may be replaced. After a restart it can be ahead of commit().
+  Position settled() const { return std::max(commit_, store.kept()); }
+  // No more than is applied, so that a kick has taken effect before anything after it goes out.
+  Position shareable() const { return ledger_.applied(); }
+  const Ledger& ledger() const { return ledger_; }
+  // The ledger as it would be if the whole log were committed. After a restart, none is known to
+  // be.
+  const Ledger& whole_ledger();
+  // What has been read of the keeper's log builds, if that was read from its beginning.
+  Ledger ledger_of_reading() const;
+  // By the whole log, but for a kick that may never have been committed.
+  bool has_kicked(MemberId member);
+  // The run of an elector that has its seat. For the third of an imported pair, its last to join.
+  Seat counted_run(MemberId elector);
+  // Until its removal is committed, a voter may still be needed in an election.
+  bool has_seat(MemberId member) const {
+    return seat_of(store.council(), member) || seat_of(ledger_.council(), member);
+  }
+  bool any_uncommitted(const auto& matches) const {
+    for (Position position = ledger_.applied() + 1; position <= store.last(); ++position) {
+      if (matches(store.entry_at(position))) return true;
+    }
+    return false;
+  }
+  bool will_drop(MemberId member) const {
+    return any_uncommitted([member](const Entry& entry) {
+      return entry.kind == EntryKind::kExpire && entry.author.member == member;
+    });
+  }
+  // To any other elector.
+  Duration slowest_round_trip() const;
+  News news() const;
+  Holdings holdings() const;
+  Errand errand(const auto& body) const { return {seat(), transport.self().key, 0, body}; }
+  void trace_council(TraceKind kind, const Council& council, Position position);
+
+  // Stores packed entries that follow one which the log holds, and gives the last one's position.
+  // Nothing if they contradict what is committed.
+  std::optional<Position> take(Position after, ByteView entries);
+  // The same for one entry. False if it contradicts what is committed.
+  bool take(const LogEnd& entry, ByteView body);
+  // Whether the sender's log differs from what is committed here.
+  bool contradicts(const News& news) const;
+  // For a log that outranks this one, and has that tag there. Drops the entries that their terms
+  // alone would not show to differ. False if they are committed.
+  bool yield_to(const LogEnd& entry, TermTag tag);
+  void commit_through(Position position) { commit_ = std::max(commit_, position); }
+  // For a peer that does not lead.
+  void raise_term(Term term);
+  // How far it may apply: as far as is committed, and known to belong to one history or another.
+  Position applicable();
+  // Has all that is settled applied, with no word from a host. False until it has been.
+  bool apply_settled();
+  // Once it has: goes on from a later snapshot, which must be well formed, and says what that
+  // skips.
+  void skip_to(const StoredSnapshot& snapshot);
+  // Adds this log, that far, to what is salvaged. False while the disk is being read.
+  bool salvage_own_log(Position through);
+  // The entry must be the next one, and committed.
+  Outcome apply(const Entry& entry);
+  // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
+  bool restore(const StoredSnapshot& snapshot);
+  void take_tenancy() { store.set_tenants(store.tenants().with(seat().boot)); }
+  void poll_store(Alarm& alarm);
+  void flush_store();
+
+  // Readings of this peer's clock for others to echo. Never 0.
+  Duration stamp() const { return now() - started + 1us; }
+  Time time_of(Duration echoed) const { return std::min(started + echoed - 1us, now()); }
+
+  Context& context;
+  Transport& transport;
+  const Time started;
+  Revision revision;
+  LogStore store;
+  OlderEntries older_entries{store};
+  Snapshots snapshots{store, ledger_};
+  Attendance attendance{context, store, revision};
+  KnownLeader leader{context, id()};
+  KnownHost host{context, revision, ledger_};
+  KnownTree tree{context};
+  Post post{context, transport, store};
+  KeeperLink keeper{context, transport, store, [this] { return whole_ledger().retired_secrets(); }};
+  Currency currency{*this};
+
+ private:
+  void build_whole_ledger();
+  void note_kept();
+
+  Ledger ledger_{transport};
+  Position commit_ = 0;
+  Position applicable_ = 0;
+  std::unique_ptr<Ledger> whole_ledger_;
+  LogEnd whole_ledger_end_;
+  MemberId kicked_in_doubt_ = kNobody;  // in `whole_ledger_`
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <vector>
+
+#include "core/log/election/election.h"
+#include "core/log/replica/replica.h"
+#include "core/log/replication/keeper_seat.h"
+
+namespace lanternhall::control {
+
+// A member that has been missed for this long is taken to have left.
+inline constexpr Duration kExpireAfter = 30s;
+
+// What the leader knows of one run of another member.
+struct Progress {
+  Seat run;
+  Position resume_after = 0;  // a guess until `matched` has reached it
+  Position matched = 0;
+  Position stored = 0;
+  Position commit = 0;
+  Position sent_through = 0;
+  Position unseated_through = 0;    // the last entry made while its unseating was yet to commit
+  Position forewarned_through = 0;  // the last order that it is sent ahead of its commit
+  uint64_t notice = 0;
+
+  Time due = kLongAgo;
+  Time resend_at = kNever;
+  Time last_sent = kLongAgo;
+  Time last_heard = kLongAgo;
+  Time answered_through = kLongAgo;  // when the newest message that it has answered was sent
+  Time silent_since = kNever;        // the first message that it has not answered
+  Time knocked_at = kLongAgo;        // perhaps through another member
+  // While the log has yet to admit this run: since the one that it did admit has been missed.
+  Time admitted_run_missed_since = kNever;
+  Duration missed_before{};      // by earlier hosts, until it answers this one
+  bool urgent = false;           // somebody waits on the next message
+  bool shares_minority = false;  // it followed this host when that was found to be outnumbered
+
+  bool close = false;  // a voter, or about to be one: gets every heartbeat
+  Time close_since = kLongAgo;
+  Fitness fitness = Fitness::kFit;
+  bool owes_transfer = false;
+  bool lacks_keeper = false;
+  bool is_tab = false;
+  std::optional<Voice> voice;      // once it has replied
+  Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
+  Position overdue = 0;            // an entry that it has been slow to store, until it has that
+  uint64_t released = 0;           // see Append
+  bool needed = false;             // see Regard
+
+  bool departing(Time now) const {
+    return unwanted_until > now || fitness == Fitness::kResting || fitness == Fitness::kLeaving;
+  }
+  bool has_answered() const { return last_heard != kLongAgo; }
+  Duration silence(Time now) const { return now - std::min(silent_since, now) + missed_before; }
+  // Since anything was heard of the run that is in the call, also through others.
+  Duration absence(Time now) const {
+    if (admitted_run_missed_since != kNever) return now - admitted_run_missed_since;
+    return std::min(silence(now), now - knocked_at);
+  }
+};
+
+// The leader's half of Raft: sends new entries to the voters, commits what a majority of them has
+// stored. Other members get only heartbeats from here, and events by EventPush.
+class Replication {
+ public:
+  Replication(Replica& replica, const Mandate& mandate);
+
+  Term term() const { return term_; }
+  // Has committed an entry of its own term, and so knows of everything committed before.
+  bool established() const { return replica_.ledger().applied() >= first_position_; }
+  // Its disk has worked since this term began.
+  bool has_stored_term(const Progress& member) const { return member.stored >= first_position_; }
+  Time majority_heard_at() const;
+  // When it was last known to be able to commit: a majority answered, and no entry was stuck.
+  Time confirmed_at() const;
+  // So many voters cannot write that the rest are no majority.
+  bool lacks_disks() const;
+  Absences absences() const;
+  const KeeperSeat& keeper_seat() const { return keeper_; }
+  Gathering* gathering() { return keeper_.gathering(); }
+  const keeper::Client& keeper() const { return keeper_.client(); }
+
+  // It is given the time.
+  void append(Entry entry);
+  void on_reply(const Contact& from, const AppendReply& reply);
+  // Counts stored copies.
+  void advance_commit();
+  // Follows the roster and the council.
+  void update_members();
+  void poll(Alarm& alarm);
+
+  std::span<Progress> members() { return members_; }
+  std::span<const Progress> members() const { return members_; }
+  Progress* find(MemberId member);
+  const Progress* find(MemberId member) const;
+  // Forgets an earlier run's progress.
+  Progress* find_run(const Contact& contact);
+
+  void set_close(Progress& member, bool close);
+  void prod(Progress& member);
+  // Tells every member that the leader hosts, and who would follow it.
+  void announce(const MemberList& succession);
+  // From now on, tells the member to stand for election once it has the whole log.
+  void order_take_over(MemberId member);
+
+ private:
+  Progress keepers_progress() const;
+  Position sendable_to_keeper() const;
+  void forewarn_deputies();
+  void note_what_waits_for_the_disk();
+  void inherit_absences(Duration of_everyone);
+  void turn_to_run(Progress& member, BootId boot);
+  Position sendable_through(const Progress& member) const;
+  bool far_behind(const Progress& member, Position held) const;
+  Append heading_for(const Progress& member) const;
+  Position send_entries(const Progress& member, Position after, Position through);
+  bool send_window(Progress& member, Position through);
+  void serve(Progress& member);
+  void take_progress(Progress& member, const AppendReply& reply);
+  template <class T>
+  T reached_by_majority(T own, const auto& field, T nothing, const Progress& keeper) const;
+
+  Replica& replica_;
+  const Term term_;
+  const Position first_position_;
+  KeeperSeat keeper_;
+  std::vector<Progress> members_;
+  IdIndex index_;
+  Duration missed_before_{};  // for each member whose join is older than this term
+  Time awaiting_commit_since_ = kNever;
+  Position durable_at_last_poll_ = 0;
+  uint64_t notice_ = 0;
+  uint64_t newest_heir_notice_ = 0;
+  std::optional<Seat> taking_over_;  // a later run would not know what it stands for
+};
+
+}  // namespace lanternhall::control
