@@ -21,6 +21,7 @@ UNDER_SERVERS = ["orders", "long_chat", "deleted_chat", "reopened", "chat_after_
                  "second_meeting", "orders_on_three", "deleted_chat_on_three"]
 UNDER_MEMBERS = ["orders_under_members", "chat_after_the_end_under_members"]
 REOPENINGS = "a5fcafb5-reopenings"
+RELEASES = ["a5fcafb5", "6a65ae84"]  # 0.5.0 and 0.5.1
 
 
 def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]:
@@ -30,16 +31,23 @@ def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]
     for folder in call.folder.glob("*.state"):
         shutil.rmtree(folder)
     notes = unpack(archive, story, call)
+    for server in servers if archive == RELEASES[-1] else []:
+        # Since 0.5.1 a store can tell that it has been copied, as it is here by the archive.
+        options, server.options = server.options, (*server.options, "--moved")
+        server.launch()
+        assert server.process and server.process.wait(10) == 0
+        server.options = options
     for server in servers:
         server.launch()
     return notes
 
 
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("story", UNDER_SERVERS + UNDER_MEMBERS)
 def test_members_go_on_with_every_event_at_its_index(
-    call: Call, network: ImpairedNetwork, story: str
+    call: Call, network: ImpairedNetwork, story: str, release: str
 ) -> None:
-    notes = upgrade(story, call)
+    notes = upgrade(story, call, release)
     peers = resume(call, notes)
     index = peers[0].request("chat", text="after the upgrade").acked()["index"]
 
@@ -53,11 +61,12 @@ def test_members_go_on_with_every_event_at_its_index(
         assert peer.events("history")[-1]["id"] == notes["history"]
 
 
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("story", UNDER_SERVERS)
 def test_the_servers_alone_give_an_absent_member_all_that_it_missed(
-    call: Call, network: ImpairedNetwork, story: str
+    call: Call, network: ImpairedNetwork, story: str, release: str
 ) -> None:
-    notes = upgrade(story, call)
+    notes = upgrade(story, call, release)
     clerk = call.add("clerk")
     clerk.wait_for("applied", index=clerk.chat().acked()["index"])
 
@@ -157,9 +166,10 @@ def test_a_backup_of_0_5_0_that_is_copied_over_the_store_must_be_marked(
     call.add("clerk").chat().acked()
 
 
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])
-def test_a_kick_holds(call: Call, network: ImpairedNetwork, story: str) -> None:
-    resume(call, upgrade(story, call))
+def test_a_kick_holds(call: Call, network: ImpairedNetwork, story: str, release: str) -> None:
+    resume(call, upgrade(story, call, release))
     shutil.rmtree(call.folder / "flo")
     kicked = call.add("flo")
 
