@@ -4,7 +4,7 @@ namespace lanternhall::browser {
 namespace {
 
 // A released format must be read by every later release.
-constexpr uint8_t kFormat = 2;
+constexpr uint8_t kFormat = 3;
 constexpr size_t kLeastBytesToRewrite = 64 << 10;
 
 // An entry is the format, then any of these parts, each as its tag and its fields.

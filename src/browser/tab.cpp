@@ -9,7 +9,7 @@
 namespace lanternhall::browser {
 namespace {
 
-static_assert(keeper::kProtocolVersion == 2, "raise gateway::kVersion too");
+static_assert(keeper::kProtocolVersion == 3, "raise gateway::kVersion too");
 
 constexpr Duration kServerAnswersWithin = 20s;
 // A glance at another tab should not move the call.

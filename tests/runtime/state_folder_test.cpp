@@ -214,8 +214,8 @@ TEST_F(State, AfterACrashTheLossOfEitherFileIsFound) {
 
 TEST_F(State, ANewerFormatIsRefusedByNumber) {
   write_sample();
-  Database(file).execute("PRAGMA user_version = 7");
-  EXPECT_THAT([&] { load(); }, fails_with("version 7, and this program reads version 6"));
+  Database(file).execute("PRAGMA user_version = 8");
+  EXPECT_THAT([&] { load(); }, fails_with("version 8, and this program reads version 7"));
 }
 
 // As at a restart after a crash.

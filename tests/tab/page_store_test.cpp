@@ -123,7 +123,7 @@ TEST_F(APageStore, SaysWhenEntriesAreDamagedOrOfALaterRelease) {
   std::vector<Bytes> cut = entries;
   cut[0].pop_back();
   EXPECT_THAT(read_entries(cut).why(), HasSubstr("damaged"));
-  entries[0][0] = 3;
+  entries[0][0] = 4;
   EXPECT_THAT(read_entries(entries).why(), HasSubstr("later release"));
 }
 

@@ -3,6 +3,7 @@
 #include <concepts>
 #include <limits>
 #include <optional>
+#include <utility>
 #include <variant>
 
 #include "core/base/address.h"
@@ -15,8 +16,50 @@
 //
 //   static void fields(auto& self, auto& codec) { codec(self.term, self.name); }
 //
-// Stored log entries use it too, so the encoding of a type never changes.
+// Stored log entries use it too, so the encoding of a type never changes. A struct gains fields as
+// numbered extensions, which a reader of an earlier release skips:
+//
+//   codec.extensions(extension<1>(self.owner), extension<2>(self.seen));
+//
+// They are one blob, which has a number and a blob for each extension that is set. Numbers rise
+// within it, and a number is never used for another field. A missing blob at the end of the input
+// reads as an empty one, so a message whose reader ignores trailing bytes can gain its first
+// extension later. A struct that other fields follow must have the blob from the start.
 namespace lanternhall {
+
+// A field that is left out while it is empty, zero or null, and reads as that when it is left out.
+template <uint32_t kNumber, class T>
+struct Extension {
+  static_assert(kNumber > 0);
+  T& value;
+
+  bool is_set() const {
+    if constexpr (requires { value.has_value(); }) {
+      return value.has_value();
+    } else if constexpr (requires { value.empty(); }) {
+      return !value.empty();
+    } else {
+      return value != std::remove_const_t<T>{};
+    }
+  }
+};
+
+template <uint32_t kNumber, class T>
+Extension<kNumber, T> extension(T& value) {
+  return {value};
+}
+
+// The extensions that a later release has added, as they were encoded. A struct keeps them if it is
+// encoded again for a signature or to be passed on.
+struct UnknownExtensions {
+  ByteView bytes;
+};
+
+template <uint32_t... kNumbers>
+inline constexpr bool kNumbersRise = [] {
+  uint32_t last = 0;
+  return ((std::exchange(last, kNumbers) < kNumbers) && ... && (last < UINT32_MAX));
+}();
 
 template <class T, class Codec>
 concept HasFields = requires(T& value, Codec& codec) {
@@ -43,8 +86,28 @@ class Encoder {
   void rest(ByteView bytes) { out_.raw(bytes); }
   // What a well-formed message obeys. Only the reader checks it.
   void require(bool /*holds*/) {}
+  template <uint32_t... kNumbers, class... T>
+  void extensions(Extension<kNumbers, T>... known) {
+    extensions(UnknownExtensions{}, known...);
+  }
+  template <uint32_t... kNumbers, class... T>
+  void extensions(const UnknownExtensions& unknown, Extension<kNumbers, T>... known) {
+    static_assert(kNumbersRise<kNumbers...>);
+    const size_t start = out_.size();
+    (put_if_set(known), ...);
+    out_.raw(unknown.bytes);
+    out_.close_blob(start);
+  }
 
  private:
+  template <uint32_t kNumber, class T>
+  void put_if_set(Extension<kNumber, T> field) {
+    if (!field.is_set()) return;
+    out_.varint(kNumber);
+    const size_t start = out_.size();
+    put(field.value);
+    out_.close_blob(start);
+  }
   void put(bool value) { out_.flag(value); }
   void put(uint32_t value) { out_.varint(value); }
   void put(uint64_t value) { out_.varint(value); }
@@ -105,8 +168,36 @@ class Decoder {
   void require(bool holds) {
     if (!holds) in_.fail();
   }
+  template <uint32_t... kNumbers, class... T>
+  void extensions(Extension<kNumbers, T>... known) {
+    UnknownExtensions skipped;
+    extensions(skipped, known...);
+  }
+  // Only numbers above all the known ones count as unknown. A lower one has been retired.
+  template <uint32_t... kNumbers, class... T>
+  void extensions(UnknownExtensions& unknown, Extension<kNumbers, T>... known) {
+    constexpr uint32_t kHighestKnown = std::max({uint32_t{0}, kNumbers...});
+    ((known.value = T{}), ...);
+    unknown = {};
+    const ByteView all = in_.remaining() > 0 ? in_.blob() : ByteView{};
+    Reader list(all);
+    for (uint64_t last = 0; list.remaining() > 0;) {
+      const ByteView from_here = all.last(list.remaining());
+      const uint64_t number = list.varint();
+      [[maybe_unused]] const ByteView value = list.blob();
+      require(list.ok() && std::exchange(last, number) < number);
+      if (number > kHighestKnown && unknown.bytes.empty()) unknown.bytes = from_here;
+      ((number == kNumbers ? get_whole(value, known.value) : void()), ...);
+    }
+  }
 
  private:
+  void get_whole(ByteView bytes, auto& value) {
+    Reader in(bytes);
+    Decoder{in}(value);
+    require(in.ok() && in.remaining() == 0);
+  }
+
   // Leaves room to add any two numbers from the wire, or one to a clock reading.
   static constexpr uint64_t kLargestNumber = uint64_t{1} << 56;
 

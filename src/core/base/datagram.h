@@ -5,7 +5,7 @@
 
 namespace lanternhall {
 
-inline constexpr uint8_t kWireVersion = 6;
+inline constexpr uint8_t kWireVersion = 7;
 
 // The first byte of every datagram. Its upper half is the version of everything that follows. The
 // rendezvous's own has only been added to, so peers of any version meet there and can say that they

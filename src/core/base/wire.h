@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -50,6 +51,12 @@ class Writer {
     LANTERNHALL_REQUIRE(count <= room());
     size_ += count;
     return buffer_.subspan(size_ - count, count);
+  }
+  // Turns all that was written from `start` on into a blob, by putting its length before it.
+  void close_blob(size_t start) {
+    const size_t length = size_ - start;
+    varint(length);
+    std::rotate(buffer_.data() + start, buffer_.data() + start + length, buffer_.data() + size_);
   }
 
   size_t size() const { return size_; }

@@ -10,8 +10,8 @@ namespace lanternhall::gateway {
 
 // It rises with anything that parts an open page from a new one, so that the page is told to
 // reload.
-inline constexpr uint8_t kVersion = 2;
-static_assert(kWireVersion == 6, "raise kVersion too");
+inline constexpr uint8_t kVersion = 3;
+static_assert(kWireVersion == 7, "raise kVersion too");
 inline constexpr size_t kMaxPayloadBytes = 4000;
 inline constexpr size_t kMaxMessageBytes = 4096;
 inline constexpr size_t kMaxSignalBytes = 1130;

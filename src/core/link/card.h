@@ -30,6 +30,7 @@ struct Details {
     codec.fixed(self.pass);
     codec(self.version, self.profile, self.outside, self.devices.microphone, self.devices.camera);
     for (auto& local : self.locals) codec(local);
+    codec.extensions();
   }
 };
 
@@ -59,7 +60,7 @@ constexpr bool is_thin_relay(const Profile& profile) {
 inline constexpr double kRateChangeWorthTelling = 1.25;
 
 inline constexpr size_t kMaxCardBytes =
-    sizeof(Credentials) + 38 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
+    sizeof(Credentials) + 39 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
 
 Credentials make_credentials(const CipherSuite& suite, const SigningKey& key, BootId boot,
                              const PublicKey& exchange);

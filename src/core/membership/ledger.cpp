@@ -651,6 +651,7 @@ void Ledger::write_additions(Writer& out) const {
   warrants_.write(out);
   for (const auto& [id, account] : accounts_) Encoder{out}(account.microphone_muted);
   Encoder{out}(chat_days_);
+  if (rules_ >= Rules::kThird) Encoder{out}.extensions();
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -707,6 +708,9 @@ void Ledger::read_additions(Reader& in) {
   warrants_.read(in);
   for (auto& [id, account] : accounts_) Decoder{in}(account.microphone_muted);
   Decoder{in}(chat_days_);
+  if (rules_ < Rules::kThird) return;
+  if (in.remaining() == 0) in.fail();
+  Decoder{in}.extensions();
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

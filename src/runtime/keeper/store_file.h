@@ -5,7 +5,7 @@
 // Opening a keeper's database, and judging whether it is the one that the last run left.
 namespace lanternhall::keeper {
 
-inline constexpr int kFormatVersion = 3;
+inline constexpr int kFormatVersion = 4;
 
 // The other facts are the shards' metas.
 inline constexpr int64_t kOwnerFact = -1;

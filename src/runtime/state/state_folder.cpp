@@ -16,10 +16,10 @@ namespace lanternhall {
 namespace {
 
 constexpr int64_t kApplicationId = 0x4c4e484c;  // "LNHL"
-// Each version only adds to what a folder may hold: 2 a snapshot, 3, 5 and 6 more kinds of entry,
+// Each version only adds to what a folder may hold: 2 a snapshot, 3 and 5 to 7 more kinds of entry,
 // and 4 more in the header. So an older folder is read as it is, and the number keeps older
 // programs out once it is written to.
-constexpr int64_t kFormatVersion = 6;
+constexpr int64_t kFormatVersion = 7;
 constexpr int64_t kFirstWithSwitchFile = 4;
 constexpr const char* kFileName = "state.db";
 

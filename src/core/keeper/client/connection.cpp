@@ -181,7 +181,7 @@ std::optional<Reply> Connection::on_datagram(const Header& header, ByteView data
     version_told_at_ = context_.now;
   }
   if (header.type == Type::kWelcome) {
-    if (const auto welcome = decode<Welcome>(datagram.subspan(Header::kBytes)))
+    if (const auto welcome = decode_message<Welcome>(datagram.subspan(Header::kBytes)))
       on_welcome(*welcome);
     return std::nullopt;
   }
@@ -192,7 +192,7 @@ std::optional<Reply> Connection::on_datagram(const Header& header, ByteView data
     return std::nullopt;
   }
   const auto opened = header.type == Type::kReply ? session_->opener.open(datagram) : std::nullopt;
-  std::optional<Reply> reply = opened ? decode<Reply>(opened->text) : std::nullopt;
+  std::optional<Reply> reply = opened ? decode_message<Reply>(opened->text) : std::nullopt;
   if (const Report* report = reply ? std::get_if<Report>(&*reply) : nullptr) {
     if (opened->number < session_->newest_report) return std::nullopt;
     if (report->runs.server != welcome_->server) return std::nullopt;

@@ -93,7 +93,8 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   const Secrets secrets = secrets_of(suite, *agreed, enter.exchange, welcome_.exchange);
   Opener opener(suite, secrets.to_server);
   const auto opened = opener.open(datagram, Header::kBytes + Enter::kBytes);
-  std::optional<Credentials> shown = opened ? decode<Credentials>(opened->text) : std::nullopt;
+  std::optional<Credentials> shown =
+      opened ? decode_message<Credentials>(opened->text) : std::nullopt;
   if (!shown || shard_of(shown->record) != shard_of(id) ||
       !suite.verify(shown->identity, shown->signed_part(enter.exchange, welcome_.exchange),
                     shown->signature)) {
@@ -142,7 +143,7 @@ std::optional<Connections::Heard> Connections::on_request(const Address& from, c
   }
   Connection& connection = found->second;
   const auto opened = connection.opener.open(datagram);
-  std::optional<Request> request = opened ? decode<Request>(opened->text) : std::nullopt;
+  std::optional<Request> request = opened ? decode_message<Request>(opened->text) : std::nullopt;
   if (!request) return ++context_.counters.malformed, std::nullopt;
   connection.heard = context_.now;
   connection.visitor.round_trip = request->round_trip;

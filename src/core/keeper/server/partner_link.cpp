@@ -34,7 +34,7 @@ std::optional<Posture> PartnerLink::overhear(const ServerContext& context, const
   for (size_t to = 0; to < kMaxServers; ++to) {
     Opener opener(context.suite, secret_for(context, sender_of(datagram), to, header.connection));
     const auto opened = opener.open(datagram, kClearBytes);
-    if (const auto message = opened ? decode<PartnerMessage>(opened->text) : std::nullopt)
+    if (const auto message = opened ? decode_message<PartnerMessage>(opened->text) : std::nullopt)
       return message->posture;
   }
   return std::nullopt;
@@ -60,7 +60,7 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
                                                      header.connection));
   const auto opened = (is_known ? *opener_ : fresh).open(datagram, kClearBytes);
   std::optional<PartnerMessage> message =
-      opened ? decode<PartnerMessage>(opened->text) : std::nullopt;
+      opened ? decode_message<PartnerMessage>(opened->text) : std::nullopt;
   if (!message) return ++context_.counters.malformed, std::nullopt;
   const bool is_greeting = std::holds_alternative<Greeting>(message->body);
   if (!is_known) {

@@ -15,7 +15,7 @@
 // A connection belongs to that address. Nothing longer than its request goes to any other.
 namespace lanternhall::keeper {
 
-inline constexpr uint8_t kProtocolVersion = 2;
+inline constexpr uint8_t kProtocolVersion = 3;
 
 // A datagram's second byte, whose upper half is its version. A Hello is the same in all, so that
 // any server answers it, and a client can say that they differ.

@@ -46,6 +46,14 @@ Bytes encode(const auto&... values) {
   return encode_in(scratch, values...);
 }
 
+// For what another program has sent. A later release may have put extensions after the fields.
+template <class T>
+std::optional<T> decode_message(ByteView bytes) {
+  Reader in(bytes);
+  T value = read_as<T>(in);
+  return in.ok() ? std::optional(std::move(value)) : std::nullopt;
+}
+
 // Nothing unless the bytes are exactly one value.
 template <class T>
 std::optional<T> decode(ByteView bytes) {

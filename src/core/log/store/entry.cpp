@@ -7,6 +7,14 @@
 namespace lanternhall::control {
 namespace {
 
+// An entry's first byte holds these two flags, and its kind in the other six bits.
+constexpr uint8_t kTimeFollows = 128;
+constexpr uint8_t kTokenFollows = 64;
+// In place of the kind: a byte with the kind follows the token, and then the extensions.
+constexpr uint8_t kExtended = 63;
+// A later release that needs more must raise the Rules, so that no earlier one is asked to host.
+constexpr size_t kMostUnknownBytes = 64;
+
 constexpr uint8_t kFollowsName = 1;
 constexpr uint8_t kBeyondLimit = 2;
 constexpr uint8_t kHasTargets = 4;
@@ -51,7 +59,38 @@ void write_additions(Writer& out, const Entry& entry) {
   if (entry.rejoin) Encoder{out}(*entry.rejoin);
 }
 
+bool has_extensions(const Entry& entry) {
+  std::array<uint8_t, kMessageBudget> buffer;
+  Writer out(buffer);
+  Encoder codec(out);
+  Entry::extensions(entry, codec);
+  return out.size() > 1;
+}
+
 }  // namespace
+
+void Entry::head(const Entry& self, Encoder& out) {
+  const auto kind = static_cast<uint8_t>(self.kind);
+  const bool is_extended = kind >= kExtended || has_extensions(self);
+  out(static_cast<uint8_t>((is_extended ? kExtended : kind) | (self.time_ms ? kTimeFollows : 0) |
+                           (self.token ? kTokenFollows : 0)));
+  if (self.time_ms != 0) out(self.time_ms);
+  if (self.token != 0) out.fixed(self.token);
+  if (!is_extended) return;
+  out(kind);
+  extensions(self, out);
+}
+
+void Entry::head(Entry& self, Decoder& in) {
+  uint8_t first = 0;
+  in(first);
+  if ((first & kTimeFollows) != 0) in(self.time_ms);
+  if ((first & kTokenFollows) != 0) in.fixed(self.token);
+  self.kind = static_cast<EntryKind>(first & kExtended);
+  if ((first & kExtended) != kExtended) return;
+  in(self.kind);
+  extensions(self, in);
+}
 
 bool bears_on_orders(const Entry& entry) {
   return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
@@ -72,13 +111,15 @@ Bytes encode(const Entry& entry) {
 }
 
 std::optional<Entry> decode(ByteView bytes) {
+  if (bytes.size() > kMessageBudget) return std::nullopt;
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kChatDays &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind < EntryKind::kCount &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.seating.council.empty()) &&
                      entry.seating.policy <= CouncilPolicy::kServers &&
-                     entry.rules <= Rules::kLatest;
+                     entry.rules <= Rules::kLatest &&
+                     entry.unknown_extensions.bytes.size() <= kMostUnknownBytes;
   // Padded numbers could make an entry too long to be sent on.
   if (!valid || encode(entry).size() != bytes.size()) return std::nullopt;
   return entry;

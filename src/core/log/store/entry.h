@@ -80,6 +80,8 @@ enum class EntryKind : uint8_t {
   kNextMeeting,     // all of the last one are signed off, so the next may begin
   kMuteResumed,     // its subject's mute stands again, and binds it if the number is 1
   kChatDays,        // the keeper erases each line after this number of days, or never if it is 0
+
+  kCount,  // not a kind: new ones go above it
 };
 
 constexpr bool is_order(EntryKind kind) {
@@ -113,9 +115,10 @@ constexpr size_t settings_of(EntryKind kind) {
 // By which the ledger judges. A stored entry keeps the verdict that its own release gave it, or
 // later events would change their indexes.
 enum class Rules : uint8_t {
-  kFirst,  // up to release 0.5.0
-  kSecond,
-  kLatest = kSecond,
+  kFirst,   // up to release 0.5.0
+  kSecond,  // release 0.5.1
+  kThird,
+  kLatest = kThird,
 };
 
 inline constexpr Secret kDoorShut{};
@@ -188,27 +191,20 @@ struct Entry {
   std::optional<Consent> consent;
   std::optional<Rejoin> rejoin;
 
+  // Every field since release 0.6 is an extension, which an entry of any kind may have. They stand
+  // in the head, because a line's text must stay last for the keeper to erase it.
+  UnknownExtensions unknown_extensions;
+
+  static void extensions(auto& self, auto& codec) { codec.extensions(self.unknown_extensions); }
+
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }
 
   // Its author had numbered it before it saw that an earlier run's took effect.
   static constexpr uint64_t kRetry = 1;
-  // In the byte of the kind.
-  static constexpr uint8_t kTimeFollows = 128;
-  static constexpr uint8_t kTokenFollows = 64;
 
-  static void head(const Entry& self, Encoder& out) {
-    out(static_cast<uint8_t>(static_cast<uint8_t>(self.kind) | (self.time_ms ? kTimeFollows : 0) |
-                             (self.token ? kTokenFollows : 0)));
-    if (self.time_ms != 0) out(self.time_ms);
-    if (self.token != 0) out.fixed(self.token);
-  }
-  static void head(Entry& self, Decoder& in) {
-    uint8_t first = 0;
-    in(first);
-    self.kind = static_cast<EntryKind>(first & ~(kTimeFollows | kTokenFollows));
-    if ((first & kTimeFollows) != 0) in(self.time_ms);
-    if ((first & kTokenFollows) != 0) in.fixed(self.token);
-  }
+  // The kind, the time, the token and the extensions.
+  static void head(const Entry& self, Encoder& out);
+  static void head(Entry& self, Decoder& in);
   static void fields(auto& self, auto& codec) {
     head(self, codec);
     if (self.kind == EntryKind::kCouncil) {

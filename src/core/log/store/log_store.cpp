@@ -6,7 +6,8 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr uint64_t kFormatVersion = 4;
+constexpr uint64_t kFormatVersion = 5;
+constexpr uint64_t kLastWithoutExtensions = 4;
 constexpr Duration kGatherFor = 2s;
 constexpr Duration kNoteHostEvery = 5s;
 constexpr Duration kWorthWaitingFor = 100ms;
@@ -85,23 +86,30 @@ std::optional<OldHeader> LogStore::load_header(ByteView header) {
     const ByteView receipt = in.blob();
     receipt_.assign(receipt.begin(), receipt.end());
     if (in.remaining() > 0) Decoder{in}(reentry_);
-    while (in.ok() && in.remaining() > sizeof(uint32_t)) {
+    // Format 4 has mutes up to its last four bytes, which are a date.
+    const bool is_extended = version > kLastWithoutExtensions;
+    Reader mutes(is_extended ? in.blob() : in.rest());
+    while (mutes.remaining() > (is_extended ? 0 : sizeof(uint32_t))) {
       auto& [author, number] = mutes_ahead_.emplace_back();
-      Decoder{in}(author, number);
+      Decoder{mutes}(author, number);
     }
-    if (in.remaining() > 0) hosted_at_ = int64_t{in.fixed<uint32_t>()} * 1s;
+    if (mutes.remaining() > 0) hosted_at_ = int64_t{mutes.fixed<uint32_t>()} * 1s;
+    if (!mutes.ok()) in.fail();
+    if (is_extended) Decoder{in}.extensions(extension<1>(hosted_at_));
   }
   if (!in.ok()) note_damage("its header cannot be read");
   return old;
 }
 
 Bytes LogStore::encode_header() const {
-  Bytes header((14 + Tenants::kMost + 2 * mutes_ahead_.size()) * kLongestVarint + receipt_.size());
+  Bytes header((16 + Tenants::kMost + 2 * mutes_ahead_.size()) * kLongestVarint + receipt_.size());
   Writer out(header);
   Encoder{out}(kFormatVersion, term_, voted_for_, join_offset_, tenants_, imported_, kept_,
                ByteView(receipt_), reentry_);
+  const size_t mutes = out.size();
   for (const auto& [author, number] : mutes_ahead_) Encoder{out}(author, number);
-  if (hosted_at_ != Duration{}) out.fixed(static_cast<uint32_t>(hosted_at_ / 1s));
+  out.close_blob(mutes);
+  Encoder{out}.extensions(extension<1>(hosted_at_));
   header.resize(out.size());
   return header;
 }

@@ -1,0 +1,1 @@
+lanternhall_test(formats_test lanternhall_core)
