@@ -59,8 +59,8 @@ everything:
 
 # Builds TARGETS, or everything, in build-dev: the quickest build to make.
 dev:
-	$(call need,build test)
-	cmake -B build-dev -G Ninja -DCMAKE_BUILD_TYPE=Dev -DLANTERNHALL_MEET=ON --log-level=WARNING
+	$(call need,build test dev)
+	$(CLANG) cmake -B build-dev -G Ninja -DCMAKE_BUILD_TYPE=Dev -DLANTERNHALL_MEET=ON --log-level=WARNING
 	cmake --build build-dev --parallel $(JOBS) --target $(or $(TARGETS),all)
 
 demo: all

@@ -12,8 +12,8 @@ if(ccache)
       CCACHE_INODECACHE=1 CCACHE_SLOPPINESS=pch_defines,time_macros ${ccache})
 endif()
 
-# Only others' headers are precompiled, so that no edit rebuilds them. They can hide a missing
-# include, which clang-tidy then finds, since it runs without them.
+# Precompiled headers can hide a missing include, which clang-tidy then finds, since it runs without
+# them. Except for the stories, they hold only other projects' headers, so no edit rebuilds them.
 set(standard_headers
     <algorithm> <array> <chrono> <cmath> <cstdint> <cstring> <deque> <functional> <map> <memory>
     <numeric> <optional> <set> <span> <string> <string_view> <tuple> <unordered_map> <utility>
@@ -33,11 +33,17 @@ precompile(library_headers ${standard_headers})
 if(LANTERNHALL_TESTS)
   find_package(fmt REQUIRED)
   find_package(GTest REQUIRED)
-  precompile(test_headers ${standard_headers} <filesystem> <fstream> <future> <thread>
-             <fmt/format.h> <gmock/gmock.h> <gtest/gtest-spi.h> <nlohmann/json.hpp>)
-  # GCC uses a precompiled header only with the options that it was compiled with.
-  target_link_libraries(test_headers PRIVATE fmt::fmt GTest::gmock)
-  target_compile_options(test_headers PRIVATE -O0 -fPIE -pthread)
-  set_target_properties(test_headers PROPERTIES
-    INTERPROCEDURAL_OPTIMIZATION OFF POSITION_INDEPENDENT_CODE OFF)
+  function(precompile_for_tests name)
+    precompile(${name} ${standard_headers} <filesystem> <fstream> <future> <thread> <fmt/format.h>
+               <gmock/gmock.h> <gtest/gtest-spi.h> ${ARGN})
+    # GCC uses a precompiled header only with the options that it was compiled with.
+    target_link_libraries(${name} PRIVATE fmt::fmt GTest::gmock)
+    target_compile_options(${name} PRIVATE -O0 -fPIE -pthread)
+    set_target_properties(${name} PROPERTIES
+      INTERPROCEDURAL_OPTIMIZATION OFF POSITION_INDEPENDENT_CODE OFF)
+  endfunction()
+  precompile_for_tests(test_headers <nlohmann/json.hpp>)
+  # Every story includes story.h, so an edit that rebuilds this header would rebuild them all anyway.
+  precompile_for_tests(story_headers <support/story.h>)
+  target_include_directories(story_headers PRIVATE src tests)
 endif()
