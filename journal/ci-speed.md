@@ -64,7 +64,7 @@ The sanitizers slow the simulator ten to thirteen times, and the profile is flat
 
 We had guessed that clang would halve it. `-O2` gives back in the build about half of what it saves in the tests.
 
-Precompiling `story.h` too took a story file from 5.1 to 3.3, which is about 300 for both builds. It is not done yet, since it needs a third precompiled header.
+Precompiling `story.h` too took a story file from 5.1 to 3.3, which is about 300 for both builds. The last section of this file has the result.
 
 We suspected that the linker was giving the core the test bodies' unoptimised copies of inline functions. Linking the optimised libraries
 first made two sanitized stories no quicker (17.5 against 15.2). ccache's depend mode saved nothing that we could measure on a cold cache.
@@ -121,3 +121,20 @@ What is left to try, largest first:
 - Let clang-tidy run on into the real-time phases at idle priority, which leave about half of the cores unused. It could disturb them.
 - Build `sim_tests` first, and start its two longest tests while the rest is being built.
 - Precompile `story.h`, and the fuzzers' headers. clang needs `-pthread -Xclang -fno-pch-timestamp` for that.
+
+## Precompiling story.h
+
+The 125 files of stories were a third of every build, and any edit to a header of the log rebuilt them all. We compiled eight of them
+four ways at `-O0`, side by side on a quiet machine, once each.
+
+| way | CPU-seconds for eight files |
+| --- | --- |
+| GCC, with only other projects' headers precompiled | 51 |
+| GCC, with `story.h` precompiled too | 31 |
+| clang, with `story.h` precompiled | 12 |
+| GCC, all eight as one source | It did not compile, since two files used one name in their anonymous namespaces. |
+
+clang gains more because it can instantiate templates in the precompiled header. So `story.h` is precompiled in every build, and the
+quick build uses clang. In a whole quick build the stories fell from 773 CPU-seconds to 235. The core rose from 335 to 481, since clang is slower there,
+and the sum fell from 2,600 to 2,000. Hiding the messages from `story.h` would not have helped much: the stories also need `Peer` and the simulator, which
+include most of the core.
