@@ -165,6 +165,22 @@ const Verb* verb_of(const Line& line, std::string_view name) {
   return find_verb(name);
 }
 
+// Its sender would take a line for private, or an order for narrower than it is.
+void refuse_stray_addressee(const Line& line, std::string_view name, const Verb& verb) {
+  for (const std::string_view field : {"to", "target"}) {
+    if (field == verb.argument || line.value(field, Line()).is_null()) continue;
+    if (has_text(verb.kind)) {
+      throw std::invalid_argument(
+          fmt::format("'{}' goes to everyone, and takes no '{}'", name, field));
+    }
+    if (!verb.argument.empty()) {
+      throw std::invalid_argument(
+          fmt::format("'{}' takes '{}', not '{}'", name, verb.argument, field));
+    }
+    if (field == "to") throw std::invalid_argument(fmt::format("'{}' takes no 'to'", name));
+  }
+}
+
 Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*id) : Json(); }
 
 }  // namespace
@@ -224,11 +240,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
   const std::string name = text_field(line, "do");
   const bool has_id = !line.value("request", Line()).is_null();
   if (const Verb* verb = verb_of(line, name)) {
-    if (verb->argument == "to" && !line.value("target", Line()).is_null()) {
-      throw std::invalid_argument(fmt::format("'{}' takes 'to', not 'target'", name));
-    }
-    if (verb->argument.empty() && !line.value("to", Line()).is_null())
-      throw std::invalid_argument(fmt::format("'{}' takes no 'to'", name));
+    refuse_stray_addressee(line, name, *verb);
     // The session refuses a target where none can be.
     const std::string argument = verb->argument.empty()
                                      ? text_field(line, "target", true)

@@ -68,6 +68,10 @@ def test_each_bad_line_is_told_why_and_the_next_is_read(call: Call) -> None:
         (b'{"do":"chat","request":"r","text":5}', "refused", "'text' must be a string"),
         (b'{"do":"kick","request":"r"}', "refused", "'target' is missing"),
         (b'{"do":"kick","request":"r","target":"zed"}', "refused", "no such member"),
+        (b'{"do":"chat","request":"r","text":"hi","to":"bo"}', "refused", "goes to everyone"),
+        (b'{"do":"chat","request":"r","text":"hi","target":"bo"}', "refused", "goes to everyone"),
+        (b'{"do":"post","request":"r","body":"hi","to":"bo"}', "refused", "goes to everyone"),
+        (b'{"do":"lower_hand","request":"r","to":"bo"}', "refused", "takes 'target'"),
         (b'{"do":"move","request":"r","target":"zed"}', "refused", "takes 'to'"),
         (b'{"do":"chat","request":"r","text":"%s"}' % (b"x" * 901), "refused", "900 bytes"),
     ]:
