@@ -3,6 +3,7 @@
 import { byId } from "./elements.js";
 
 const OTHER_SCRIPT = /^(?!\p{Script=Latin})[\p{Letter}\p{Mark}]$/u;
+const REPEATABLE = "#pager button, :is(#microphone, #camera)[aria-pressed=true]";
 
 /** @type {(event: Event, selector: string) => boolean} */
 const isIn = ({ target }, selector) => target instanceof Element && target.closest(selector) !== null;
@@ -27,11 +28,12 @@ function onKey(event) {
 }
 
 /**
- * The second half of a double click would undo the first.
+ * The second half of a double click would undo the first, or press whatever has moved under it. It may still turn a page,
+ * or switch a device off, since a device that stays on against its user's will does harm.
  * @param {MouseEvent} event
  */
 function onClick(event) {
-  if (event.detail < 2 || !isIn(event, "button")) return;
+  if (event.detail < 2 || !isIn(event, "button") || isIn(event, REPEATABLE)) return;
   event.stopPropagation();
   event.preventDefault();
 }

@@ -145,6 +145,12 @@ void Endpoint::on_decoder_failed(Time now, PictureId id) {
   if (player != nullptr && player->on_failed(now)) browser_.on_unable(id);
 }
 
+// A camera's next frame is on its way, but a screen may stand still.
+void Endpoint::on_picture_blanked(Time now, PictureId id) {
+  VideoPlayer* player = speaker(id.name).player(id.track);
+  if (player != nullptr && id.track == Track::kScreen) player->start_over(now);
+}
+
 void Endpoint::handle_timeout(Time now) {
   camera_.on_timer(now);
   screen_.on_timer(now);

@@ -51,6 +51,8 @@ class Endpoint {
   void on_encoder_failed(Time now, EncoderId id);
   void on_decoded(Time now, PictureId id);
   void on_decoder_failed(Time now, PictureId id);
+  // The page no longer has the last frame that it drew.
+  void on_picture_blanked(Time now, PictureId id);
 
   void handle_timeout(Time now);
   Time next_deadline() const;

@@ -128,6 +128,9 @@ void LANTERNHALL_EXPORT(decoded)(int track) {
 void LANTERNHALL_EXPORT(decoder_failed)(int track) {
   worker.endpoint->on_decoder_failed(now(), worker.picture(track));
 }
+void LANTERNHALL_EXPORT(picture_blanked)(int track) {
+  worker.endpoint->on_picture_blanked(now(), worker.picture(track));
+}
 
 void LANTERNHALL_EXPORT(statistics)() {
   for (const Endpoint::Row& row : worker.endpoint->take_statistics(now())) {

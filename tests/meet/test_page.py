@@ -24,6 +24,9 @@ def test_only_a_press_that_is_meant_switches_a_device_on(call: Call) -> None:
     bo = guest(call, "bo")
     user.click("#microphone")
     user.click("#microphone", count=2)
+    assert ada.browser.texts("#microphone") == ["Mic off"]
+    user.click("#microphone")
+    user.click("#microphone", count=2)  # which may switch it off again
     user.click("#camera")
     user.type(" mvs")
     user.click("#chat button")

@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,18 +18,28 @@ _FLAGS = """headless disable-gpu disable-quic no-first-run disable-background-ne
     remote-debugging-pipe use-fake-device-for-media-stream""".split()
 # With this flag it refuses the devices, and a share is of a real tab with that title.
 SHARES_SLIDE = "auto-select-tab-capture-source-by-title=Slide"
+SOFTWARE_GPU = """enable-gpu use-gl=angle use-angle=swiftshader ignore-gpu-blocklist
+    enable-gpu-rasterization enable-unsafe-swiftshader""".split()
 
 
 class Browser:
-    def __init__(self, network: Network, folder: Path, *flags: str, permits: bool = True) -> None:
-        """One that `permits` pages its devices also shows them its addresses."""
+    def __init__(self, network: Network, folder: Path, *flags: str, permits: bool = True,
+                 sound: Sequence[str] = ()) -> None:
+        """One that `permits` pages its devices also shows them its addresses.
+
+        `sound` is the environment of a SoundServer, whose devices it then uses.
+        """
         # In a user namespace of its own the browser is root, and refuses its sandbox there.
         sandbox = ["no-sandbox"] * (network.isolated or os.geteuid() == 0)
         usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (permits and SHARES_SLIDE not in flags)
         # A muted tab would be shared as silence.
         usual.append("disable-audio-output" if SHARES_SLIDE in flags else "mute-audio")
+        unwanted = ["mute-audio", "use-fake-device-for-media-stream"] * bool(sound)
+        unwanted += ["disable-gpu"] * ("enable-gpu" in flags)
+        usual = [flag for flag in usual if flag not in unwanted]
         words = [f"--{flag}" for flag in (*usual, *sandbox, *flags, f"user-data-dir={folder}")]
-        command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", shutil.which("chromium")]
+        command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", "env", *sound,
+                   shutil.which("chromium")]
         self.process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)
         self.pid = self.process.pid
         self.questions: list[str] = []  # that the browser asked for a page. Each got an OK

@@ -22,7 +22,10 @@ _PREFERENCES = {
 class Firefox:
     """Has those of Browser's methods that need no DevTools."""
 
-    def __init__(self, network: Network, folder: Path, **preferences: object) -> None:
+    def __init__(self, network: Network, folder: Path, *sound: str, **preferences: object) -> None:
+        """`sound` is the environment of a SoundServer, whose loudspeaker it then uses."""
+        if sound:
+            preferences["media.cubeb.force_mock_context"] = False
         assert network.isolated, "Firefox calls its makers' servers"
         folder.mkdir(exist_ok=True)
         (folder / "user.js").write_text("".join(
@@ -30,7 +33,7 @@ class Firefox:
             for name, value in (_PREFERENCES | preferences).items()))
         note = folder / "MarionetteActivePort"
         note.unlink(missing_ok=True)
-        self.process = network.spawn(["env", f"HOME={folder}", "firefox-esr", "--headless",
+        self.process = network.spawn(["env", f"HOME={folder}", *sound, "firefox-esr", "--headless",
                                       "--marionette", "--no-remote", "--profile", folder])
         port = wait_until(lambda: note.exists() and note.read_text(), "Firefox", _START_WITHIN_S)
         connection = network.open_socket(socket.SOCK_STREAM)

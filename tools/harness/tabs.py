@@ -12,7 +12,7 @@ import signal
 import threading
 import time
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -27,6 +27,7 @@ from .network import Network
 from .peer import Peer, Request, Run
 from .programs import ROOT
 from .pump import Pump
+from .sound_server import SoundServer
 from .viewer import Viewer
 
 PAGE = ROOT / "build-wasm" / "page"
@@ -110,16 +111,27 @@ class Server(Rendezvous):
         wait_until(ready.read_text, "the rendezvous")
 
 
+@dataclass
+class Settings:
+    """What sets one browser apart from the tests' usual ones."""
+
+    sound: list[str] = field(default_factory=list)
+    chromium_flags: list[str] = field(default_factory=list)
+    firefox_preferences: dict[str, object] = field(default_factory=dict)
+
+
 class Tab(Peer, Viewer):
     """A browser of its own, with one tab. Each load of the page that joins is a run."""
 
     def __init__(self, name: str, kind: str, folder: Path, network: Network, pump: Pump,
-                 ledger: Ledger, origin: str, camera: str = "") -> None:
+                 ledger: Ledger, origin: str, camera: str = "",
+                 settings: Settings | None = None) -> None:
         super().__init__(name, folder, network, pump, ledger)
         self.log.touch()
         self.in_preview = ""  # a script to run before Join is pressed
         self._kind = kind
         self._origin = origin
+        self._settings = settings or Settings()
         self._camera = camera and small_camera(folder, camera)
         self._turn = threading.RLock()  # with the browser
         self._requests_in_run = 0
@@ -133,7 +145,8 @@ class Tab(Peer, Viewer):
         self.browser: Browser | Firefox
         if self._kind == "firefox":
             trusted = {"dom.securecontext.allowlist": urlsplit(self._origin).hostname}
-            self.browser = Firefox(self._network, self.state_dir,
+            self.browser = Firefox(self._network, self.state_dir, *self._settings.sound,
+                                   **self._settings.firefox_preferences,
                                    **trusted, **({} if self._camera else _NO_DEVICES))
         else:
             flag = f"unsafely-treat-insecure-origin-as-secure={self._origin}"
@@ -142,7 +155,8 @@ class Tab(Peer, Viewer):
                                    # Its own resolver takes one address a name from /etc/hosts.
                                    "disable-features=AsyncDns",
                                    self._camera or "deny-permission-prompts",
-                                   permits=bool(self._camera))
+                                   *self._settings.chromium_flags,
+                                   permits=bool(self._camera), sound=self._settings.sound)
             self.browser.command("Browser.setDownloadBehavior", behavior="allow",
                                  downloadPath=str(self.downloads))
 
@@ -304,6 +318,10 @@ class TabCall(Call):
         self.rendezvous = self.server
         self.tabs: list[Tab] = []
         self.camera = ""  # an ffmpeg source for later browsers. With none they have no devices
+        # These three are for later browsers too.
+        self.sound: SoundServer | None = None
+        self.chromium_flags: list[str] = []
+        self.firefox_preferences: dict[str, object] = {}
 
     def __exit__(self, *_: object) -> None:
         for tab in self.tabs:
@@ -312,8 +330,10 @@ class TabCall(Call):
 
     def open_browser(self, kind: str, network: Network | None = None, name: str = "") -> Tab:
         """`kind` is "chromium" or "firefox". It joins nothing yet."""
+        settings = Settings(self.sound.environment if self.sound else [], self.chromium_flags,
+                            self.firefox_preferences)
         tab = Tab(name or name_of(len(self.tabs)), kind, self.folder, network or self.network,
-                  self._pump, self._ledger, self.server.url, self.camera)
+                  self._pump, self._ledger, self.server.url, self.camera, settings)
         self.tabs.append(tab)
         return tab
 

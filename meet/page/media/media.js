@@ -1,10 +1,12 @@
 // Sound and picture, both ways. A Worker codes and plays them, and this passes it the devices and the screen.
 
 import { mustBeAudible, stayAwake } from "./awake.js";
+import { hasFalseColourSpace } from "./colours.js";
 import { Grabber } from "./grabber.js";
 import { loadWorker } from "./loading.js";
 import { TRACKS } from "./messages.js";
 import { draw } from "./pictures.js";
+import { unseenVideo } from "./playing.js";
 import { Sound } from "./sound.js";
 
 /** @import { Device } from "../types.js" */
@@ -12,6 +14,7 @@ import { Sound } from "./sound.js";
 /** @typedef {new (options: { track: MediaStreamTrack }) => { readable: ReadableStream<VideoFrame> }} Processor */
 
 const FAILED = "Sound and picture have stopped in this page, so reload it.";
+const HELD = "Nobody sees your picture until you click in this page, because the browser lets nothing play by itself.";
 const UNLOADED = "Sound and picture could not be loaded yet, and this page keeps trying.";
 
 const { MediaStreamTrackProcessor } = /** @type {{ MediaStreamTrackProcessor?: Processor }} */ (globalThis);
@@ -24,6 +27,8 @@ const tell = (message, transfer = []) => loading.then(({ worker }) => worker.pos
 const tracks = { microphone: null, camera: null, screen: null };
 /** @type {Map<number, Grabber>} */
 const grabbers = new Map();
+const grabbedVideos = TRACKS.map(unseenVideo);
+let isPictureHeld = false;
 /** @type {((rows: Row[]) => void)[]} */
 const awaitingRows = [];
 /** @type {MediaStreamTrack | null} */
@@ -50,13 +55,20 @@ function setFailure(notice) {
 const inability = (name, device) =>
   name ? `This browser cannot show ${name}'s ${device}.` : `This browser cannot send your ${device}, so nobody sees it.`;
 
+function followGrabbers() {
+  if (isPictureHeld !== (isPictureHeld = [...grabbers.values()].some(({ isHeld }) => isHeld))) listener.onChange();
+}
+
 /** @param {MessageEvent<FromWorker>} event */
 function onMessage({ data }) {
   if (data.kind === "decoded") {
     tell({ kind: "drawn" });
-    data.pictures.forEach(draw);
+    for (const picture of data.pictures) draw(picture, () => tell({ kind: "blanked", name: picture.name, track: picture.track }));
   }
-  if (data.kind === "grab") grabbers.get(data.track)?.grab();
+  if (data.kind === "grab") {
+    grabbers.get(data.track)?.grab();
+    followGrabbers();
+  }
   if (data.kind === "unable") listener.onTrouble(inability(data.name, TRACKS[data.track]));
   if (data.kind === "down" && down !== (down = data.down)) listener.onChange();
   if (data.kind === "failed") setFailure(FAILED);
@@ -75,7 +87,9 @@ loading.then(({ worker }) => {
  */
 function framesOf(number, track) {
   if (MediaStreamTrackProcessor) return new MediaStreamTrackProcessor({ track }).readable;
-  grabbers.set(number, new Grabber(track, (frame) => tell({ kind: "picture", track: number, frame }, frame ? [frame] : [])));
+  /** @param {VideoFrame | null} frame */
+  const pass = (frame) => tell({ kind: "picture", track: number, frame }, frame ? [frame] : []);
+  grabbers.set(number, new Grabber(grabbedVideos[number], track, pass));
   return undefined;
 }
 
@@ -115,10 +129,12 @@ export const media = {
     tracks[device] = track;
     grabbers.get(number)?.close();
     grabbers.delete(number);
+    followGrabbers();
     if (device === "microphone") return sendSound();
     if (device === "screen" && sharedSound !== (sharedSound = itsSound)) sendSound();
     const frames = track ? framesOf(number, track) : undefined;
-    return tell({ kind: "sending", track: number, on: Boolean(track), frames }, frames ? [frames] : []);
+    const isBt601 = Boolean(frames && track && hasFalseColourSpace(track));
+    return tell({ kind: "sending", track: number, on: Boolean(track), frames, isBt601 }, frames ? [frames] : []);
   },
 
   /** @param {Device} device */
@@ -131,7 +147,7 @@ export const media = {
   /** Whether the way to the member is lost. */
   isDown: () => down,
   /** What to tell the user, while nothing can play. */
-  failure: () => failure,
+  failure: () => failure || (isPictureHeld ? HELD : ""),
 
   close() {
     loading.then(({ worker }) => worker.terminate());

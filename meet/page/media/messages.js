@@ -13,9 +13,10 @@ export const TRACKS = /** @type {const} */ (["microphone", "camera", "screen"]);
  * @typedef {{kind: "connect", member: MessagePort | string}
  *   | {kind: "sound card", port: MessagePort, hz: number}
  *   | {kind: "output", latencyMs: number, keepAudible: boolean}
- *   | {kind: "sending", track: number, on: boolean, frames?: ReadableStream<VideoFrame>}
+ *   | {kind: "sending", track: number, on: boolean, frames?: ReadableStream<VideoFrame>, isBt601?: boolean}
  *   | {kind: "picture", track: number, frame: VideoFrame | null}
  *   | {kind: "drawn"}
+ *   | {kind: "blanked", name: string, track: number}
  *   | {kind: "statistics"}} ToWorker
  */
 

@@ -27,8 +27,11 @@ export function canvasOf(name, track) {
   return canvas;
 }
 
-/** @param {import("./messages.js").Decoded} decoded */
-export function draw({ name, track, frame, quarterTurns }) {
+/**
+ * @param {import("./messages.js").Decoded} decoded
+ * @param {() => void} onBlanked The browser has wiped the canvas, as it does when its graphics driver restarts.
+ */
+export function draw({ name, track, frame, quarterTurns }, onBlanked) {
   const picture = pictureOf(name, TRACKS[track]);
   const { canvas } = picture;
   if (!frame) {
@@ -39,6 +42,7 @@ export function draw({ name, track, frame, quarterTurns }) {
   const { displayWidth, displayHeight } = frame;
   const [width, height] = quarterTurns % 2 ? [displayHeight, displayWidth] : [displayWidth, displayHeight];
   if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+  canvas.oncontextrestored = onBlanked;
   const context = canvas.getContext("2d", { alpha: false });
   context?.setTransform(new DOMMatrix().translate(width / 2, height / 2).rotate(90 * quarterTurns));
   context?.drawImage(frame, -displayWidth / 2, -displayHeight / 2);

@@ -1,10 +1,10 @@
 // Makes the RTCPeerConnections that the Worker asks for, and hands it their audio frames.
 // src/browser/carrier decides everything about them.
 
+import { Silence } from "./silence.js";
+
 /** @typedef {import("./messages.js").Command} Command */
 /** @typedef {import("./messages.js").ToWorker} ToWorker */
-
-const STALLED_AFTER_MS = 3000;
 
 // A browser loads WebRTC and lists its networks for its first connection, which a join need not wait for.
 async function warmUp() {
@@ -17,10 +17,9 @@ async function warmUp() {
 export class Connections {
   /** @type {Map<number, RTCPeerConnection>} */
   #all = new Map();
-  #audio = new AudioContext();
-  #audioTime = 0;
-  #silence;
-  #watch;
+  /** @type {WeakSet<RTCPeerConnection>} */
+  #resting = new WeakSet();
+  #silence = new Silence(() => this.#all.forEach((connection) => this.#feed(connection).catch(() => {})));
   #worker;
   #tell;
 
@@ -31,10 +30,8 @@ export class Connections {
   constructor(worker, tell) {
     this.#worker = worker;
     this.#tell = tell;
-    this.#silence = this.#startSilence();
-    this.#watch = setInterval(() => this.#replaceStalledAudio(), STALLED_AFTER_MS);
     warmUp().catch(() => {});
-    // A browser may refuse that until the user next does something.
+    // A browser may hold the silence back until the user next does something.
     for (const gesture of ["click", "keydown"]) addEventListener(gesture, () => this.keepRunning());
   }
 
@@ -62,35 +59,17 @@ export class Connections {
 
   end() {
     this.closeAll();
-    clearInterval(this.#watch);
-    if (this.#audio.state !== "closed") this.#audio.close();
+    this.#silence.close();
   }
 
   keepRunning() {
-    if (!["running", "closed"].includes(this.#audio.state)) this.#audio.resume().catch(() => {});
+    this.#silence.keepRunning();
   }
 
-  #startSilence() {
-    const source = new ConstantSourceNode(this.#audio, { offset: 0 });
-    const destination = this.#audio.createMediaStreamDestination();
-    source.connect(destination);
-    source.start();
-    // A phone stops it for a call or an alarm, and no frames come until it runs again.
-    this.#audio.onstatechange = () => this.keepRunning();
-    return destination.stream.getTracks()[0];
-  }
-
-  // After a suspension or the loss of its device, a context may say that it runs while its clock stands still.
-  #replaceStalledAudio() {
-    const { state, currentTime } = this.#audio;
-    const hasStalled = state === "running" && currentTime > 0 && currentTime === this.#audioTime;
-    this.#audioTime = currentTime;
-    if (!hasStalled) return;
-    this.#audio.close();
-    this.#audio = new AudioContext();
-    this.#silence = this.#startSilence();
-    const senders = [...this.#all.values()].flatMap((connection) => connection.getSenders());
-    for (const sender of senders) if (sender.track) sender.replaceTrack(this.#silence).catch(() => {});
+  /** @param {RTCPeerConnection} connection */
+  #feed(connection) {
+    const track = this.#resting.has(connection) ? null : this.#silence.track;
+    return Promise.all(connection.getSenders().map((sender) => sender.replaceTrack(track)));
   }
 
   /** @param {Command} command */
@@ -106,9 +85,9 @@ export class Connections {
       case "candidate":
         return connection.addIceCandidate({ candidate: command.line, sdpMLineIndex: 0 });
       case "rest":
-        return Promise.all(
-          connection.getSenders().map((sender) => sender.replaceTrack(command.resting ? null : this.#silence)),
-        );
+        if (command.resting) this.#resting.add(connection);
+        else this.#resting.delete(connection);
+        return this.#feed(connection);
       case "close":
         this.#all.delete(command.id);
         return connection.close();
@@ -141,7 +120,7 @@ export class Connections {
   async #offer(connection, { id, tracks }) {
     const codecs = RTCRtpReceiver.getCapabilities("audio")?.codecs ?? [];
     for (let track = connection.getTransceivers().length; track < tracks; ++track) {
-      const transceiver = connection.addTransceiver(this.#silence);
+      const transceiver = connection.addTransceiver(this.#silence.track);
       transceiver.setCodecPreferences(codecs.filter((codec) => codec.mimeType === "audio/PCMU"));
       // Chromium bypasses a transform that is not set in the task that made its transceiver.
       transceiver.sender.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: true });

@@ -1,6 +1,7 @@
 // One recording: everyone's sound and the stage, coded by the browser into one file.
 
 import { media } from "../media/media.js";
+import { contextWithoutDevice } from "../peer/silence.js";
 import { shelf } from "./shelf.js";
 import { Stage } from "./stage.js";
 
@@ -21,8 +22,9 @@ export class Recorder {
   isWanted = true;
   /** The browser has deleted its first parts, without which no later one plays. */
   isLost = false;
-  // The page may replace its own AudioContext, and a recording cannot change its tracks.
-  #mixer = new AudioContext();
+  // The page may replace its own AudioContext, and a recording cannot change its tracks. An error of the sound
+  // device suspends a context that plays to it.
+  #mixer = contextWithoutDevice();
   #stage;
   #coder;
   #parts = 0;
@@ -34,6 +36,7 @@ export class Recorder {
   /** @param {() => import("../tiles.js").Tile[]} tiles */
   constructor(tiles) {
     this.#stage = new Stage(tiles);
+    this.#mixer.onstatechange = () => this.#mixer.state === "closed" || this.#mixer.resume().catch(() => {});
     const mix = this.#mixer.createMediaStreamDestination();
     media.tap((sound) => this.#mixer.createMediaStreamSource(sound).connect(mix));
     this.#coder = new MediaRecorder(new MediaStream([this.#stage.track, ...mix.stream.getTracks()]), { mimeType, ...RATES });

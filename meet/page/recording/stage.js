@@ -1,6 +1,7 @@
 // The picture of a recording: the gallery's large tiles, each with its name.
 
 import { fit } from "../gallery.js";
+import { unseenVideo } from "../media/playing.js";
 
 /** @import { Tile } from "../tiles.js" */
 
@@ -10,11 +11,11 @@ const STILL_EVERY_MS = 1000;
 
 // A hidden page's own timers run once a second. It loads now, since the server may be away when a recording begins.
 const clock = new Worker(new URL("worker/clock.js", import.meta.url), { type: "module" });
+const own = unseenVideo();
 
 export class Stage {
   #canvas = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
   #pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d", { alpha: false }));
-  #own = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
   #tiles;
   #drawnAt = -Infinity;
   track = this.#canvas.captureStream().getVideoTracks()[0];
@@ -32,16 +33,16 @@ export class Stage {
   close() {
     clock.onmessage = null;
     this.track.stop();
-    this.#own.srcObject = null;
+    own.srcObject = null;
   }
 
   /** @param {MediaStreamTrack} track the user's own camera or screen. The stage never has both */
   #play(track) {
-    if (/** @type {MediaStream | null} */ (this.#own.srcObject)?.getTracks()[0] !== track) {
-      this.#own.srcObject = new MediaStream([track]);
-      this.#own.play().catch(() => {});
+    if (/** @type {MediaStream | null} */ (own.srcObject)?.getTracks()[0] !== track) {
+      own.srcObject = new MediaStream([track]);
+      own.play().catch(() => {});
     }
-    return this.#own;
+    return own;
   }
 
   #draw() {

@@ -24,6 +24,8 @@ class VideoPlayer {
   void on_decoded();
   // True once it is clear that this browser cannot decode the picture. It goes on trying.
   bool on_failed(Time now);
+  // Decodes nothing more until a keyframe, which it asks for.
+  void start_over(Time now);
   // Decodes what is due. True if the picture needs a keyframe, and it is time to ask for one.
   bool on_timer(Time now);
   Time deadline() const;
@@ -39,7 +41,6 @@ class VideoPlayer {
 
   Time smoothed(Time now, uint32_t timestamp);
   void decode(Time now, const Waiting& next);
-  void start_over(Time now);
   Time ask_at() const;
 
   Decoders& decoders_;

@@ -5,6 +5,9 @@
 
 // Twice an 8K screen. A few bytes can claim a picture that would take gigabytes to draw.
 const MOST_PIXELS = 1 << 26;
+// VP8 does not name its colours, which are always BT.601 (RFC 6386, section 9.2). Chromium would assume BT.709.
+/** @type {VideoColorSpaceInit} */
+const VP8_COLOURS = { matrix: "smpte170m", primaries: "bt709", transfer: "iec61966-2-1", fullRange: false };
 
 export class Decoders {
   /** @type {Map<string, { decoder: VideoDecoder, quarterTurns: number }>} */
@@ -46,7 +49,7 @@ export class Decoders {
       });
       const entry = { decoder, quarterTurns: 0 };
       this.#all.set(`${track} ${name}`, entry);
-      decoder.configure({ codec, optimizeForLatency: true });
+      decoder.configure({ codec, optimizeForLatency: true, ...(codec === "vp8" ? { colorSpace: VP8_COLOURS } : {}) });
     } catch (error) {
       this.#fail(name, track, error);
     }

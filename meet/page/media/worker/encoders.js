@@ -1,6 +1,7 @@
 // The browser's video encoders, and each track's latest picture. src/endpoint/video decides how they are used.
 
 import { TRACKS } from "../messages.js";
+import { inVp8Colours, upright } from "./frames.js";
 
 /** @import { FromWorker } from "../messages.js" */
 /** @import { Module } from "../../peer/worker/module.js" */
@@ -8,18 +9,6 @@ import { TRACKS } from "../messages.js";
 // A hidden page's own timers are slowed, so this one asks it for pictures.
 const GRAB_MS = 33;
 const MOST_QUEUED = 2;
-
-/**
- * A phone's camera gives its picture sideways, with a note that VP8 cannot carry.
- * @param {VideoFrame & { rotation?: number, flip?: boolean }} frame
- */
-function upright(frame) {
-  if (!frame.rotation && !frame.flip) return frame;
-  const canvas = new OffscreenCanvas(frame.displayWidth, frame.displayHeight);
-  canvas.getContext("2d")?.drawImage(frame, 0, 0);
-  frame.close();
-  return new VideoFrame(canvas, { timestamp: 0 });
-}
 
 export class Encoders {
   /** @type {Map<string, VideoEncoder>} */
@@ -38,8 +27,8 @@ export class Encoders {
     this.#tell = tell;
   }
 
-  /** @param {{ track: number, on: boolean, frames?: ReadableStream<VideoFrame> }} change */
-  async setSource({ track, on, frames }) {
+  /** @param {{ track: number, on: boolean, frames?: ReadableStream<VideoFrame>, isBt601?: boolean }} change */
+  async setSource({ track, on, frames, isBt601 }) {
     const old = this.#sources.get(track);
     this.#sources.delete(track);
     old?.latest?.close();
@@ -50,7 +39,8 @@ export class Encoders {
     this.#sources.set(track, source);
     if (!source.reader) return this.takeGrabbed(track, null);
     for (;;) {
-      const { value: frame } = await source.reader.read();
+      const { value: captured } = await source.reader.read();
+      const frame = captured && !isBt601 ? await inVp8Colours(upright(captured)) : captured;
       if (!frame || this.#sources.get(track) !== source) return frame?.close();
       this.#take(track, frame);
     }
@@ -61,7 +51,7 @@ export class Encoders {
    * @param {VideoFrame | null} frame
    */
   takeGrabbed(track, frame) {
-    if (frame) this.#take(track, frame);
+    if (frame) this.#take(track, upright(frame));
     const source = this.#sources.get(track);
     clearTimeout(source?.timer);
     if (source) source.timer = setTimeout(() => this.#tell({ kind: "grab", track }), GRAB_MS);
@@ -75,7 +65,7 @@ export class Encoders {
     const source = this.#sources.get(track);
     if (!source) return frame.close();
     source.latest?.close();
-    source.latest = upright(frame);
+    source.latest = frame;
     this.#input("picture", track, source.latest.displayWidth, source.latest.displayHeight);
     // Chromium gives no further frame of a camera while one is held.
     if (TRACKS[track] === "camera") source.latest.close();

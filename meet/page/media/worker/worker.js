@@ -69,6 +69,8 @@ function obey(message) {
       return encoders.takeGrabbed(message.track, message.frame);
     case "drawn":
       return decoders.onDrawn();
+    case "blanked":
+      return input("picture_blanked", message.track, message.name);
     case "statistics":
       input("statistics");
       return tell({ kind: "statistics", rows: rows.splice(0) });

@@ -1,0 +1,42 @@
+# What drivers and browsers do to a tab
+
+## The problem
+
+Scripts that ran tabs on a real PulseAudio and a real GPU process showed faults that fake devices had hidden. The worst: every datagram rides in a frame of a silent
+audio track, and that track came from an AudioContext on the loudspeaker. A stalled speaker or a restarted sound server took a member out of the call.
+
+## A source for the carrier
+
+Chromium was easy: `sinkId: { type: "none" }` gives a context with a timer for its clock. Firefox has no such thing, so a bare page counted frames a second from each
+candidate, in Firefox 153 on PulseAudio 16.
+
+| source | normal | sink suspended | server killed | server frozen |
+| --- | --- | --- | --- | --- |
+| A default context | 50 | 0 | 50 | 0 |
+| A context at a rate of its own, running or suspended | 50 | 0 | 50 | 0 |
+| The track of an unconnected receiver, in the page or in a new iframe | 50 | 0 | 50 | 0 |
+| Any of those, made anew during the fault | | 0 | 50 | 0 |
+| A context at 432 or 768 kHz | 50 | 50 | not run, and 50 | not run, and 50 |
+
+Firefox drives a media graph by a sound device whenever it holds an audio track, and by the system's clock only while it cannot open one. PulseAudio refuses rates over 384 kHz.
+We had guessed that a new graph would run on the system's clock until the stalled device woke. It does not: the server asks for one first buffer, and the graph changes over.
+
+Each sender then resamples. Eight tracks cost 15 to 20% of a core at low rates, 26% at 432 kHz and 32% at 768 kHz. A relay has dozens, so that context is only a spare. It takes over when the
+usual one has stood still for half a second, which the stock of blanks covers, and goes when that moves again. Whether Windows and macOS refuse the rate too is not known. If they do not, nothing is worse than before.
+
+## Colours
+
+VP8 is BT.601 and cannot say otherwise. Chromium's decoder assumed BT.709, so the obvious fix was to tell it. That passed the script, and would have broken presenters with a GPU. This is how 40,200,40 arrived:
+
+| what the encoder is given | Chromium, as it was | told BT.601, and Firefox always |
+| --- | --- | --- |
+| Firefox, any frame | 28,175,42 | 40,200,42 |
+| Chromium, RGB in memory, as of a phone's turned camera | 31,212,39 | 46,243,39 |
+| Chromium, RGB on the GPU | 40,200,49 | 53,228,49 |
+| Chromium, RGB that is labelled with BT.470's primaries and limited range | 24,178,41 | 36,204,41 |
+
+Chromium's encoder keeps whatever matrix and range its input has. Sending the colour space along would not help Firefox or native players, which ignore it. So the sender copies any frame that is not BT.601
+as RGB under the last row's label, for 0.7 to 1.8 ms at 720 lines. Frames that are BT.601 already are not touched.
+
+That then failed the script. Without a GPU, Chromium captures a tab as BT.601 (Y, U and V were 131, 81 and 69) and labels it BT.709; with one the label is true (149, 74 and 64). No API tells the two apart.
+`failIfMajorPerformanceCaveat` gave a context in both. The page now asks for WebGL's renderer and a canvas's byte order, and tests run both ways.

@@ -1,0 +1,38 @@
+"""A private PulseAudio with one loudspeaker, which a test can stall or take away."""
+
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .clock import wait_until
+from .network import Network
+
+
+class SoundServer:
+    """Its microphone hears only its loudspeaker, as that of a laptop in a quiet room does."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._folder = tempfile.TemporaryDirectory()  # the path of a socket must be short
+        socket = Path(self._folder.name, "socket")
+        self.environment = [f"PULSE_SERVER=unix:{socket}"]
+        self._process = network.spawn([
+            "env", f"HOME={self._folder.name}", f"XDG_RUNTIME_DIR={self._folder.name}",
+            *"""pulseaudio -n --daemonize=no --exit-idle-time=-1 --use-pid-file=no
+                --disable-shm=yes --realtime=no""".split(),
+            "-L", f"module-native-protocol-unix auth-anonymous=1 socket={socket}",
+            "-L", "module-null-sink sink_name=loudspeaker rate=48000 norewinds=1",
+            "-L", "module-remap-source master=loudspeaker.monitor source_name=microphone"])
+        wait_until(lambda: self._ask("set-default-source", "microphone"), "the sound server")
+
+    def stall(self) -> None:
+        """The loudspeaker takes no more sound, and reports no error."""
+        assert self._ask("suspend-sink", "loudspeaker", "1")
+
+    def kill(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def _ask(self, *words: str) -> bool:
+        command = ["env", *self.environment, "pactl", *words]
+        return self._network.spawn(command, stderr=subprocess.DEVNULL).wait() == 0
