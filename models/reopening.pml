@@ -1,12 +1,12 @@
-/* A lone server loses a call, and a member reopens it: gathering.cpp and reopening.cpp in
- * src/core/log/election and recovery, and applying.cpp beside them.
+/* A lone server loses a call, and a moderator reopens it: src/core/log/recovery.
  *
- * Three members each have a log, of which they know a prefix to be committed. Hosts come and go. Then
- * the server's log is cut short. The server knows that, or else goes on and may grant a term again.
- * Any of the members are present at the reopening, and the others return later. taking_back.pml has
- * what they do if the call has gone on without a kick of theirs.
+ * Three members each have a log, of which they know a prefix to be committed. Hosts come and go, and
+ * a host may log a member's leave. Then the server's log is cut short. The server knows that, or else
+ * goes on and may grant a term again. Any of the members are present at the reopening, and the others
+ * return later. authority.pml has who may reopen, and taking_back.pml what members do if the call has
+ * gone on without a kick of theirs.
  *
- * Each WITHOUT_ switch takes one rule out, and must break a promise. Release 0.5.0 had none of them.
+ * Each WITHOUT_ switch takes one rule out, and must break a promise.
  */
 
 #ifdef WITHOUT_GATHERING
@@ -24,10 +24,10 @@
 #else
 #define THE_TAIL_IN_THE_NEW_HISTORY 1
 #endif
-#ifdef WITHOUT_A_LIVE_MEETING
-#define A_LIVE_MEETING 0
+#ifdef WITHOUT_HEARING_THE_SERVER
+#define HEARING_THE_SERVER 0
 #else
-#define A_LIVE_MEETING 1
+#define HEARING_THE_SERVER 1
 #endif
 #ifdef WITHOUT_TAGS
 #define TAGS 0
@@ -45,10 +45,15 @@
 #else
 #define ATTESTING 1
 #endif
-#ifdef WITHOUT_THE_CANVASSERS_END
-#define THE_CANVASSERS_END 0
+#ifdef WITHOUT_WAITING_FOR_THE_ABSENT
+#define WAITING_FOR_THE_ABSENT 0
 #else
-#define THE_CANVASSERS_END 1
+#define WAITING_FOR_THE_ABSENT 1
+#endif
+#ifdef WITHOUT_SKIPPING_INDEXES
+#define SKIPPED 0
+#else
+#define SKIPPED ENTRIES
 #endif
 
 #define has(set, x) (((set) >> (x)) & 1)
@@ -57,11 +62,12 @@
 #define NOBODY MEMBERS
 
 /* Entries are numbered from 1 as they are written, and form a tree. So a log is named by its last. */
-typedef Entry { byte parent, position, term, tag, ancestors /* a set, with itself */ };
+typedef Entry { byte parent, position, term, tag, ancestors /* a set, with itself */, gone /* a set */ };
 Entry entry[ENTRIES + 1];
 byte written;
-byte log[MEMBERS], settled[MEMBERS], stored, acknowledged /* a set */;
+byte log[MEMBERS], settled[MEMBERS], stored, acknowledged /* a set */, left /* a set */;
 byte host = NOBODY, last_host = NOBODY, term, tag;
+bit has_rejoined; /* someone who had left has begun a later meeting */
 bit has_lost, is_in_doubt, has_forked_unseen;
 
 #define holds(last, e) ((e) == 0 || has(entry[last].ancestors, e))
@@ -76,6 +82,7 @@ inline write() {
   entry[written].parent = log[host]; entry[written].position = entry[log[host]].position + 1;
   entry[written].term = term; entry[written].tag = tag;
   entry[written].ancestors = entry[log[host]].ancestors | 1 << written;
+  entry[written].gone = entry[log[host]].gone & ~(1 << host);
   log[host] = written
 }
 
@@ -127,9 +134,26 @@ inline reopen(reopener, present) {
   assert((entry[(THE_TAIL_IN_THE_NEW_HISTORY -> confirmed : newest)].ancestors & ~acknowledged) == 0)
 }
 
+#define is_awaited(present) ((7 & ~(present) & ~entry[newest].gone) != 0)
+#define loses_events (!has_forked_unseen && (acknowledged & ~entry[newest].ancestors) != 0)
+
+inline ask_to_reopen(reopener, present) {
+  reopen(reopener, present);
+  /* 4. Unless it is forced, it loses only later meetings of which nobody present knows. */
+  assert(WAITING_FOR_THE_ABSENT && is_awaited(present) || has_rejoined || !loses_events);
+  /* 6. Even if it is forced, new events take no index that was acknowledged. */
+  for (m : 1 .. ENTRIES) {
+    assert(!has(acknowledged, m) || entry[m].position <= entry[newest].position + SKIPPED)
+  }
+  skip
+}
+
 #define STEPS_OF(one) \
   :: d_step { !is_in_doubt && host != one && written < ENTRIES && holds(stored, settled[one]) -> \
+              has_rejoined = has_rejoined || has(left, one); \
               host = one; last_host = one; term++; tag++; log[one] = stored; write() } \
+  :: d_step { host != NOBODY && host != one && written < ENTRIES && !has(entry[log[host]].gone, one) -> \
+              write(); entry[written].gone = entry[written].gone | 1 << one; left = left | 1 << one } \
   :: d_step { host != NOBODY && stored && entry[stored].tag == tag -> \
               compare(one, stored); \
               if \
@@ -137,19 +161,14 @@ inline reopen(reopener, present) {
                  settled[one] = stored; log[one] = (holds(log[one], stored) -> log[one] : stored) \
               :: else \
               fi } \
-  :: d_step { is_in_doubt -> reopen(one, 1 << one) } \
-  :: d_step { is_in_doubt -> reopen(one, 1 << one | 1 << (one + 1) % MEMBERS) } \
+  :: d_step { is_in_doubt -> ask_to_reopen(one, 1 << one) } \
+  :: d_step { is_in_doubt -> ask_to_reopen(one, 1 << one | 1 << (one + 1) % MEMBERS) } \
   :: d_step { is_in_doubt -> reopen(one, 7); salvage_untagged((one + 1) % MEMBERS) } \
-  /* The last host has canvassed and vanished, and this one finishes for it. */ \
-  :: d_step { is_in_doubt && !has_forked_unseen && last_host != one && last_host != NOBODY -> \
-              reopen(one, 7 & ~(1 << last_host)); \
-              assert(THE_CANVASSERS_END && is_newer(log[last_host], newest) || \
-                     (acknowledged & ~entry[newest].ancestors) == 0) } \
-  /* Unasked and alone, by one whose own log says that it hosts. It may have slept since. */ \
-  :: d_step { is_in_doubt && log[one] && (last_host == one || !A_LIVE_MEETING) -> \
-              reopen(one, 1 << one); \
-              /* 4. That loses nothing at all. */ \
-              assert(has_forked_unseen || (acknowledged & ~entry[newest].ancestors) == 0) }
+  /* Unasked, with only those present whom its own log lists. It skips no index. */ \
+  :: d_step { is_in_doubt && log[one] && (last_host == one || !HEARING_THE_SERVER) -> \
+              reopen(one, 7 & ~entry[log[one]].gone); \
+              /* 7. That loses nothing at all. */ \
+              assert(!loses_events) }
 
 init {
 end:

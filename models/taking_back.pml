@@ -1,5 +1,5 @@
 /* A member whose log has kicked Pest comes back to a lone server that has gone on without the end of
- * that log: lost_kicks.cpp in src/core/log/election. It must wait for the call to be taken back if the
+ * that log: fork_check.cpp in src/core/log/recovery. It must wait for the call to be taken back if the
  * kick was lost, and stop otherwise. reopening.pml has the reopening itself.
  *
  * Each WITHOUT_ switch takes one rule out, and must break a promise. Release 0.5.0 had none of them.

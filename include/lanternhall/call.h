@@ -41,7 +41,9 @@ enum class Action {
   // The argument is a member's name, or empty for the best one.
   kMove,
   kTransferHost,
-  kReopen,      // for a moderator, where the call's council is lost for good. No argument
+  // For a moderator, where the call's council is lost for good. It waits for absent members who
+  // may hold later events, unless the argument is "force".
+  kReopen,
   kUnban,       // a moderator's order. The argument is the name of someone who was kicked
   kDeleteChat,  // a moderator's order, for all chat so far. No argument
   kSetCouncil,  // a moderator's order. The argument is "members" or "servers"
@@ -76,13 +78,15 @@ struct CallEvent {
     kKick,    // index, name, target
     kChat,    // index, name, text
 
-    kState,     // state; when disconnected, text says why, and target is "reopen" if that helps
-    kHost,      // name
-    kParent,    // name, which is empty at the root
-    kAcked,     // request; index, or 0 if the request is not in the log
-    kRefused,   // request, text: it never will take effect
-    kInvite,    // text: the new invite
-    kSpeakers,  // names: who talks
+    // state; when disconnected, text says why, target is "reopen" if that helps, and names are the
+    // absent members whom this member's kReopen waits for
+    kState,
+    kHost,            // name
+    kParent,          // name, which is empty at the root
+    kAcked,           // request; index, or 0 if the request is not in the log
+    kRefused,         // request, text: it never will take effect
+    kInvite,          // text: the new invite
+    kSpeakers,        // names: who talks
     kKeyframeWanted,  // index: the camera's size that should make a keyframe; packet: as RTCP
     kAudio,           // name, packet; text: the codec as SDP names it, once it is recognised
     kVideo,           // the same

@@ -20,7 +20,12 @@ export function drawModerating(view) {
   if (!view.may.keep_order) find(document, "#moderating", HTMLDialogElement).close();
   for (const id of ["door", "limits", "delete-chat", "end"]) byId(id).hidden = !view.may.chair;
   byId("copy-moderator-link").hidden = !link;
-  byId("lost").hidden = !view.needs_reopening;
+  const absent = new Intl.ListFormat("en").format(view.reopening_waits_for.map((name) => `\u2068${name}\u2069`));
+  byId("lost").hidden = !view.needs_reopening || absent !== "";
+  byId("awaited").hidden = absent === "";
+  const waiting = absent && `Waiting for ${absent}, who may have later chat. The meeting reopens once they have opened its ${backend.invitation}.`;
+  // It is in an alert, which a screen reader would repeat at each change.
+  if (byId("awaited-names").textContent !== waiting) byId("awaited-names").textContent = waiting;
   byId("orders").textContent = view.orders.length > 0 ? "Your latest order is not yet saved." : "";
   const { door, only_moderators_chat, only_moderators_share } = view.meeting;
   showRules = () => {
@@ -54,3 +59,6 @@ byId("delete-chat").onclick = () =>
 byId("end").onclick = () =>
   askFirst(`End the meeting for everyone? The ${backend.invitation} will work again next time.`, () => request({ do: "end" }));
 byId("reopen").onclick = () => request({ do: "reopen" });
+byId("force-reopen").onclick = () =>
+  askFirst("Reopen without them? Chat and decisions that only they have will be missing from the meeting.", () =>
+    request({ do: "reopen", force: true }));

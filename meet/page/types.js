@@ -49,6 +49,7 @@
  * @property {string} link in lanternhall-meet, once a server has said where its page is
  * @property {string} moderator_link empty unless the user is one
  * @property {boolean} needs_reopening the server has lost the meeting
+ * @property {string[]} reopening_waits_for absent members who may hold later events
  * @property {string} state
  * @property {string} why
  * @property {string} notice `why`, as one plain sentence

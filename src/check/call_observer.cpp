@@ -235,7 +235,11 @@ void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
 }
 
 void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum, uint8_t sound) {
-  parts_->at(now).call.network.set_rendezvous_up(up, has_quorum, sound);
+  constexpr Duration kShortOutage = 10s;
+  CallState& call = parts_->at(now).call;
+  call.network.set_rendezvous_up(up, has_quorum, sound);
+  if (call.down_since < now - kShortOutage) call.last_host = kNoSeat;
+  call.down_since = up ? kNever : std::min(call.down_since, now);
 }
 
 void CallObserver::on_arrival(Time now, Seat seat, Seat from) {
@@ -315,6 +319,11 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* order = std::get_if<OrderApplied>(&event);
       order && order->kind == OrderApplied::Kind::kUnban)
     parts.log.on_unbanned(seat, order->target);
+  if (const auto* order = std::get_if<OrderApplied>(&event);
+      order && order->kind == OrderApplied::Kind::kPromote) {
+    if (const Seat target = parts.call.seat_named(order->target); target != kNoSeat)
+      parts.call.members[target].promoted = true;
+  }
   if (const auto* changed = std::get_if<ModeratorsChanged>(&event)) {
     parts.moderators.erase(seat);
     if (std::ranges::count(changed->names, parts.call.members[seat].name) > 0)

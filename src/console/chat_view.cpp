@@ -33,6 +33,7 @@ constexpr std::array kHelp{
     "/move [NAME]            take the call from another parent",
     "/transfer_host [NAME]   hand over the host's job",
     "/reopen                 go on after the rendezvous has lost events (moderators)",
+    "/reopen force           the same, without waiting for absent members' events",
     "/mic, /camera on|off    stop or restart your own, and likewise /screen",
     "/tiles N                see up to N cameras; 0 for no video",
     "/pin, /unpin NAME       always see someone, at their best",

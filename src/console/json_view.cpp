@@ -181,6 +181,15 @@ void refuse_stray_addressee(const Line& line, std::string_view name, const Verb&
   }
 }
 
+std::string argument_of(const Line& line, const Verb& verb) {
+  // The session refuses a target where none can be.
+  if (verb.argument.empty()) return text_field(line, "target", true);
+  if (verb.kind != RequestKind::kReopen)
+    return text_field(line, verb.argument, verb.argument_optional);
+  const Line force = line.value("force", Line());
+  return std::string(!force.is_null() && flag_in(force, "force") ? kForce : "");
+}
+
 Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*id) : Json(); }
 
 }  // namespace
@@ -241,11 +250,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
   const bool has_id = !line.value("request", Line()).is_null();
   if (const Verb* verb = verb_of(line, name)) {
     refuse_stray_addressee(line, name, *verb);
-    // The session refuses a target where none can be.
-    const std::string argument = verb->argument.empty()
-                                     ? text_field(line, "target", true)
-                                     : text_field(line, verb->argument, verb->argument_optional);
-    Request request = request_for(*verb, number, argument);
+    Request request = request_for(*verb, number, argument_of(line, *verb));
     if (has_id) request.token = session_.token_for(line.dump(), line["request"].is_number());
     request.may_be_retry = has_id && !(counts_anew_ && line["request"].is_number());
     return session_.submit(boot_time(), std::move(request));

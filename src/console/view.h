@@ -26,7 +26,7 @@ inline constexpr std::array kVerbs{
     Verb{"move", RequestKind::kMove, "to", true},
     Verb{"transfer_host", RequestKind::kTransferHost, "to", true},
     Verb{"delete_chat", RequestKind::kDeleteChat},
-    Verb{"reopen", RequestKind::kReopen},
+    Verb{"reopen", RequestKind::kReopen, kForce, true},
     Verb{"set_council", RequestKind::kSetCouncil, "council"},
     Verb{"post", RequestKind::kPost, "body"},
     Verb{"recording", RequestKind::kRecording, "to"},

@@ -147,8 +147,10 @@ void Status::announce(PeerState next) {
     why = "the rendezvous knows of nobody in the meeting, which may be over";
   if (std::exchange(why_, why) == why && repeated) return;
   state_ = next;
-  context_.driver.notify(StateChanged{
-      next, std::move(why), next == PeerState::kDisconnected && trouble_.needs_reopening()});
+  StateChanged change{next, std::move(why)};
+  change.needs_reopening = next == PeerState::kDisconnected && trouble_.needs_reopening();
+  if (change.needs_reopening) change.reopening_waits_for = trouble_.reopening_waits_for();
+  context_.driver.notify(change);
 }
 
 }  // namespace lanternhall

@@ -22,6 +22,7 @@ Json json_of(const StateChanged& event) {
   Json line{{"event", "state"}, {"state", word_for(event.state)}};
   if (!event.why.empty()) line["why"] = event.why;
   if (event.needs_reopening) line["needs_reopening"] = true;
+  if (!event.reopening_waits_for.empty()) line["reopening_waits_for"] = event.reopening_waits_for;
   return line;
 }
 

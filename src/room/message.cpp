@@ -18,7 +18,7 @@ constexpr std::array<std::pair<std::string_view, Action>, 7> kOrders{
      {"admit", Action::kAdmit},
      {"turn_away", Action::kTurnAway}}};
 // Each with the field that holds its argument, if it takes one.
-constexpr std::array<std::tuple<std::string_view, Action, const char*>, 12> kByName{
+constexpr std::array<std::tuple<std::string_view, Action, const char*>, 11> kByName{
     {{"transfer_host", Action::kTransferHost, "target"},
      {"move", Action::kMove, "target"},
      {"unban", Action::kUnban, "target"},
@@ -29,7 +29,6 @@ constexpr std::array<std::tuple<std::string_view, Action, const char*>, 12> kByN
      {"raise_hand", Action::kRaiseHand, nullptr},
      {"mute_all", Action::kMuteAll, nullptr},
      {"end", Action::kEnd, nullptr},
-     {"reopen", Action::kReopen, nullptr},
      {"delete_chat", Action::kDeleteChat, nullptr}}};
 constexpr int kMinutesADay = 24 * 60;
 constexpr std::array<std::pair<std::string_view, Track>, 3> kSwitches{
@@ -96,6 +95,8 @@ std::optional<PageRequest> request_in(Fields& fields) {
   for (const auto& [word, action, field] : kByName) {
     if (verb == word) return ByName{action, field != nullptr ? fields.text(field) : ""};
   }
+  if (verb == "reopen")
+    return ByName{Action::kReopen, fields.has("force") && fields.flag("force") ? "force" : ""};
   if (verb == "chat") return Chat{fields.text("text")};
   if (verb == "react") return React{fields.text("with")};
   if (verb == "record") return Record{fields.flag("on")};

@@ -74,8 +74,8 @@ Room::Room(Participant& participant)
            {"host", ""},
            {"microphone", participant.microphone_on()},
            {"camera", participant.camera_on()}};
-  for (const char* list :
-       {"members", "banned", "speakers", "showing", "stopped", "pins", "reactions"})
+  for (const char* list : {"members", "banned", "speakers", "showing", "stopped", "pins",
+                           "reactions", "reopening_waits_for"})
     view_[list] = json::array();
   participant.keep_events_after(0);
   follow_meeting();
@@ -95,6 +95,7 @@ void Room::on_event(const CallEvent& event) {
       show("state", word_for(event.state));
       show("link", participant_.link());
       show("needs_reopening", event.target == "reopen");
+      show("reopening_waits_for", event.names);
       show("why", event.text);
       show("notice", plain_sentence(event.text, kCutOff));
       break;

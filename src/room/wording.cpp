@@ -40,6 +40,8 @@ constexpr auto kSentences = std::to_array<Sentence>({
      Topic::kServer},
     {"has lost some or all", "Chat and newcomers have to wait until the meeting is reopened.",
      Topic::kServer},
+    {"the reopening waits for", "Chat and newcomers have to wait until the meeting is reopened.",
+     Topic::kServer},
     {"rendezvous is full", "The meeting's server is full, so nobody can join just now.",
      Topic::kServer},
     {"has no room for more", "The meeting's server has no room for more chat.", Topic::kServer},

@@ -12,8 +12,7 @@ namespace {
 
 bool falls_on_everyone(RequestKind kind) {
   using enum RequestKind;
-  return kind == kDeleteChat || kind == kMuteAll || kind == kEnd || kind == kReplaceInvite ||
-         kind == kReopen;
+  return kind == kDeleteChat || kind == kMuteAll || kind == kEnd || kind == kReplaceInvite;
 }
 
 bool ends_session(const Event& event) {

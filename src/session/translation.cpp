@@ -57,7 +57,8 @@ struct Translator {
     return {.type = Type::kState,
             .target = event.needs_reopening ? "reopen" : "",
             .text = event.why,
-            .state = static_cast<CallState>(event.state)};
+            .state = static_cast<CallState>(event.state),
+            .names = event.reopening_waits_for};
   }
   CallEvent operator()(const HostChanged& event) const { return {Type::kHost, event.name}; }
   CallEvent operator()(const RootChanged& event) const {

@@ -264,7 +264,8 @@ TEST(Council, AHostWhoseOnlyCompanionCrashesAcknowledgesOnlyWithTheKeeper) {
   const RequestId id = call[0].chat("anyone there?");
 
   EXPECT_FALSE(call.run_until([&] { return call[0].acked(id); }, 1min));
-  EXPECT_EQ(call[0].log().why_no_host(), control::why_silent({}));
+  EXPECT_EQ(call[0].log().why_no_host(),
+            explain(control::Holdup{control::Obstacle::kKeeperIsSilent}));
   call.keeper.start();
   // A lone server first waits to be shown whether its disk is old.
   EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 4500ms));

@@ -267,7 +267,7 @@ TEST_F(LostMajority, AModeratorReopensWithAllThatTheKeeperHas) {
   EXPECT_FALSE(says(call, call[1], "waited", 1min));
   EXPECT_FALSE(orders(call, call[1], RequestKind::kReopen));
 
-  ASSERT_TRUE(orders(call, call[0], RequestKind::kReopen));
+  ASSERT_TRUE(orders(call, call[0], RequestKind::kReopen, "force"));
   call[2].start();
   ASSERT_TRUE(call.converges()) << call.describe();
   for (const size_t member : {0, 1, 2}) {
@@ -284,7 +284,7 @@ TEST_F(LostMajority, ThoseWhoHoldMoreAreToldAndKeepTheirFolders) {
   call.keeper.start();
   call[0].start();
   call.run_for(10s);
-  ASSERT_TRUE(orders(call, call[0], RequestKind::kReopen));
+  ASSERT_TRUE(orders(call, call[0], RequestKind::kReopen, "force"));
   ASSERT_TRUE(says(call, call[0], "reopened"));
   const std::vector<Bytes> records = call[1].disk.records;
   for (const size_t back : {1, 2, 3, 4}) call[back].start();
@@ -302,7 +302,7 @@ TEST_F(LostMajority, ACouncilThatWasOnlyCutOffStopsOnceItHearsOfTheReopening) {
   ASSERT_TRUE(says(call, call[1], "among members only"));
   call[0].start();
   call.run_for(10s);
-  ASSERT_TRUE(orders(call, call[0], RequestKind::kReopen));
+  ASSERT_TRUE(orders(call, call[0], RequestKind::kReopen, "force"));
   for (const size_t cut : {1, 2, 3, 4}) call[cut].reaches_keeper = true;
   call.run_for(20s);
 

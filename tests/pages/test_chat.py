@@ -124,3 +124,24 @@ def test_a_moderator_reopens_a_meeting_whose_lines_were_not_yet_saved(call: TabC
     waiting.acked()
     wait_until(lambda: chat_at(ada)[2:] == ["meanwhile"], "the saved line")
     assert ada.texts("#waiting p") == []
+
+
+def test_a_moderator_sees_whom_a_reopening_waits_for_and_goes_on_without_them(
+    call: TabCall
+) -> None:
+    ada, bo = call.meet("firefox", "chromium")
+    all_chat([ada, bo], rounds=1)
+    call.rendezvous.kill()
+    bo.pause()
+    shutil.rmtree(next(call.folder.rglob("keeper.key")).parent)
+    call.rendezvous.launch()
+    wait_until(lambda: ada.texts("#lost:not([hidden])"), "the offer to reopen")
+    ada.press("#reopen")
+    wait_until(lambda: bo.name in str(ada.texts("#awaited:not([hidden])")), "the absent one's name")
+    assert not ada.texts("#lost:not([hidden])")
+
+    ada.press("#force-reopen")
+    ada.press("#agree")
+    ada.request("chat", text="without him").acked()
+    wait_until(lambda: not ada.texts("#awaited:not([hidden])"), "the notice to go")
+    bo.resume()

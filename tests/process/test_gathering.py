@@ -12,11 +12,11 @@ def leave(*peers: Peer) -> None:
         peer.run.process.wait()
 
 
-def reopen(call: Call, moderator: Peer, *others: Peer) -> None:
+def reopen(call: Call, moderator: Peer, *others: Peer, force: bool = False) -> None:
     for peer in *others, moderator:
         call.restart(peer)
         wait_until(lambda: peer.state == "disconnected" or not peer.alive, f"{peer} to wait")
-    moderator.request("reopen").acked()
+    moderator.request("reopen", force=force).acked()
     moderator.chat().acked()
 
 
@@ -53,8 +53,23 @@ def test_a_call_that_is_taken_back_keeps_a_guests_later_line(call: Call) -> None
     guest.request("chat", text=LINE).acked()
     leave(guest)
     lose_logs(call)
-    reopen(call, kicked)
+    reopen(call, kicked, force=True)
     leave(kicked)
 
     reopen(call, chair, guest)
     require_line_at(chair)
+
+
+def test_a_reopening_waits_for_the_guest_who_holds_a_later_line(call: Call) -> None:
+    chair, guest = call.gather(2)
+    leave(chair)
+    index = guest.request("chat", text=LINE).acked()["index"]
+    leave(guest)
+    lose_logs(call)
+    call.restart(chair)
+    asked = chair.request("reopen")
+    chair.wait_for("state", reopening_waits_for=[guest.name])
+
+    call.restart(guest)
+    asked.acked()
+    chair.wait_for("applied", index=index, text=LINE)

@@ -117,7 +117,7 @@ def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> No
         call.restart(peer)
         wait_until(lambda: peer.state == "disconnected", f"{peer} to miss the call")
         peer.wait_for("state", peer.run.started_at, needs_reopening=True)
-        return peer.request("reopen").answer()
+        return peer.request("reopen", force=True).answer()
 
     creator = call.add()
     host, other = call.gather(2)
@@ -148,7 +148,7 @@ def test_a_call_is_taken_back_at_once_though_the_kicked_one_hosts_it(call: Call)
     lose_logs(call)
     for peer in other, chair:
         call.restart(peer)
-        peer.request("reopen").acked()
+        peer.request("reopen", force=peer is other).acked()
 
     chair.chat().acked()
 
@@ -179,7 +179,11 @@ def test_a_member_with_later_events_sets_them_aside_and_joins_again(call: Call) 
         peer.run.process.wait()
     lose_logs(call)
     call.restart(chair)
-    chair.request("reopen").acked()
+    asked = chair.request("reopen")
+    chair.wait_for("state", reopening_waits_for=[guest.name])
+    assert chair.request("reopen", force="yes").answer()["event"] == "refused"
+    chair.request("reopen", force=True).acked()
+    asked.acked()
     call.restart(guest)
     wait_until(lambda: not guest.alive, "the guest to hear of the fork")
 

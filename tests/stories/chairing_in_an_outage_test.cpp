@@ -279,7 +279,7 @@ TEST(KickBehindAnOrderThatPassesNoChat, LetsNoLinePassAnothersKick) {
   EXPECT_THAT(call.chats("cy"), testing::ElementsAre("now that he has gone"));
 }
 
-TEST(AWaitingKick, KnownIssueKeepsNoHostFromReopening) {
+TEST(AWaitingKick, KeepsNoModeratorFromReopeningUnasked) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "pest"});
   call.run_for(3s);
@@ -289,8 +289,7 @@ TEST(AWaitingKick, KnownIssueKeepsNoHostFromReopening) {
   call.run_for(7s);
   call.set_rendezvous_up(true);
   suffer(call, Loss::kLogs);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.await(kick, 20s), Answer::kAcked), "kAcked");
-  reopen_when_told(call, "ada");
+  EXPECT_EQ(call.await(kick, 20s), Answer::kAcked);
 }
 
 TEST(KickBehindAnOrderThatPassesNoChat, HoldsUpNobodysRequests) {

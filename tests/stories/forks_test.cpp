@@ -62,11 +62,14 @@ TEST(ASnapshotOfAnotherBranch, IsNotTakenForTheRestOfAMembersLog) {
     leave_in_turn(call, {"bo"});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    force_reopening_when_told(call, "ada");
     for (int line = 0; line < 10; ++line) say(call, "ada", "other");
     call.run_for(35s);  // until Bo is dropped
     leave_in_turn(call, {"ada"});
+    call.restart("ada");
     call.join("cy");
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
+    leave_in_turn(call, {"ada"});
     suffer(call, Loss::kLogs);
     say(call, "cy", "reopened", 15s);
     leave_in_turn(call, {"cy"});
@@ -102,7 +105,7 @@ TEST(AHealthyServer, AsksNoEarlierHostToReopenAgain) {
     for (const char* name : {"ada", "bo"}) call.kill(name);
     suffer(call, Loss::kLogs);
     call.restart("bo");
-    reopen_when_told(call, "bo");
+    force_reopening_when_told(call, "bo");
     say(call, "bo", "second week");
     leave_in_turn(call, {"bo"});
 
@@ -149,7 +152,7 @@ TEST(ARestoredServer, TellsNobodyThatTheyAreKicked) {
     call.run_for(8s);
     EXPECT_NE(call.diary("bo").all<StateChanged>().back().state, PeerState::kKicked);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    force_reopening_when_told(call, "ada");
     ASSERT_TRUE(call.is_up("bo"));
     EXPECT_TRUE(call.run_until([&] { return call.state("bo") == PeerState::kConnected; }));
   });
@@ -183,7 +186,7 @@ TEST(ALineThatALaterHostReplaced, IsNoForkAfterAReopening) {
   call.heal();
   call.restart("bo");
   call.run_for(5s);
-  EXPECT_EQ(call.await(call.submit("bo", {.kind = RequestKind::kReopen})), Answer::kAcked);
+  EXPECT_EQ(call.await(call.submit("bo", forced_reopening())), Answer::kAcked);
   call.restart("ada");
   say(call, "ada", "hello", 10s);
 }
@@ -218,13 +221,13 @@ TEST_F(ALeafWhoModerates, ReopensABackupFromBeforeItsPromotion) {
   for (const std::string& name : others) call.kill(name);
   suffer(call, Loss::kRestored);
   call.restart("bo");
-  reopen_when_told(call, "bo");
+  force_reopening_when_told(call, "bo");
 }
 
 TEST_F(ALeafWhoModerates, IsToldOfAServerWithANewKey) {
   call.kill("gus");
   suffer(call, Loss::kLogsAndKey);
-  reopen_when_told(call, "bo");
+  force_reopening_when_told(call, "bo");
   EXPECT_TRUE(call.settle());
 }
 

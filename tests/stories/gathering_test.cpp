@@ -151,6 +151,7 @@ TEST_P(ReopeningUnasked, ALatecomerPassesOnEarlierMeetingsWithoutShowingThem) {
   call.restart("ada");
   write_long_lines(call, "ada", kLinesForASnapshot);
   call.join("cy");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
   EXPECT_EQ(call.await(call.transfer_host("ada", "cy")), Answer::kAcked);
   suffer(call, GetParam());
   say(call, "ada", "we go on", 15s);
@@ -162,29 +163,50 @@ TEST_P(ReopeningUnasked, ALatecomerPassesOnEarlierMeetingsWithoutShowingThem) {
   EXPECT_THAT(call.chats("cy"), testing::Not(Contains("first meeting")));
 }
 
-TEST_P(ReopeningUnasked, GoesAheadThoughAGuestOrTheHostHasRestarted) {
-  call.join("cy");
-  for (const bool is_host : {false, true}) {
-    call.run_for(12s);
-    const std::string host = call.host();
-    const std::string restarted = is_host ? host : host == "bo" ? "cy" : "bo";
-    call.set_server_up(0, false);
-    call.run_for(3s);
-    call.kill(restarted);
-    call.restart(restarted);
-    call.run_for(3s);
-    suffer(call, GetParam());
-    say(call, restarted, "still here", 20s);
-  }
-}
-
-TEST_P(ReopeningUnasked, GoesAheadThoughTheHostNappedInTheOutage) {
+TEST_P(ReopeningUnasked, GoesAheadThoughAGuestHasRestarted) {
   call.join("cy");
   call.set_server_up(0, false);
-  call.pause("ada", 33s);
-  call.run_for(48s);
+  call.run_for(3s);
+  call.kill("bo");
+  call.restart("bo");
+  call.run_for(3s);
   suffer(call, GetParam());
-  say(call, "bo", "is it back?", 15s);
+  say(call, "bo", "still here", 20s);
+}
+
+TEST_P(ReopeningUnasked, IsDoneByTheModeratorThoughAGuestHosts) {
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  say(call, "bo", "carried");
+  suffer(call, GetParam());
+  say(call, "bo", "still here", 10s);
+  EXPECT_THAT(call.chats("ada"), ElementsAre("carried", "still here"));
+  EXPECT_THAT(call.diary("bo").all<Forgotten>(), IsEmpty());
+}
+
+TEST_P(ReopeningUnasked, IsNeverDoneByGuests) {
+  call.join("cy");
+  leave_in_turn(call, {"ada"});
+  suffer(call, GetParam());
+  const Ticket line = call.chat("bo", "still here");
+  EXPECT_EQ(call.await(line, 1min), Answer::kNone);
+  call.restart("ada");
+  reopen_when_told(call, "ada");
+  EXPECT_EQ(call.await(line), Answer::kAcked);
+}
+
+// Until a moderator asks, and then it needs no force.
+void expect_it_to_wait_to_be_asked(Story& call) {
+  const Ticket line = call.chat("bo", "still here");
+  EXPECT_EQ(call.await(line, 20s), Answer::kNone);
+  reopen_when_told(call, "ada");
+  EXPECT_EQ(call.await(line), Answer::kAcked);
+}
+
+TEST_P(ReopeningUnasked, IsNotDoneAfterALongSilenceOfTheServer) {
+  call.set_server_up(0, false);
+  call.run_for(20s);
+  suffer(call, GetParam());
+  expect_it_to_wait_to_be_asked(call);
 }
 
 TEST_P(ReopeningUnasked, IsTriedAgainIfTheServerFailsHalfway) {
@@ -192,28 +214,32 @@ TEST_P(ReopeningUnasked, IsTriedAgainIfTheServerFailsHalfway) {
   suffer(call, GetParam());
   ASSERT_TRUE(call.run_until([&] { return call.count("ada", TraceKind::kStood) > 0; }));
   call.set_server_up(0, false);
-  call.run_for(15s);
+  call.run_for(5s);
   call.set_server_up(0, true);
   say(call, "bo", "still here", 20s);
 }
 
-TEST_P(ReopeningUnasked, IsTriedAgainIfTheReopenerFailsHalfway) {
-  call.mark();
+TEST_P(ReopeningUnasked, IsFinishedOnRequestIfTheReopenerRestartsHalfway) {
   suffer(call, GetParam());
-  call.when("ada", TraceKind::kElected, [&] { call.kill("ada"); });
+  call.when("ada", TraceKind::kStood, [&] { call.kill("ada"); });
   ASSERT_TRUE(call.run_until([&] { return !call.is_up("ada"); }));
+  call.run_for(10s);
   call.restart("ada");
-  say(call, "bo", "still here", 20s);
+  reopen_when_told(call, "ada");
+  say(call, "bo", "still here");
 }
 
-TEST_P(ReopeningUnasked, IsFinishedByAnotherIfTheReopenerVanishesHalfway) {
+TEST_P(ReopeningUnasked, IsFinishedByAnotherModeratorIfTheReopenerVanishesHalfway) {
   call.join_all({"cy", "di"});
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
   call.run_for(12s);
   say(call, "ada", "carried");
   suffer(call, GetParam());
   call.when("ada", TraceKind::kElected, [&] { call.kill("ada"); });
   ASSERT_TRUE(call.run_until([&] { return !call.is_up("ada"); }, 30s));
-  say(call, "bo", "still here", 30s);
+  call.run_for(10s);
+  force_reopening_when_told(call, "cy");
+  say(call, "bo", "still here");
   EXPECT_THAT(call.chats("bo"), ElementsAre("carried", "still here"));
 }
 
@@ -300,6 +326,7 @@ TEST(AMemberWhoMissedWhatNobodyHas, IsToldSoAndJoinsTheMeeting) {
     leave_in_turn(call, {"ada"});
     call.restart("ada");
     call.join("cy");
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
     leave_in_turn(call, {"ada"});
     suffer(call, Loss::kLogs);
     call.run_for(10s);
@@ -375,7 +402,7 @@ Names kept_of_an_untagged_folder(bool has_branch) {
     leave_in_turn(call, has_branch ? Names{"bo"} : Names{"bo", "ada"});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    force_reopening_when_told(call, "ada");
     for (int meeting = 0; meeting < 130; ++meeting) {
       say(call, "ada", std::to_string(meeting), 15s);
       leave_in_turn(call, {"ada"});
@@ -468,7 +495,7 @@ bool is_served_after_a_newcomers_reopening(bool had_limit, Duration before) {
     call.set_keeper_limits({.chat_days = 1});
     suffer(call, Loss::kLogs);
     call.restart("cy");
-    reopen_when_told(call, "cy");
+    force_reopening_when_told(call, "cy");
     leave_in_turn(call, {"cy"});
     call.restart("bo");
     say(call, "bo", "hello", 15s);
@@ -519,7 +546,7 @@ TEST(ReopeningThreeServers, NobodyWasCutOffBecauseTheSecondCameLate) {
     call.join_all({"ada", "bo", "cy"});
     for (const size_t server : {1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
     call.set_server_up(0, false);
-    call.run_for(1min);
+    call.run_for(5s);
     call.keeper_config().restore = true;
     call.set_server_up(first, true);
     call.run_for(2min);
@@ -542,6 +569,7 @@ TEST_P(ACouncilOfMembers, RefillsTheServerWithWhatAnyonePresentHolds) {
   call.join("cy");
   call.restart("ada");
   say(call, "ada", "second meeting");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
   call.join("di");
   call.run_for(3s);
   ASSERT_EQ(call.voters().size(), 3);
@@ -641,7 +669,7 @@ TEST(AReopeningAfterAllHaveLeft, RevivesNoMeetingWhoseLastLeaveIsLost) {
   leave_in_turn(call, {"ada", "bo"});
   suffer(call, Loss::kLogs);
   call.restart("ada");
-  reopen_when_told(call, "ada");
+  force_reopening_when_told(call, "ada");
   call.join("stranger");
   EXPECT_THAT(call.chats("stranger"), ElementsAre());
 }
@@ -666,7 +694,7 @@ TEST(AnUnconfirmedLine, ComesUnderTheHistoryThatConfirmedIt) {
     call.heal();
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    force_reopening_when_told(call, "ada");
     call.restart("cy");
     EXPECT_TRUE(call.settle());
     for (const char* name : {"ada", "cy"}) {
@@ -692,7 +720,7 @@ TEST(AServersNewKey, IsFollowedUnderACouncilOfMembers) {
   leave_in_turn(call, {"bo", "cy", "di", "ada"});
   call.restart("ada");
   call.run_for(10s);
-  EXPECT_EQ(call.await(call.submit("ada", {.kind = RequestKind::kReopen})), Answer::kAcked);
+  EXPECT_EQ(call.await(call.submit("ada", forced_reopening())), Answer::kAcked);
   for (const char* name : {"bo", "cy", "di"}) {
     call.restart(name);
     say(call, name, "hello", 20s);

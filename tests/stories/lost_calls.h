@@ -37,6 +37,16 @@ inline void reopen_when_told(Story& call, const std::string& who) {
   EXPECT_EQ(call.await(call.submit(who, {.kind = RequestKind::kReopen}), 15s), Answer::kAcked);
 }
 
+inline Request forced_reopening() {
+  return {.kind = RequestKind::kReopen, .target = std::string(kForce)};
+}
+
+// For a call whose log ends with members in it who are not here.
+inline void force_reopening_when_told(Story& call, const std::string& who) {
+  EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, who); }, 20s)) << who;
+  EXPECT_EQ(call.await(call.submit(who, forced_reopening()), 15s), Answer::kAcked);
+}
+
 // A story itself sends no more requests for someone who was kicked.
 inline Answer ask_though_kicked(Story& call, const std::string& who, Request request) {
   request.id = call.diary(who).events.size() + 1000;

@@ -52,7 +52,7 @@ TEST_P(MembersAndKeeper, AModeratorWhoWaitsForVotersIsToldThatSheCanReopen) {
   call.run_for(6s);
   leave_in_turn(call, {"bo", "cy", "ada"});
   call.restart("ada");
-  reopen_when_told(call, "ada");
+  force_reopening_when_told(call, "ada");
 }
 
 TEST_P(MembersAndKeeper, AServerThatMayHaveMissedAnUnbanTellsNobodyThatTheyAreKicked) {

@@ -4,42 +4,6 @@
 namespace lanternhall::story {
 namespace {
 
-// Ada dies while her canvass waits for Cy, who then thaws. The deputy is next in rank.
-Answer chat_after_an_abandoned_canvass(Loss loss, const std::string& deputy) {
-  Answer answer = Answer::kNone;
-  play_unchecked(with_a_lone_server(), [&](Story& call) {
-    call.join_all({"ada", "bo", "cy"});
-    call.run_for(3s);
-    if (!deputy.empty()) {
-      EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, deputy)), Answer::kAcked);
-    }
-    call.run_for(12s);
-    call.pause("cy");
-    suffer(call, loss);
-    call.run_for(6s);
-    call.kill("ada");
-    call.wake("cy");
-    call.run_for(1min);
-    answer = call.await(call.chat("bo", "still here"));
-  });
-  return answer;
-}
-
-TEST(AnAbandonedReopening, IsFinishedThoughTheNextInRankMissedTheCanvass) {
-  for (const Loss loss : {Loss::kLogs, Loss::kRestored}) {
-    for (const char* deputy : {"bo", "cy"})
-      EXPECT_EQ(chat_after_an_abandoned_canvass(loss, deputy), Answer::kAcked) << deputy;
-  }
-}
-
-// A restored server lets no other guest than the last host begin a reopening.
-TEST(KnownIssue, GuestsReopenABackupWhoseHostDiedBeforeItsBallot) {
-  EXPECT_EQ(chat_after_an_abandoned_canvass(Loss::kLogs, ""), Answer::kAcked);
-  const Answer answer = chat_after_an_abandoned_canvass(Loss::kRestored, "");
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "kAcked");
-}
-
 bool bo_gets_in_after_a_reopening(const Names& leavers) {
   bool is_in = false;
   play_unchecked(with_a_lone_server(), [&](Story& call) {
@@ -47,7 +11,7 @@ bool bo_gets_in_after_a_reopening(const Names& leavers) {
     leave_in_turn(call, leavers);
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    force_reopening_when_told(call, "ada");
     call.restart("bo");
     call.run_for(10s);
     is_in = call.is_up("bo");
@@ -112,7 +76,7 @@ std::string refusals_of_a_second_reopening(Loss missed) {
     for (const char* name : {"cy", "ada"}) call.restart(name);
     call.run_for(6s);
     EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "ada"); }, 20s));
-    EXPECT_NE(call.await(call.submit("ada", {.kind = RequestKind::kReopen}), 1min), Answer::kNone);
+    EXPECT_NE(call.await(call.submit("ada", forced_reopening()), 1min), Answer::kNone);
     for (const Refused& refused : call.diary("ada").all<Refused>()) refusals += refused.why;
   });
   return refusals;
@@ -166,7 +130,7 @@ void reopen_short_of_bos_log(Story& call) {
   leave_in_turn(call, {"bo"});
   suffer(call, Loss::kLogsAndKey);
   call.restart("ada");
-  reopen_when_told(call, "ada");
+  force_reopening_when_told(call, "ada");
   leave_in_turn(call, {"ada"});
   call.restart("bo");
 }
@@ -203,7 +167,7 @@ Answer founders_reopening_after_a_kicked_ones(CouncilPolicy council, bool he_sta
     suffer(call, Loss::kLogsAndKey);
     call.restart("bo");
     EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "bo"); }, 20s));
-    EXPECT_EQ(ask_though_kicked(call, "bo", {.kind = RequestKind::kReopen}), Answer::kAcked);
+    EXPECT_EQ(ask_though_kicked(call, "bo", forced_reopening()), Answer::kAcked);
     if (!he_stays) call.kill("bo");
     call.restart("ada");
     call.run_for(10s);
@@ -243,7 +207,7 @@ TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensThoughAGuestHostedLast) {
   call.kill("di");
   suffer(call, Loss::kRestored);
   call.run_for(8s);
-  reopen_when_told(call, "bo");
+  force_reopening_when_told(call, "bo");
   say(call, "cy", "after");
   EXPECT_THAT(call.chats("bo"), testing::ElementsAre("before", "after"));
 }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "stories/kept_calls.h"
+#include "stories/lost_calls.h"
 
 // A lone server that loses its disk, and the new history in which its calls go on.
 namespace lanternhall::story {
@@ -26,6 +26,9 @@ class Reopening : public testing::TestWithParam<DiskFate> {
     call.set_server_up(0, true);
   }
   Ticket reopen(const std::string& who) { return call.submit(who, {.kind = RequestKind::kReopen}); }
+  Names awaited_by(const std::string& who) const {
+    return call.diary(who).all<StateChanged>().back().reopening_waits_for;
+  }
   size_t histories(const std::string& of) const {
     std::set<uint64_t> ids;
     for (const HistoryBegan& history : call.diary(of).all<HistoryBegan>()) ids.insert(history.id);
@@ -46,14 +49,20 @@ TEST_P(Reopening, AMeetingWithEveryonePresentGoesOnUnasked) {
   EXPECT_THAT(call.chats("bo"), ElementsAre("one", "two", "three"));
 }
 
-TEST_P(Reopening, WithAMemberMissingItWaitsForAModerator) {
+TEST_P(Reopening, WithAMemberMissingItWaitsForAModeratorToForceIt) {
   call.kill("cy");
   lose_the_servers_disk();
   const Ticket waiting = call.chat("bo", "two");
   EXPECT_EQ(call.await(waiting, 40s), Answer::kNone);
   EXPECT_THAT(last_reason(call, "ada"), HasSubstr("`reopen`"));
   EXPECT_EQ(call.await(reopen("bo")), Answer::kRefused);
-  EXPECT_EQ(call.await(reopen("ada")), Answer::kAcked);
+  EXPECT_EQ(call.await(call.submit("bo", forced_reopening())), Answer::kRefused);
+  const Ticket asked = reopen("ada");
+  EXPECT_EQ(call.await(asked, 1min), Answer::kNone);
+  EXPECT_THAT(awaited_by("ada"), ElementsAre("cy"));
+  EXPECT_EQ(call.await(reopen("ada")), Answer::kRefused);
+  EXPECT_EQ(call.await(call.submit("ada", forced_reopening())), Answer::kAcked);
+  EXPECT_EQ(call.answer(asked), Answer::kAcked);
   EXPECT_EQ(call.await(waiting), Answer::kAcked);
   call.restart("cy");
   EXPECT_TRUE(call.settle());
@@ -68,9 +77,53 @@ TEST_P(Reopening, AnIdleCallIsNotResumedFromWhatTheServerStillHas) {
   EXPECT_EQ(call.host(), "");
   EXPECT_THAT(last_reason(call, "bo"), HasSubstr("`reopen`"));
   call.restart("ada");
-  EXPECT_EQ(call.await(reopen("ada")), Answer::kAcked);
+  EXPECT_EQ(call.await(call.submit("ada", forced_reopening())), Answer::kAcked);
   say(call, "bo", "two");
   EXPECT_THAT(call.chats("bo"), ElementsAre("one", "two"));
+}
+
+TEST_P(Reopening, WaitsForAbsentMembersAndKeepsTheLineThatOnlyTheyHold) {
+  leave_in_turn(call, {"ada"});
+  say(call, "cy", "carried");
+  leave_in_turn(call, {"bo", "cy"});
+  call.keeper_config().restore = true;
+  lose_the_servers_disk();
+  call.restart("ada");
+  const Ticket asked = reopen("ada");
+  EXPECT_EQ(call.await(asked, 1min), Answer::kNone);
+  EXPECT_THAT(awaited_by("ada"), ElementsAre("bo", "cy"));
+  EXPECT_THAT(last_reason(call, "ada"), HasSubstr("waits for bo and cy"));
+
+  call.restart("bo");
+  EXPECT_EQ(call.await(asked, 20s), Answer::kNone);
+  EXPECT_THAT(awaited_by("ada"), ElementsAre("cy"));
+
+  call.restart("cy");
+  EXPECT_EQ(call.await(asked, 15s), Answer::kAcked);
+  EXPECT_THAT(call.chats("ada"), ElementsAre("one", "carried"));
+}
+
+TEST_P(Reopening, DoesNotWaitForOneWhomAPresentMemberSawLeave) {
+  leave_in_turn(call, {"ada", "bo", "cy"});
+  call.keeper_config().restore = true;
+  lose_the_servers_disk();
+  for (const char* name : {"ada", "cy"}) call.restart(name);
+  reopen_when_told(call, "ada");
+}
+
+TEST_P(Reopening, WaitsForMembersWhoWentOnWhileTheModeratorWasCutOff) {
+  call.partition({"ada"});
+  say(call, "bo", "carried");
+  call.run_for(1min);
+  call.kill("ada");
+  leave_in_turn(call, {"bo", "cy"});
+  call.heal();
+  call.keeper_config().restore = true;
+  call.set_server_up(0, false, DiskFate::kEmpty);
+  call.set_server_up(0, true);
+  call.restart("ada");
+  EXPECT_EQ(call.await(reopen("ada"), 30s), Answer::kNone);
+  EXPECT_THAT(awaited_by("ada"), ElementsAre("bo", "cy"));
 }
 
 TEST_P(Reopening, EventsThatOnlyTheHostsDiskHoldsAreUploadedToo) {
@@ -92,6 +145,7 @@ TEST_P(Reopening, AHostThatJoinedLateFirstFetchesWhatTheOthersHold) {
   constexpr size_t kLines = 60;  // so that a newcomer starts from a snapshot
   for (size_t line = 0; line < kLines; ++line) say(call, "ada", std::string(890, '.'));
   call.join("di");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "di")), Answer::kAcked);
   EXPECT_EQ(call.await(call.transfer_host("ada", "di")), Answer::kAcked);
   lose_the_servers_disk();
   say(call, "bo", "two", 15s);
@@ -139,7 +193,10 @@ TEST(ReopeningFromASnapshot, AMemberWhoWasAwayResumesAndIsToldWhatItLacks) {
   say(call, "ada", "one");
   call.leave("ada");
   call.run_for(4s);
+  call.restart("ada");
   call.join("cy");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
+  leave_in_turn(call, {"ada"});
   say(call, "cy", "before");
   call.set_server_up(0, false, DiskFate::kEmpty);
   call.set_server_up(0, true);
@@ -170,7 +227,10 @@ TEST(ReopeningFromASnapshot, AMemberWhoHadNoVoteKeepsItsEventsAndSkipsNoneUntold
     call.leave(name);
     call.run_for(4s);
   }
+  call.restart("ada");
   call.join("ed");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "ed")), Answer::kAcked);
+  leave_in_turn(call, {"ada"});
   call.set_server_up(0, false, DiskFate::kEmpty);
   call.set_server_up(0, true);
   say(call, "ed", "two", 10s);
@@ -204,9 +264,12 @@ std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const Names& ho
     call.kill(host);
     call.run_for(40s);
   }
-  call.run_for(4s);  // until the roster is only the host, which can then reopen unasked
+  call.run_for(4s);
   call.restart("ada");
-  call.run_for(20s);
+  call.run_for(10s);
+  // Her receipt may have shown the server that it forgot.
+  if (call.is_up("ada")) call.submit("ada", forced_reopening());
+  call.run_for(10s);
   return call.diary("ada").all<JoinRefused>();
 }
 
@@ -216,6 +279,21 @@ TEST(AnOldDiskThatNobodyExposes, IsToldAsAForkToWhoeverKnewMore) {
                 ElementsAre(testing::FieldsAre(HasSubstr("forked"))))
         << testing::PrintToString(hosts);
   }
+}
+
+TEST(AModeratorWithAnEmptyFolder, ReopensFromTheBackupAndWhatGuestsHold) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  say(call, "bo", "backed up");
+  call.run_for(12s);
+  call.kill("ada", DiskFate::kEmpty);
+  call.kill("cy", DiskFate::kEmpty);
+  say(call, "bo", "carried", 10s);
+  suffer(call, Loss::kRestored);
+  for (const char* name : {"ada", "cy"}) call.restart(name);
+  EXPECT_EQ(call.await(call.submit("cy", forced_reopening()), 15s), Answer::kRefused);
+  reopen_when_told(call, "ada");
+  EXPECT_THAT(call.chats("ada"), ElementsAre("backed up", "carried"));
 }
 
 TEST(ReopeningIsRefused, WhileTheCallHasAHostOrItsMembersAreTheCouncil) {

@@ -21,7 +21,7 @@ void pest_says(Story& call, const std::string& text) {
 
 void pest_reopens(Story& call) {
   EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "pest"); }, 20s));
-  EXPECT_EQ(pest_asks(call, {.kind = RequestKind::kReopen}), Answer::kAcked);
+  EXPECT_EQ(pest_asks(call, forced_reopening()), Answer::kAcked);
 }
 
 // An old disk is from before the kick. Bo hosts last, and Cy never does.
@@ -51,14 +51,14 @@ void expect_ada_to_win(Story& call, const std::string& guest) {
   call.run_for(10s);
   ASSERT_TRUE(call.is_up(guest));
   call.restart("ada");
-  reopen_when_told(call, "ada");
+  force_reopening_when_told(call, "ada");
   say(call, guest, "ours again", 15s);
   EXPECT_THAT(call.chats("ada"), ElementsAre("hello", "carried", "ours again"));
   call.run_for(5s);
   if (call.is_up("pest")) call.kill("pest");
   call.restart("pest");
   call.run_for(5s);
-  if (call.is_up("pest")) pest_asks(call, {.kind = RequestKind::kReopen});
+  if (call.is_up("pest")) pest_asks(call, forced_reopening());
   EXPECT_TRUE(call.run_until([&] { return !call.is_up("pest"); }, 20s));
   say(call, "ada", "and it stays so");
 }
@@ -136,7 +136,7 @@ TEST(ARightfulReopening, IsNotCalledInQuestionOnceAnUnbannedGuestHasHosted) {
     leave_in_turn(call, {"bo"});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    force_reopening_when_told(call, "ada");
     order(call, "ada", RequestKind::kUnban, "pest");
     call.restart("pest");
     pest_says(call, "back");
@@ -209,7 +209,7 @@ TEST_P(AGuestWhomTheUsurperKicked, GivesItsLineToWhoeverWinsTheCallBack) {
     ASSERT_TRUE(call.is_up("cy"));
     call.restart("ada");
     EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "ada"); }, 20s));
-    EXPECT_EQ(ask_though_kicked(call, "ada", {.kind = RequestKind::kReopen}), Answer::kAcked);
+    EXPECT_EQ(ask_though_kicked(call, "ada", forced_reopening()), Answer::kAcked);
     EXPECT_EQ(ask_though_kicked(call, "cy", {.text = "ours again"}), Answer::kAcked);
     EXPECT_THAT(call.chats("ada"), ElementsAre("hello", "carried", "ours again"));
   });
@@ -221,7 +221,7 @@ INSTANTIATE_TEST_SUITE_P(Losses, AGuestWhomTheUsurperKicked,
                                           testing::Bool()));
 
 // Bo and Cy stay on in an office that is offline, while Ada holds another meeting. The office
-// is back this long after the server has lost that. At once, it looks like the server's own outage.
+// is back this long after the server has lost that.
 class AnOfflineOffice : public testing::TestWithParam<std::tuple<Loss, Duration>> {};
 
 TEST_P(AnOfflineOffice, CostsTheModeratorNoMeeting) {
@@ -240,10 +240,9 @@ TEST_P(AnOfflineOffice, CostsTheModeratorNoMeeting) {
     call.run_for(back_after);
     call.heal();
     call.run_for(20s);
-    EXPECT_EQ(call.host().empty(), back_after > 0s);
+    EXPECT_EQ(call.host(), "");
     call.restart("ada");
     reopen_when_told(call, "ada");
-    if (back_after == 0s) return;
     call.run_for(10s);
     say(call, "bo", "we were away");
     EXPECT_THAT(call.chats("bo"), Contains("carried"));
@@ -254,31 +253,27 @@ INSTANTIATE_TEST_SUITE_P(Losses, AnOfflineOffice,
                          testing::Combine(testing::Values(Loss::kLogs, Loss::kRestored),
                                           testing::Values(0s, 40s)));
 
-// A meeting must go on by itself after the server's outage, and so it does after its own.
-TEST(TwinStories, AnOfficeCannotTellTheServersOutageFromItsOwnIfBothEndTogether) {
-  const auto seen = [](bool ada_meets) {
-    std::vector<std::pair<uint64_t, std::string>> events;
+// To the office, its own outage looks like the server's, since both end together.
+TEST(AModeratorWhoWasOffline, DoesNotReopenUnaskedOverALaterMeeting) {
+  for (const Loss loss : {Loss::kLogs, Loss::kRestored}) {
     play_unchecked(with_a_lone_server(), [&](Story& call) {
       call.join_all({"ada", "bo", "cy"});
-      leave_in_turn(call, {"ada"});
-      ada_meets ? call.partition({"bo", "cy"}) : call.set_server_up(0, false);
+      leave_in_turn(call, {"cy"});
+      call.partition({"ada", "bo"});
       call.run_for(35s);
-      if (ada_meets) {
-        call.restart("ada");
-        say(call, "ada", "lost");
-        leave_in_turn(call, {"ada"});
-      } else {
-        call.set_server_up(0, true);
-      }
-      suffer(call, Loss::kLogs);
+      call.restart("cy");
+      say(call, "cy", "carried");
+      leave_in_turn(call, {"cy"});
+      suffer(call, loss);
       call.heal();
-      say(call, "bo", "we go on", 20s);
-      for (const Applied& event : call.diary("bo").all<Applied>())
-        events.emplace_back(event.index, event.text);
+      call.run_for(30s);
+      EXPECT_EQ(call.host(), "");
+      call.restart("cy");
+      call.run_for(5s);
+      reopen_when_told(call, "ada");
+      EXPECT_THAT(call.chats("ada"), Contains("carried"));
     });
-    return events;
-  };
-  EXPECT_EQ(seen(false), seen(true));
+  }
 }
 
 // Who kicks Cy, and whether the unbanned person reopens the call before that, and after.
@@ -315,7 +310,7 @@ INSTANTIATE_TEST_SUITE_P(Kicks, AGuestWhoMissedAnUnban,
                          testing::Combine(testing::Values("ada", "pest"), testing::Bool(),
                                           testing::Bool()));
 
-TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {
+TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensItUnaskedWithTheOrdersThatItLost) {
   for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
     Story call(with_a_lone_server(council));
     call.join_all({"ada", "bo", "cy", "di", "ed"});
@@ -329,6 +324,7 @@ TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {
     if (council == CouncilPolicy::kServers) {
       EXPECT_EQ(call.await(call.submit("cy", {.kind = RequestKind::kDeleteChat})), Answer::kAcked);
     }
+    order(call, "cy", RequestKind::kPromote, "bo");
     ASSERT_EQ(call.host(), "bo");
     suffer(call, Loss::kRestored);
     call.run_for(10s);
@@ -338,20 +334,6 @@ TEST(AGuestWhoHosts, ReopensABackupWithTheOrdersThatItLost) {
     say(call, "cy", "next week", 15s);
     EXPECT_THAT(call.chats("cy"), Contains("we go on"));
   }
-}
-
-TEST(AGuestWhoHosts, ReopensABackupThatLacksMoreOrdersThanASnapshotKeeps) {
-  Story call(with_a_lone_server());
-  call.join_all({"ada", "bo", "cy"});
-  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
-  call.run_for(12s);
-  order(call, "ada", RequestKind::kPromote, "cy");
-  Ticket last;
-  for (int round = 0; round < 130; ++round) last = call.order("ada", RequestKind::kPromote, "ada");
-  ASSERT_EQ(call.await(last), Answer::kAcked);
-  leave_in_turn(call, {"ada", "cy"});
-  suffer(call, Loss::kRestored);
-  say(call, "bo", "we go on", 15s);
 }
 
 }  // namespace

@@ -237,6 +237,10 @@ TEST_F(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
   ASSERT_TRUE(time.run_until([&] { return tabs[0]->view["needs_reopening"] == true; }, 30s));
   EXPECT_EQ(tabs[0]->view["unsaved"].dump(), R"([{"from":"guest1","text":"meanwhile"}])");
   tabs[0]->ask({{"do", "reopen"}});
+  time.run_for(15s);
+  EXPECT_EQ(tabs[0]->view["reopening_waits_for"].dump(), R"(["guest2"])");
+  EXPECT_TRUE(tabs[0]->chat_lines.empty());
+  tabs[0]->ask({{"do", "reopen"}, {"force", true}});
   EXPECT_TRUE(time.run_until([&] { return !tabs[0]->chat_lines.empty(); }, 15s));
   EXPECT_TRUE(tabs[0]->view["unsaved"].empty());
 }
@@ -253,7 +257,7 @@ TEST_F(KeptMeeting, LetsATabWithLaterLinesJoinAgainAfterAReopening) {
   site.set_up(true);
   FakeTab& ada = open(chair);
   ASSERT_TRUE(time.run_until([&] { return ada.view["needs_reopening"] == true; }, 30s));
-  ada.ask({{"do", "reopen"}});
+  ada.ask({{"do", "reopen"}, {"force", true}});
   time.run_for(5s);
   FakeTab& refused = open("guest1");
   time.run_for(10s);

@@ -111,7 +111,7 @@ def test_a_reopening_takes_in_a_folder_that_missed_one_under_0_5_0(
     lose_logs(call)
     guest, chair = call.add("cy"), call.add("di")
     chair.wait_for("state", needs_reopening=True)
-    chair.request("reopen").acked()
+    chair.request("reopen", force=True).acked()
     for peer in guest, chair:
         peer.chat().acked()
         leave(peer)
@@ -121,16 +121,14 @@ def test_a_reopening_takes_in_a_folder_that_missed_one_under_0_5_0(
     assert clerk.events("applied", text="carried")
 
 
-def test_a_guest_reopens_a_backup_that_lacks_orders_of_0_5_0(
+def test_a_moderator_reopens_a_backup_that_lacks_orders_of_0_5_0(
     call: Call, network: ImpairedNetwork
 ) -> None:
     upgrade("orders_after_a_backup", call, REOPENINGS)
     host = call.add("bo")
     host.chat().acked()
-    # The roster has the founder, and all on it must answer.
     founder = call.add("ada")
     founder.chat().acked()
-    leave(founder)
     call.rendezvous.kill()
     shutil.rmtree(call.folder / "rendezvous.state")
     (call.folder / "backup").rename(call.folder / "rendezvous.state")
@@ -262,7 +260,7 @@ def test_a_reopening_after_the_upgrade_begins_a_meeting(
     date_members(60, notes, call, monkeypatch)
     chair = call.add("ada")
     chair.wait_for("state", needs_reopening=True)
-    chair.request("reopen").acked()
+    chair.request("reopen", force=True).acked()
     chair.chat().acked()
 
     assert chair.events("applied", kind="unmute")

@@ -137,13 +137,14 @@ bool CallState::has_host(Seat seat) const {
   return can_acknowledge(host) && has_path(seat, host);
 }
 
-// A host that reaches all its members must reopen unasked. The server first awaits receipts.
+// A moderator who hosts, and reaches all members, must reopen unasked after a short outage. The
+// server first awaits receipts.
 bool CallState::needs_moderator_to_reopen() const {
   constexpr Duration kReceiptsWithin = 4s;
   if (!awaits_reopening) return false;
   if (now < forgot_at + kReceiptsWithin) return true;
   if (last_host == kNoSeat || !members[last_host].live() ||
-      members[last_host].run != last_hosts_run)
+      members[last_host].run != last_hosts_run || (last_host != 0 && !members[last_host].promoted))
     return true;
   for (Seat seat = 0; seat < seats(); ++seat) {
     const Member& member = members[seat];

@@ -34,6 +34,7 @@ struct Member : MemberTruth {
   bool paused = false;
   bool departed = false;  // told to leave, or kicked
   bool kicked = false;
+  bool promoted = false;
   bool shunned = false;  // its kick waits, and was given by someone who has no working host
   Time shunned_until = kLongAgo;
   bool outside = false;    // a stranger whom the door keeps out
@@ -74,7 +75,8 @@ class CallState {
   // A lone server has lost events, and nobody has reopened the call since.
   bool awaits_reopening = false;
   Time forgot_at = kLongAgo;
-  Seat last_host = kNoSeat;  // at that loss
+  Time down_since = kNever;  // every server
+  Seat last_host = kNoSeat;  // at that loss, unless the outage was long
   uint32_t last_hosts_run = 0;
   std::function<void(Violation, std::string_view)> listener;
 

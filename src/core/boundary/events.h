@@ -26,6 +26,7 @@ struct StateChanged {
   PeerState state = PeerState::kJoining;
   std::string why;               // set with kDisconnected
   bool needs_reopening = false;  // and the cause is one that only `reopen` or the operator mends
+  std::vector<std::string> reopening_waits_for;  // absent members, once this peer has asked for it
 };
 
 struct HostChanged {

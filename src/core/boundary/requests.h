@@ -18,7 +18,7 @@ enum class RequestKind : uint8_t {
   kReplaceInvite,
   kMove,          // without a target: to the best other parent
   kTransferHost,  // without a target: to the best other member
-  kReopen,        // begins a new history at a keeper that has lost events
+  kReopen,        // begins a new history at a keeper that has lost events. See kForce
   kUnban,         // undoes a kick
   kDeleteChat,    // all of it so far
   kSetCouncil,    // its target is a word of kCouncilPolicyWords
@@ -35,6 +35,9 @@ enum class RequestKind : uint8_t {
   kAdmit,
   kTurnAway,
 };
+
+// As the target of kReopen: it does not wait for absent members.
+inline constexpr std::string_view kForce = "force";
 
 // Any other kind has its argument in `target`.
 constexpr bool has_text(RequestKind kind) {

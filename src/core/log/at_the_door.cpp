@@ -29,7 +29,7 @@ void ControlLog::on_rejected(const Rejection& rejection) {
     const Position last_join =
         std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
     if (last_join > rejection.join) return;
-    if (!stopped() && keeper_election_.appeals(Verdict::kKicked))
+    if (!stopped() && keeper_election_.forks().appeal(Verdict::kKicked))
       return alarm_.no_later_than(replica_.now());
     stop(Standing::kKicked, explain(Verdict::kKicked), false);
   } else if (!replica_.attendance.has_joined() && !leader() &&

@@ -143,7 +143,7 @@ bool ControlLog::heeds(HistoryId history, MessageType type) {
 bool ControlLog::handle(const Contact& from, const Append& append) {
   if (!well_formed(append.entries, append.previous.term, append.term)) return false;
   // The host of another term compares their logs only as it lets this run in.
-  if (const auto end = keeper_election_.unchecked_end();
+  if (const auto end = keeper_election_.forks().unchecked_end();
       end && append.incarnation == 0 && end->tag != tag_of(append.term, from.boot)) {
     return handle(from, Directions{append.term, from.id});
   }
@@ -215,7 +215,7 @@ void ControlLog::submit(Request request) {
   // That needs no moderator.
   if (request.kind == RequestKind::kLowerHand && request.target == replica_.context.config.name)
     request.target.clear();
-  request.kind == RequestKind::kReopen ? reopen(request.id) : requests_.submit(request);
+  request.kind == RequestKind::kReopen ? reopen(request) : requests_.submit(request);
   settle();
 }
 
@@ -246,7 +246,8 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   // The next meeting may go on from this folder, and must have all that was applied here.
   replica_.flush_store();
   replica_.keeper.close();
-  if (reopening_) replica_.context.driver.notify(Refused{*reopening_, std::string(why), true});
+  for (const RequestId request : reopen_requests_)
+    replica_.context.driver.notify(Refused{request, std::string(why), true});
   requests_.close(why, saw_departure);
   unsaved_lines_.close();
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
@@ -330,7 +331,7 @@ void ControlLog::poll_roles() {
     poll_elections();
   }
   if (stopped()) return;
-  joiner_.join_only_after(keeper_election_.unchecked_end());
+  joiner_.join_only_after(keeper_election_.forks().unchecked_end());
   guests_.doubt_hearsay(keeper_election_.holds_out());
   if (!leader()) {
     joiner_.poll(alarm_);

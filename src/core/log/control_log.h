@@ -111,6 +111,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   std::string why_no_host() const override;
   std::string awaited() const override;
   bool needs_reopening() const override;
+  std::vector<std::string> reopening_waits_for() const override;
 
  private:
   struct Unmute {
@@ -172,10 +173,10 @@ class ControlLog final : public HostRole, public HostTrouble {
   void follow_keeper();
   void tell_creator_of(const keeper::View& view);
   bool has_room_for_chat() const;
-  void reopen(RequestId request);
+  void reopen(const Request& request);
   control::Gathering* gathering();
   void answer_reopening();
-  std::string awaited_of_keeper() const;
+  control::Holdup holdup() const;
   bool may_send() const;
   void write_owed_transfer();
   void on_transfer_applied(const control::Entry& record);
@@ -256,7 +257,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::LogEnd held_at_start_ = replica_.store.end();
   std::map<MemberId, Unmute> unmutes_;  // each member's last
   Unmute dated_unmute_;                 // of this peer, by another
-  std::optional<RequestId> reopening_;
+  std::vector<RequestId> reopen_requests_;
   Alarm alarm_;
   Intent seen_intent_ = Intent::kStaying;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news

@@ -41,7 +41,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
     // Whichever of the two has the host, the call has gone on without the other's events.
     if (news.commit.term == replica_.store.term() && news.host_age < kHostIsGoneAfter &&
         replica_.host.age() > news.host_age + kIdlePatience &&
-        !keeper_election_.appeals(Verdict::kForked))
+        !keeper_election_.forks().appeal(Verdict::kForked))
       stop(Standing::kRefused, explain(Verdict::kForked), false);
     return true;
   }

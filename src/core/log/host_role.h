@@ -77,6 +77,8 @@ class HostTrouble {
   virtual std::string awaited() const = 0;
   // That is a keeper which has lost events, or has another key.
   virtual bool needs_reopening() const = 0;
+  // The absent members whom this peer's `reopen` waits for.
+  virtual std::vector<std::string> reopening_waits_for() const = 0;
 };
 
 }  // namespace lanternhall

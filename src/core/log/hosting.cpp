@@ -23,12 +23,13 @@ std::string ControlLog::awaited() const {
   }
   // The keeper learns of an admission only with the join.
   if (guests().reception == Reception::kAdmitted && keeper_election_.is_kept_at_door()) return {};
-  std::string why = leader() ? awaited_of_keeper() : keeper_election_.why_waiting();
-  if (why == kKeeperIsSilent && replica_.attendance.is_vouched_for() && !may_send()) {
+  const Holdup found = holdup();
+  if (found.obstacle == Obstacle::kKeeperIsSilent && replica_.attendance.is_vouched_for() &&
+      !may_send()) {
     return "the rendezvous, which stores this call's events, does not answer. This peer only "
            "listens meanwhile: it has restarted, and cannot rule out that it was muted";
   }
-  return why;
+  return explain(found);
 }
 
 std::string ControlLog::why_no_host() const {
@@ -48,10 +49,10 @@ std::string ControlLog::why_no_host() const {
 }
 
 void ControlLog::follow_root(MemberId root, Duration silence_limit) {
-  keeper_election_.set_silence_limit(silence_limit);
+  keeper_election_.turns().set_silence_limit(silence_limit);
   if (root == replica_.tree.root()) return;
   if (!leader() && replica_.tree.root() == replica_.leader.id()) {
-    replica_.store.is_kept() ? keeper_election_.on_host_lost_root(root, silence_limit)
+    replica_.store.is_kept() ? keeper_election_.turns().on_host_lost_root(root, silence_limit)
                              : election_.on_host_lost_root(silence_limit);
   }
   if (root != replica_.id()) transfers_.on_other_root();
@@ -72,7 +73,7 @@ bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
   if (leader()) return true;
   // One that names no term only asks for support. Any other may be of a later council than this
   // log's.
-  suspicion.term == 0 ? keeper_election_.on_suspicion(from, suspicion)
+  suspicion.term == 0 ? keeper_election_.turns().on_suspicion(from, suspicion)
                       : election_.on_suspicion(from, suspicion);
   return true;
 }

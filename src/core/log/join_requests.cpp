@@ -77,7 +77,7 @@ void ControlLog::tell_if_replaced(const Contact& run) {
 bool ControlLog::handle(const Contact& from, const Directions& directions) {
   const bool hosted = directions.leader != kNobody;
   if (hosted && !replica_.attendance.has_joined() && joiner_.takes_detour()) compare_with(from.id);
-  if (hosted) keeper_election_.on_leader_named();
+  if (hosted) keeper_election_.turns().on_leader_named();
   joiner_.on_directions(directions);
   return true;
 }
@@ -92,8 +92,9 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
   } else if (refusal.why == Verdict::kMustWait) {
     on_told_to_wait();
   } else if (refusal.why == Verdict::kForked) {
-    keeper_election_.appeals({});  // that host may only have been replaced
-  } else if (refusal.why != Verdict::kKicked || !keeper_election_.appeals(Verdict::kKicked)) {
+    keeper_election_.forks().appeal({});  // that host may only have been replaced
+  } else if (refusal.why != Verdict::kKicked ||
+             !keeper_election_.forks().appeal(Verdict::kKicked)) {
     // Its own leave may be among the events that only wait for its disk.
     if (refusal.why == Verdict::kLeft && replica_.ledger().applied() < replica_.commit())
       return true;

@@ -1,6 +1,7 @@
 // The part of ControlLog that follows the keeper's word, and reopens a call that it has lost.
 
 #include "core/log/control_log.h"
+#include "core/log/replica/access_list.h"
 
 namespace lanternhall {
 
@@ -52,49 +53,72 @@ void ControlLog::tell_creator_of(const keeper::View& view) {
   }
 }
 
+Holdup ControlLog::holdup() const {
+  if (!leader()) return keeper_election_.holdup();
+  const keeper::Client& client = leader()->replication().keeper();
+  if (!replica_.store.seating().counts_keeper() || client.in_touch()) return {};
+  return {why_unanswered(client.view())};
+}
+
 bool ControlLog::needs_reopening() const {
-  const std::string why = awaited();
   const keeper::Client* client = replica_.keeper.client();
-  // The last meeting's voters could not hand their seats to such a keeper.
-  if (client && why.ends_with(kMayReopenWithoutVoters) && !replica_.store.imported())
-    return may_be_reopened(client->view()) || hears_only_others(client->view());
-  return why == kKeeperForgot || why == kKeeperReplaced || why == kUsurped ||
-         (!leader() && client && client->view().may_take_back);
+  if (!leader() && client && client->view().may_take_back) return true;
+  if (keeper_election_.is_catching_up() || fetcher_.hopeless()) return false;
+  switch (holdup().obstacle) {
+    case Obstacle::kKeeperForgot:
+    case Obstacle::kOtherKeeper:
+    case Obstacle::kUsurped:
+    case Obstacle::kReopeningWaits:
+      return true;
+    // The last meeting's voters could not hand their seats to a keeper that has lost the call.
+    case Obstacle::kVotersAbsent:
+      return client && !replica_.store.imported() &&
+             (may_be_reopened(client->view()) || hears_only_others(client->view()));
+    default:
+      return false;
+  }
+}
+
+std::vector<std::string> ControlLog::reopening_waits_for() const {
+  Holdup found = holdup();
+  if (found.obstacle != Obstacle::kReopeningWaits) return {};
+  return std::move(found.absent);
 }
 
 bool ControlLog::has_room_for_chat() const {
   return leader() ? !leader()->replication().keeper().view().full : follower_.takes_chat();
 }
 
-void ControlLog::reopen(RequestId request) {
+void ControlLog::reopen(const Request& request) {
+  const bool is_forced = request.target == kForce;
   const auto refuse = [&](std::string_view why) {
-    replica_.context.driver.notify(Refused{request, std::string(why)});
+    replica_.context.driver.notify(Refused{request.id, std::string(why)});
   };
-  if (replica_.store.last() == 0)
-    return refuse("only a member who holds the call's events can reopen it");
-  const Account* own = replica_.whole_ledger().account(replica_.id());
-  if (!own || !own->member.appointed()) return refuse(explain(Verdict::kNotModerator));
-  if (reopening_) return refuse("the call is being reopened already");
+  if (!is_forced && !request.target.empty())
+    return refuse("`reopen` falls on everyone, and takes nothing but `force`");
+  // Without a log, only the keeper's can show who moderates.
+  if (replica_.store.last() > 0 && !moderates(replica_.id(), replica_.whole_ledger()))
+    return refuse(explain(Verdict::kNotModerator));
+  // One request that forces it may join one that waits.
+  if (reopen_requests_.size() > (is_forced ? 1 : 0))
+    return refuse("the call is being reopened already");
   if (replica_.host.age() < kIdlePatience)
     return refuse("the call has a host, and needs no reopening");
   if (leader()) step_down();
-  reopening_ = request;
-  keeper_election_.reopen_if_lost();
+  reopen_requests_.push_back(request.id);
+  keeper_election_.reopen_if_lost(is_forced);
 }
 
 bool ControlLog::handle(const Contact& from, const Canvass& canvass) {
-  keeper_election_.on_canvass(from.id, canvass);
-  if (canvass.of != kNobody) return true;
   Holdings holdings = fetch_server_.answer(from.id, canvass);
   holdings.stamp = canvass.stamp;
-  holdings.term = replica_.store.term();
   holdings.is_meeting = keeper_election_.knows_no_other_host();
   replica_.post.send(from.id, holdings);
   return true;
 }
 
 Gathering* ControlLog::gathering() {
-  return leader() ? leader()->replication().gathering() : keeper_election_.gathering();
+  return leader() ? leader()->replication().gathering() : keeper_election_.reopening().gathering();
 }
 
 bool ControlLog::handle(const Contact& from, const Holdings& holdings) {
@@ -112,29 +136,23 @@ bool ControlLog::handle(const Contact& from, const Salvage& salvage) {
 
 void ControlLog::answer_reopening() {
   Driver& driver = replica_.context.driver;
-  const std::string failure = keeper_election_.take_reopening_failure();
-  if (!reopening_ || (!hosting() && (leader() || keeper_election_.is_reopening()))) return;
-  const RequestId request = *std::exchange(reopening_, std::nullopt);
+  const std::string failure = keeper_election_.reopening().take_failure();
+  if (reopen_requests_.empty() || (!hosting() && (leader() || keeper_election_.is_reopening())))
+    return;
+  const std::vector<RequestId> requests = std::exchange(reopen_requests_, {});
   if (!hosting()) {
-    return driver.notify(Refused{
-        request, "the call was not seen to reopen: " +
-                     (failure.empty() ? "another member hosts it, or is reopening it" : failure)});
+    const std::string why =
+        failure.empty() ? "another member hosts it, or is reopening it" : failure;
+    for (const RequestId request : requests)
+      driver.notify(Refused{request, "the call was not seen to reopen: " + why});
+    return;
   }
   driver.warn(
       "the call was reopened with every event up to index " +
       std::to_string(index_before_history_) +
       " that those present or the rendezvous hold. It may lack later ones that were acknowledged, "
       "and members who hold those are told so");
-  driver.notify(Acked{.request = request});
-}
-
-// For a leader.
-std::string ControlLog::awaited_of_keeper() const {
-  if (!replica_.store.seating().counts_keeper()) return {};
-  const KeeperSeat& seat = leader()->replication().keeper_seat();
-  if (seat.client().in_touch()) return {};
-  const keeper::View& view = seat.client().view();
-  return std::string(view.other_keeper ? kKeeperReplaced : why_silent(view));
+  for (const RequestId request : requests) driver.notify(Acked{.request = request});
 }
 
 }  // namespace lanternhall

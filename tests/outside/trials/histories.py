@@ -127,7 +127,7 @@ def forked_call(stage: Stage) -> None:
     time.sleep(TEMPTED_S)
     assert not stale.printed("host"), "the old disk went on"
     assert "`reopen`" in stale.last("state").get("why", ""), "it names no way on"
-    stale.do("reopen")
+    stale.do("reopen", force=True)
     stale.do("chat", text="on the old disk")
     peers = [stale, stage.join("di")]
     assert_whole(peers)

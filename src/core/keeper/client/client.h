@@ -82,8 +82,7 @@ struct View {
   Duration host_silence{};    // since a server heard the host. A day, if it was long ago
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
-  Duration least_uptime{};
-  uint32_t chat_days = 0;       // after which a server erases chat, or 0
+  uint32_t chat_days = 0;     // after which a server erases chat, or 0
   uint32_t minutes_behind = 0;  // is this member's date, by such a server's
   bool may_take_back = false;   // whoever reopened the record had no right to
   bool wants_recalls = false;   // nobody has given them whose word reaches as far back

@@ -34,8 +34,9 @@ std::optional<Position> FetchServer::salvage_after(MemberId member) const {
     return 0;
   if (!ledger.may_read(member)) return std::nullopt;
   const Account& account = *ledger.account(member);
-  const bool may_reopen = store.tag_at(store.last()) == tag_of(store.end().term, account.boot) ||
-                          (account.member.appointed() && replica_.host.age() > kIdlePatience);
+  const bool hosted_last = store.tag_at(store.last()) == tag_of(store.end().term, account.boot);
+  const bool may_reopen =
+      account.member.appointed() && (hosted_last || replica_.host.age() > kIdlePatience);
   return may_reopen ? 0 : account.reads_after;
 }
 

@@ -1,6 +1,5 @@
 #include "core/log/election/keeper_election.h"
 
-#include "core/keeper/wire/channel.h"
 #include "core/log/replica/access_list.h"
 
 namespace lanternhall::control {
@@ -13,6 +12,8 @@ using keeper::Refusal;
 
 constexpr int kQuickBallots = 12;
 constexpr Duration kBetweenVainTries = 3s;
+constexpr Duration kBetweenReads = 2s;
+constexpr Duration kBetweenTriesInAFork = 30s;
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
 
@@ -23,11 +24,6 @@ bool is_at_door(keeper::Standing standing) {
 bool has_lost_call(keeper::Standing standing) {
   using enum keeper::Standing;
   return standing == kNoRecord || standing == kInDoubt || standing == kForgotten;
-}
-
-bool is_moderator(const Ledger& ledger, MemberId member) {
-  const Account* account = ledger.account(member);
-  return account && account->member.appointed();
 }
 
 // It may end in a branch that an earlier reopening gave up.
@@ -52,20 +48,30 @@ bool KeeperElection::creates() const {
 }
 
 KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
-  note_leader();
+  if (turns_.review_leader()) {
+    refusals_ = 0;
+    next_try_ = kLongAgo;
+    obstacle_ = Obstacle::kNone;
+    meeting_is_over_ = false;
+    keepers_ledger_.reset();
+  }
   note_outage();
   if (const keeper::Client* client = replica_.keeper.client();
       client && client->view().standing == keeper::Standing::kRemoved)
     return Verdict::kCallRemoved;
   // By value, since a step may change the state.
   Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
-  if (appealed_at_ != kNever && std::holds_alternative<std::monostate>(outcome))
-    outcome = hear_appeal(alarm);
+  if (forks_.has_appealed() && std::holds_alternative<std::monostate>(outcome)) {
+    replica_.keeper.open().stay_connected(true);
+    catch_up();
+    const std::optional<Verdict> upheld = forks_.hear_appeal(holds_out(), alarm);
+    if (upheld && !is_reopening()) outcome = *upheld;
+  }
   const auto* verdict = std::get_if<Verdict>(&outcome);
   if (!verdict || (*verdict != Verdict::kForked && *verdict != Verdict::kKicked) ||
-      (!may_take_back() && !is_usurped()))
+      (!forks_.may_take_back() && !forks_.is_usurped()))
     return outcome;
-  wait(Obstacle::kForked, kLongestRead);
+  wait(Obstacle::kForked, kBetweenTriesInAFork);
   return {};
 }
 
@@ -75,11 +81,16 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
   if (keeper::Client* client = replica_.keeper.client();
       client && client->office() != Office::kNone)
     client->resign();
-  if (seats_members()) return wait_beside_members(alarm);
-  if (tries_unasked(alarm)) return {};
+  if (replica_.store.seats_members()) return wait_beside_members(alarm);
+  if (!creates() && reopening_.begins_unasked(alarm)) {
+    obstacle_ = Obstacle::kKeeperForgot;
+    state_ = Preparing{};
+    alarm.no_later_than(now);
+    return {};
+  }
   // A moderator's receipt is its right to reopen the call, and its view says when it must.
   if (replica_.store.is_kept() &&
-      (replica_.leader.is_close() || is_moderator(replica_.ledger(), replica_.id()))) {
+      (replica_.leader.is_close() || moderates(replica_.id(), replica_.ledger()))) {
     replica_.keeper.open().stay_connected(true);
   } else if (now < turn && replica_.leader.is_heard() && replica_.attendance.has_joined()) {
     replica_.keeper.close();
@@ -90,7 +101,7 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
   }
   const Attendance& attendance = replica_.attendance;
   if (replica_.transport.budget().deaf || (attendance.is_leaving() && !attendance.has_joined())) {
-    alarm.no_later_than(next_try_ = now + kTurn);
+    alarm.no_later_than(next_try_ = now + Turns::kTurn);
   } else if (creates()) {
     stand(Purpose::kCreate, kNever);
   } else if (attendance.has_joined()) {
@@ -112,14 +123,14 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   // The host may be a guest whom nobody can reach. A former member has little to read, and a
   // newcomer stands only once it has support.
   // In a large call, it is more likely to be waiting its turn among a crowd.
-  const bool has_waited = replica_.now() - sought_since_ >= 2 * kLookAfter &&
+  const bool has_waited = replica_.now() - sought_since_ >= 2 * Turns::kLookAfter &&
                           (has_log || !replica_.transport.is_large_call());
-  const bool is_locked_out = has_waited && (has_log || supporters() > 0);
+  const bool is_locked_out = has_waited && (has_log || turns_.supporters() > 0);
   if (has_waited && !is_locked_out && view.standing == keeper::Standing::kAdmitted)
-    ask_for_support();
+    turns_.ask_for_support();
   if (has_waited && obstacle_ == Obstacle::kOtherKeeper && hears_only_others(view) &&
-      replica_.now() >= next_read_) {
-    read_abroad();
+      replica_.now() >= catch_up_.next_read()) {
+    read_at_other_keeper();
     alarm.no_later_than(replica_.now());
     return {};
   }
@@ -129,8 +140,8 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
                            ? replica_.whole_ledger().present({view.host.member, view.host.boot})
                            : nullptr;
   if (own && replica_.whole_ledger().roster().members().size() == 1 &&
-      own->member.name != replica_.context.config.name && view.host_silence < kUnableFor) {
-    if (replica_.now() - replica_.started > 2 * kUnableFor && client.in_touch())
+      own->member.name != replica_.context.config.name && view.host_silence < Turns::kUnableFor) {
+    if (replica_.now() - replica_.started > 2 * Turns::kUnableFor && client.in_touch())
       return Verdict::kOtherName;
     client.refresh();
     alarm.no_later_than(next_try_ = replica_.now() + kBetweenBallots);
@@ -138,7 +149,8 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   }
   if (view.standing == keeper::Standing::kAdmitted &&
       (has_log || read_through_ != std::pair(view.history, view.end)) &&
-      (view.host_silence >= kUnableFor || view.host.member == replica_.id() || is_locked_out)) {
+      (view.host_silence >= Turns::kUnableFor || view.host.member == replica_.id() ||
+       is_locked_out)) {
     if (!awaits_last_host(alarm)) stand(Purpose::kElect, kLongAgo);
     return {};
   }
@@ -151,7 +163,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     client.stay_connected(true);
     client.refresh();
     const Duration waited = replica_.now() - replica_.started;
-    wait(forgot                               ? Obstacle::kMustReopen
+    wait(forgot                               ? Obstacle::kKeeperForgot
          : is_at_door(view.standing)          ? Obstacle::kDoor
          : shut_out                           ? Obstacle::kShutOut
          : has_log && hears_only_others(view) ? Obstacle::kOtherKeeper
@@ -159,6 +171,118 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
          std::clamp(waited / 8, kBetweenBallots / 4, kBetweenVainTries / 3));
   }
   alarm.no_later_than(next_try_);
+  return {};
+}
+
+bool KeeperElection::suspects(MemberId member) {
+  if (!forks_.doubts(member)) return false;
+  catch_up();
+  replica_.keeper.open().stay_connected(true);
+  return holds_out() || replica_.keeper.open().view().standing != keeper::Standing::kUnknown ||
+         replica_.now() < replica_.started + kOwnKeeperWithin;
+}
+
+bool KeeperElection::is_catching_up() const {
+  const KeeperLink::Reading& read = replica_.keeper.reading();
+  return std::holds_alternative<Reading>(state_) && !read.snapshot &&
+         read.last() > replica_.store.last();
+}
+
+void KeeperElection::catch_up(bool may_skip) {
+  if (replica_.now() < catch_up_.next_read()) return;
+  // Its ballot will never be answered.
+  if (std::holds_alternative<Standing>(state_) && !is_reopening() &&
+      hears_only_others(replica_.keeper.open().view()))
+    wait(obstacle_, {});
+  if (!std::holds_alternative<Waiting>(state_)) return;
+  catch_up_.begin(may_skip);
+  state_ = Reading{};
+}
+
+void KeeperElection::read_at_other_keeper() {
+  catch_up_.begin_at_other_keeper();
+  state_ = Reading{};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& alarm) {
+  if (catch_up_.poll(turn(), alarm)) return {};
+  const keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const bool is_kept = !replica_.store.seats_members();
+  const bool is_of_use = catch_up_.is_trusted() && !(is_kept && catch_up_.drop_late_snapshot());
+  if (is_of_use && is_kept && !reads_as_latecomer() && catch_up_.may_skip() &&
+      view.standing == keeper::Standing::kAdmitted && !catch_up_.skip_what_the_keeper_lacks()) {
+    alarm.no_later_than(replica_.now() + kDiskTurn);
+    return {};
+  }
+  catch_up_.read_again_after(kBetweenReads);
+  state_ = Waiting{};
+  alarm.no_later_than(replica_.now());
+  if (reads_as_latecomer()) {
+    replica_.keeper.take_reading();
+    read_through_ = {view.history, view.end};
+    return {};
+  }
+  Outcome outcome;
+  if (is_of_use && is_kept) outcome = take_log();
+  if (is_of_use && !is_kept && !client.is_reading()) outcome = take_news(catch_up_.may_skip());
+  // A fork's verdict needs the keeper's view, and a read that has begun again needs the connection.
+  if (catch_up_.is_at_other_keeper() && !(is_kept && std::holds_alternative<Verdict>(outcome)))
+    replica_.keeper.close();
+  return outcome;
+}
+
+KeeperElection::Outcome KeeperElection::take_log() {
+  const keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  // A server that lags may hold entries that were never committed, so its log proves nothing.
+  const KeeperLink::Reading& read = replica_.keeper.reading();
+  const bool is_proof = is_admitted && view.kept >= replica_.settled() && !read.entries.empty() &&
+                        read.entries.back().term == view.end.term;
+  const bool was_reopened_short =
+      is_admitted && view.end.position < replica_.settled() &&
+      start_of(view.history) > start_of(replica_.store.seating().history);
+  const bool reaches_this_log = !read.entries.empty() && read.last() >= replica_.settled();
+  const bool fits = catch_up_.take_reading();
+  if (!(fits && reaches_this_log) && view.standing >= keeper::Standing::kForgotten &&
+      !client.is_reading() && forks_.begins_to_seek_fork()) {
+    catch_up_.read_again_after({});
+    catch_up();
+    return {};
+  }
+  const bool holds_out = !forks_.conclude(fits && reaches_this_log);
+  if (was_reopened_short || (!fits && (is_proof || holds_out))) return Verdict::kForked;
+  if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
+    replica_.commit_through(std::min(view.kept, view.end.position));
+  return {};
+}
+
+bool KeeperElection::is_reopening() const {
+  const auto* standing = std::get_if<Standing>(&state_);
+  return reopening_.is_asked() || (standing && standing->purpose == Purpose::kReopen);
+}
+
+void KeeperElection::reopen_if_lost(bool is_forced) {
+  if (!is_reopening()) {
+    reopening_.ask(holds_out());
+    state_ = Preparing{};
+  }
+  if (is_forced) reopening_.force();
+}
+
+KeeperElection::Outcome KeeperElection::step(const Preparing& /*preparing*/, Alarm& alarm) {
+  const Reopening::Step next = reopening_.poll(alarm);
+  if (reopening_.takes_back()) obstacle_ = Obstacle::kForked;
+  if (next == Reopening::Step::kWait) return {};
+  if (next == Reopening::Step::kStand) {
+    stand(Purpose::kReopen, replica_.now() + kReopenWithin);
+  } else if (reopening_.has_failed()) {
+    wait(Obstacle::kNone, {});
+  } else {
+    wait(obstacle_, std::max(next_try_, replica_.now()) - replica_.now());
+  }
+  alarm.no_later_than(replica_.now());
   return {};
 }
 
@@ -187,17 +311,17 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
              reign.term + kTermsSkipped + random.below(kTermsSkipped)};
     if (hears_only_others(view)) replica_.keeper.accept_any_keeper();
   }
-  replica_.keeper.take_reading();
-  if (reads_whole_log_) client.read_whole_log();
+  catch_up_.prepare_client();
   // A shorter log may end in another branch.
   const bool is_shorter = purpose == Purpose::kReopen && view.end.position > store.base() + 1 &&
                           view.end.position < replica_.settled();
-  const Position after = purpose == Purpose::kElect || shared_through_ != 0 ? resume_after()
-                         : is_shorter                                       ? view.end.position - 1
-                                                                            : read_after();
-  client.stand({purpose, reign, after, supporters(), solitude_.is_meeting(), bursts_last_,
-                examined_history_});
-  if (purpose != Purpose::kReopen) gathering_.reset();
+  const Position after = purpose == Purpose::kElect || catch_up_.seeks_fork()
+                             ? catch_up_.resume_after()
+                         : is_shorter ? view.end.position - 1
+                                      : catch_up_.read_after();
+  client.stand({purpose, reign, after, turns_.supporters(), solitude_.is_meeting(),
+                turns_.longest_burst(), reopening_.examined_history()});
+  if (purpose != Purpose::kReopen) reopening_.end();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   stood_at_ = replica_.now();
   state_ = Standing{purpose, reign, out_of_turn_until};
@@ -221,7 +345,7 @@ KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& al
   } else if (now >= standing.out_of_turn_until &&
              ((now < turn() && !client.in_touch()) || standing.purpose == Purpose::kReopen)) {
     // A ballot that the keeper has is seen through. Votes that nobody uses would stop the host.
-    if (standing.purpose == Purpose::kReopen) reopening_failure_ = "the rendezvous does not answer";
+    if (standing.purpose == Purpose::kReopen) reopening_.give_up("the rendezvous does not answer");
     wait(obstacle_, {});
   } else {
     const keeper::View& view = client.view();
@@ -247,27 +371,31 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     let_rival_finish();
     return {};
   }
-  if (standing.purpose == Purpose::kReopen && yields_to_later_history()) return {};
+  if (const auto next =
+          standing.purpose == Purpose::kReopen ? reopening_.on_refusal() : std::nullopt) {
+    state_ = Preparing{};
+    if (next == Reopening::Step::kGiveUp) wait(Obstacle::kNone, {});
+    return {};
+  }
   if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
     stand(standing.purpose, standing.out_of_turn_until);
     return {};
   }
   if (standing.purpose == Purpose::kReopen) {
-    reopening_failure_ = refusal == Refusal::kHostObjects ? "another member is reopening it"
-                                                          : keeper::explain(refusal);
-    next_unasked_try_ = replica_.now() + kBetweenVainTries;
+    reopening_.give_up(refusal == Refusal::kHostObjects ? "another member is reopening it"
+                                                        : keeper::explain(refusal));
     wait(obstacle_, {});
   } else if (refusal == Refusal::kExists) {
     call_exists_ = true;
     wait(Obstacle::kNone, {});
   } else if (refusal == Refusal::kHostObjects && standing.purpose == Purpose::kElect &&
              std::ranges::count(shunned_, client.view().host.member) > 0 &&
-             is_moderator(replica_.ledger(), replica_.id())) {
+             moderates(replica_.id(), replica_.ledger())) {
     stand(Purpose::kOverrule, replica_.now() + 2 * kPatience);
   } else if (refusal == Refusal::kHostObjects) {
     // The host gives way to a larger part of the call, so the next ballot says how large this is.
-    ask_for_support();
-    const bool may_prevail = refusals == 1 || (supporters() > 0 && refusals < kQuickBallots);
+    turns_.ask_for_support();
+    const bool may_prevail = refusals == 1 || (turns_.supporters() > 0 && refusals < kQuickBallots);
     wait(Obstacle::kHostObjects, (may_prevail ? 1 : 2) * kBetweenBallots);
     // This run may have been replaced, which nobody is left to tell it. A newcomer has not been,
     // and must not read at a keeper that has yet to learn of a closed door.
@@ -276,7 +404,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     wait(Obstacle::kNeedsToken, kBetweenVainTries);
   } else if (refusal == Refusal::kMustReopen ||
              (has_lost_call(told) && standing.purpose != Purpose::kCreate)) {
-    wait(Obstacle::kMustReopen, kBetweenVainTries);
+    wait(Obstacle::kKeeperForgot, kBetweenVainTries);
   } else if (is_at_door(told)) {
     wait(Obstacle::kDoor, kBetweenVainTries);
   } else if (told == keeper::Standing::kShutOut) {
@@ -296,7 +424,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
 void KeeperElection::let_rival_finish() {
   const Duration took = refusals_ > 1 ? replica_.now() - stood_at_ : Duration{};
   const Duration trip = replica_.keeper.open().round_trip();
-  wait(Obstacle::kNone, std::max(trip, std::min(took, 3 * kTurn)) +
+  wait(Obstacle::kNone, std::max(trip, std::min(took, 3 * Turns::kTurn)) +
                             replica_.context.random.between({}, std::min(refusals_, 4) * trip));
 }
 
@@ -304,13 +432,13 @@ void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
   if (keeper::Client* client = replica_.keeper.client()) {
     client->resign();
     // The keeper has lost nothing of the other branch, so nobody is advised to replace that.
-    if (obstacle == Obstacle::kMustReopen && client->view().may_take_back)
+    if (obstacle == Obstacle::kKeeperForgot && client->view().may_take_back)
       obstacle = Obstacle::kForked;
   }
   // It may have been let loose from the call's own keeper.
-  if (!reopening_failure_.empty()) replica_.keeper.close();
+  if (reopening_.has_failed()) replica_.keeper.close();
   state_ = Waiting{};
-  gathering_.reset();
+  reopening_.end();
   replica_.older_entries.salvaged = {};
   obstacle_ = obstacle;
   next_try_ = replica_.now() + before_next_try;
@@ -329,7 +457,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
     wait(Obstacle::kNone, kBetweenBallots);
     return {};
   }
-  if (drop_late_snapshot()) {
+  if (catch_up_.drop_late_snapshot()) {
     stand(standing.purpose, replica_.now() + 2 * kPatience);
     return {};
   }
@@ -337,14 +465,14 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   const bool loses_events = would_lose_events();
   const bool takes_back = opens && (client.view().may_take_back || obstacle_ == Obstacle::kForked);
   const bool is_outdated = opens && is_outdated_backup(client.view().history, base, replica_);
-  if (!takes_back && !loses_events && !skip_what_the_keeper_lacks()) return {};
-  const bool fits = !loses_events && take_reading();
+  if (!takes_back && !loses_events && !catch_up_.skip_what_the_keeper_lacks()) return {};
+  const bool fits = !loses_events && catch_up_.take_reading();
   const bool is_fork = !fits || (base.position < replica_.settled() && !store.holds(base));
-  if (is_fork && !takes_back && !is_outdated && begins_to_seek_fork()) {
+  if (is_fork && !takes_back && !is_outdated && forks_.begins_to_seek_fork()) {
     stand(standing.purpose, replica_.now() + kReopenWithin);
     return {};
   }
-  if ((takes_back || is_outdated || (opens && is_fork && is_usurped())) &&
+  if ((takes_back || is_outdated || (opens && is_fork && forks_.is_usurped())) &&
       !(fits && store.holds(base))) {
     client.disown_base();
     base = {};
@@ -355,8 +483,9 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
     return Verdict::kForked;
   if (!store.holds(base) ||
       (base.position < replica_.settled() && !opens && store.seating_at(base.position).is_kept())) {
-    wait(store.holds(base) ? Obstacle::kMustReopen : Obstacle::kUnreadable, kBetweenVainTries);
-    if (standing.purpose == Purpose::kReopen) reopening_failure_ = why_waiting();
+    const Obstacle obstacle = store.holds(base) ? Obstacle::kKeeperForgot : Obstacle::kUnreadable;
+    if (standing.purpose == Purpose::kReopen) reopening_.give_up(explain(Holdup{obstacle}));
+    wait(obstacle, kBetweenVainTries);
     return {};
   }
   // Members may have committed more than the keeper has, unless it was their whole council.
@@ -405,58 +534,23 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
       .silence = std::min(silence, client.view().uptime)};
   mandate.carry_over(carryover);
   state_ = Waiting{};
-  gathering_.reset();
+  reopening_.end();
   obstacle_ = Obstacle::kNone;
   refusals_ = 0;
   return mandate;
 }
 
-std::string KeeperElection::why_waiting() const {
-  if (obstacle_ == Obstacle::kNone && (seats_members() || keepers_ledger_))
-    return why_members_wait();
+Holdup KeeperElection::holdup() const {
+  if (!reopening_.absent().empty()) return {Obstacle::kReopeningWaits, reopening_.absent()};
+  if (holds_out() && forks_.is_usurped()) return {Obstacle::kUsurped};
+  if (obstacle_ != Obstacle::kNone) return {obstacle_};
+  if (replica_.store.seats_members() || keepers_ledger_) return why_members_wait();
   const keeper::Client* client = replica_.keeper.client();
-  switch (obstacle_) {
-    case Obstacle::kHostObjects:
-      return "the call has a host, which this peer cannot reach";
-    case Obstacle::kShutOut:
-      return std::string(explain(Verdict::kReplacedInvite));
-    case Obstacle::kDoor:
-      return std::string(explain(Verdict::kMustWait));
-    case Obstacle::kMustReopen:
-      return std::string(kKeeperForgot);
-    case Obstacle::kOtherKeeper:
-      return std::string(kKeeperReplaced);
-    case Obstacle::kUnreadable:
-      return "the rendezvous cannot give this peer the events that it has missed, so it waits for "
-             "a member who has them. To go on without them, leave, delete state.db* from the state "
-             "folder, and keep the identity";
-    case Obstacle::kFull:
-      return "the rendezvous has no room to store this call's events. Try later, or use another";
-    case Obstacle::kNeedsToken:
-      return "this call is from an earlier release, and the rendezvous takes it in only with its "
-             "operator's token, which was missing or wrong. Give the token, or wait for a member "
-             "who has it";
-    case Obstacle::kForked:
-      if (is_usurped()) return std::string(kUsurped);
-      return "the call has forked: it has gone on without events of this state folder. Nothing was "
-             "deleted. To join it, use a new state folder with this one's identity. Or `reopen` "
-             "the call from this folder, in place of the other branch";
-    case Obstacle::kNone:
-      if (!client || !replica_.store.is_kept() || creates()) break;
-      if (has_lost_call(client->view().standing)) return std::string(kKeeperForgot);
-      if (!client->in_touch() && client->view().other_keeper) return std::string(kKeeperReplaced);
-      break;
-  }
-  const bool is_silent = replica_.store.is_kept() && client && !client->in_touch();
-  return is_silent ? std::string(why_silent(client->view())) : "";
-}
-
-std::string_view why_silent(const keeper::View& view) {
-  if (view.other_version > keeper::kProtocolVersion)
-    return "the rendezvous runs a newer version of Lanternhall: upgrade to use it";
-  if (view.other_version != 0)
-    return "the rendezvous runs an older version of Lanternhall: its operator must upgrade it";
-  return kKeeperIsSilent;
+  if (!client || !replica_.store.is_kept()) return {};
+  keeper::View view = client->view();
+  if (!creates() && has_lost_call(view.standing)) return {Obstacle::kKeeperForgot};
+  view.other_keeper &= !creates();  // any keeper will do for a new call
+  return {client->in_touch() ? Obstacle::kNone : why_unanswered(view)};
 }
 
 }  // namespace lanternhall::control

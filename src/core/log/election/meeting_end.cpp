@@ -59,13 +59,14 @@ bool KeeperElection::had_host_lately() const {
 }
 
 bool KeeperElection::finds_meeting_over() const {
+  const Gathering* gathering = reopening_.gathering();
   const auto is_meeting = [](const auto& answer) { return answer.second.is_meeting; };
-  if (gathering_ && std::ranges::any_of(gathering_->answers(), is_meeting)) return false;
+  if (gathering && std::ranges::any_of(gathering->answers(), is_meeting)) return false;
   // Those who are not here may all have left since, in entries that are lost.
-  const auto is_here = [this](const Member& member) {
-    return member.id == replica_.id() || gathering_->answers().contains(member.id);
+  const auto is_here = [&](const Member& member) {
+    return member.id == replica_.id() || gathering->answers().contains(member.id);
   };
-  if (gathering_ && !replica_.attendance.has_attended() && had_host_lately() &&
+  if (gathering && !replica_.attendance.has_attended() && had_host_lately() &&
       std::ranges::any_of(replica_.whole_ledger().roster().members(), is_here))
     return false;
   const keeper::Client& client = *replica_.keeper.client();
@@ -77,7 +78,7 @@ bool KeeperElection::finds_meeting_over() const {
 // Members who meet out of the keeper's reach look like members who have gone. So a winner who would
 // end their meeting gives them time, if an outage has just ended or it may have slept through one.
 bool KeeperElection::lets_members_go_first() {
-  if (seats_members() || !finds_meeting_over()) return false;
+  if (replica_.store.seats_members() || !finds_meeting_over()) return false;
   const Time now = replica_.now();
   const keeper::View& view = replica_.keeper.client()->view();
   const Ledger ledger =

@@ -9,15 +9,6 @@ namespace {
 constexpr Duration kQuickestLook = 100ms;
 constexpr Duration kSlowestLook = 1s;
 
-std::string listed(std::span<const std::string> names) {
-  std::string text;
-  for (const std::string& name : names) {
-    if (!text.empty()) text += &name == &names.back() ? " and " : ", ";
-    text += name;
-  }
-  return text;
-}
-
 // The only voter of an earlier release, whose folder shows that it has not gone on elsewhere.
 bool resumes_alone(const Replica& replica) {
   const LogStore& store = replica.store;
@@ -75,7 +66,7 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
   const KnownLeader& leader = replica_.leader;
   const bool has_joined = replica_.attendance.has_joined();
   // Most elections are over by then, and need no server.
-  const Time look_at = leader.suspect_at() + (has_joined ? kLookAfter : Duration{});
+  const Time look_at = leader.suspect_at() + (has_joined ? Turns::kLookAfter : Duration{});
   const keeper::Client* open = replica_.keeper.client();
   const bool was_reopened =
       open && start_of(open->view().history) > start_of(replica_.store.history());
@@ -93,7 +84,8 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
   client.stay_connected(true);
   if (now >= next_look_) {
     client.refresh();
-    if (!has_joined && now >= leader_named_at_ + kLookAfter) replica_.transport.seek_members();
+    if (!has_joined && now >= turns_.leader_named_at() + Turns::kLookAfter)
+      replica_.transport.seek_members();
     next_look_ = now + std::clamp((now - look_at) / 8, kQuickestLook, kSlowestLook);
   }
   alarm.no_later_than(next_look_);
@@ -103,7 +95,7 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
       client.in_touch() &&
       view.host_silence < std::min(now - look_at - 2 * kSlowestLook, kHostIsGoneAfter);
   if (view.standing == keeper::Standing::kBanned && (view.is_closed || is_fresh) &&
-      now >= std::max(look_at, leader_named_at_) + kLookAfter)
+      now >= std::max(look_at, turns_.leader_named_at()) + Turns::kLookAfter)
     return Verdict::kKicked;
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
   const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
@@ -114,12 +106,13 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
     stand(keeper::Purpose::kElect, kLongAgo);
   } else if (has_news() && read_through_ != std::pair(view.history, view.end)) {
     // Members who name a host bring the same entries, unless they are of another history.
-    if (now >= leader_named_at_ + kLookAfter ||
+    if (now >= turns_.leader_named_at() + Turns::kLookAfter ||
         start_of(view.history) != start_of(replica_.store.history()))
       catch_up();
   } else if (hears_only_others(view) && !leader.is_heard() &&
-             now >= std::max({next_read_, look_at, replica_.started}) + kOwnKeeperWithin) {
-    read_abroad();
+             now >=
+                 std::max({catch_up_.next_read(), look_at, replica_.started}) + kOwnKeeperWithin) {
+    read_at_other_keeper();
   } else if (is_new && resumes_alone(replica_) && now >= next_try_ &&
              !replica_.attendance.is_leaving()) {
     stand(keeper::Purpose::kCreate, kNever);
@@ -153,8 +146,8 @@ bool KeeperElection::would_lose_events() const {
   const keeper::View& view = replica_.keeper.client()->view();
   // A keeper that has voted to reopen says that it has forgotten.
   const auto least = store.imported() ? keeper::Standing::kForgotten : keeper::Standing::kAdmitted;
-  if (!seats_members() || replica_.attendance.has_joined() || view.standing < least ||
-      start_of(view.history) == start_of(store.history())) {
+  if (!replica_.store.seats_members() || replica_.attendance.has_joined() ||
+      view.standing < least || start_of(view.history) == start_of(store.history())) {
     return false;
   }
   const KeeperLink::Reading& reading = replica_.keeper.reading();
@@ -178,8 +171,8 @@ KeeperElection::Outcome KeeperElection::take_news(bool may_skip) {
   LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.open().view();
   const KeeperLink::Reading& reading = replica_.keeper.reading();
-  if (drop_late_snapshot()) {
-    next_read_ = replica_.now();
+  if (catch_up_.drop_late_snapshot()) {
+    catch_up_.read_again_after({});
     return {};
   }
   read_through_ = {view.history, view.end};
@@ -196,15 +189,15 @@ KeeperElection::Outcome KeeperElection::take_news(bool may_skip) {
        LogEnd{reading.entries.back().term, reading.after + reading.entries.size()} <= store.end()))
     return {};
   // With no host, no member would give this peer what the keeper lacks.
-  if ((may_skip || view.host_silence >= kIdlePatience) && !skip_what_the_keeper_lacks()) {
+  if ((may_skip || view.host_silence >= kIdlePatience) && !catch_up_.skip_what_the_keeper_lacks()) {
     read_through_ = {0, keeper::LogEnd{}};
-    next_read_ = replica_.now();
+    catch_up_.read_again_after({});
     return {};
   }
   // The host that could fill the gap may yet turn out to be gone.
   if (reading.snapshot && reading.after > store.last() && store.last() > 0)
     read_through_ = {0, keeper::LogEnd{}};
-  if (!take_reading()) return was_reopened ? Outcome{Verdict::kForked} : Outcome{};
+  if (!catch_up_.take_reading()) return was_reopened ? Outcome{Verdict::kForked} : Outcome{};
   if (!store.holds({view.end.term, view.end.position})) {
     if (was_reopened) store.follow_history(view.history);  // a member may have what lies between
   } else if (replica_.attendance.has_joined()) {
@@ -227,13 +220,14 @@ bool KeeperElection::waits_as_stranger() {
   return true;
 }
 
-std::string KeeperElection::why_members_wait() const {
+Holdup KeeperElection::why_members_wait() const {
   const Time now = replica_.now();
   const keeper::Client* client = replica_.keeper.client();
-  if (!client || replica_.leader.is_heard() || now - leader_named_at_ < kIdlePatience) return {};
-  if (client->view().standing == keeper::Standing::kBanned)
-    return "you were kicked, and the call has no host who could say whether that was undone";
-  const Ledger& ledger = seats_members() ? replica_.whole_ledger() : *keepers_ledger_;
+  if (!client || replica_.leader.is_heard() || now - turns_.leader_named_at() < kIdlePatience)
+    return {};
+  if (client->view().standing == keeper::Standing::kBanned) return {Obstacle::kBanned};
+  const Ledger& ledger =
+      replica_.store.seats_members() ? replica_.whole_ledger() : *keepers_ledger_;
   const Seating& seating = ledger.seating();
   std::vector<std::string> absent;
   Tally present(seating);
@@ -252,19 +246,13 @@ std::string KeeperElection::why_members_wait() const {
   present.add_keeper();
   const bool has_quorum = present.elects() || resumes_alone(replica_);
   const keeper::View& view = client->view();
-  if (has_quorum && needs_keeper && !client->in_touch())
-    return std::string(view.other_keeper ? kKeeperReplaced : why_silent(view));
+  if (has_quorum && needs_keeper && !client->in_touch()) return {why_unanswered(view)};
   if (has_quorum && needs_keeper && !seating.is_imported() &&
       view.standing != keeper::Standing::kAdmitted)
-    return std::string(kKeeperForgot);
+    return {Obstacle::kKeeperForgot};
   if (present.seated_majority() || resumes_alone(replica_) || (seating.is_ceded && has_quorum))
     return {};
-  const std::string why = absent.empty()
-                              ? "the call waits for a voter whose state folder is empty or old, or "
-                                "on a full disk, to come with the one that it used last"
-                              : "the call waits for " + listed(absent) +
-                                    ", since they may hold events that nobody here has";
-  return why + std::string(kMayReopenWithoutVoters);
+  return {Obstacle::kVotersAbsent, std::move(absent)};
 }
 
 }  // namespace lanternhall::control

@@ -1,6 +1,4 @@
-// The part of KeeperElection that decides when this peer misses the host, and whose turn it is.
-
-#include "core/log/election/keeper_election.h"
+#include "core/log/election/turns.h"
 
 namespace lanternhall::control {
 namespace {
@@ -12,7 +10,7 @@ constexpr Duration kSupportHolds = 2s;
 
 }  // namespace
 
-void KeeperElection::on_host_lost_root(MemberId new_root, Duration silence_limit) {
+void Turns::on_host_lost_root(MemberId new_root, Duration silence_limit) {
   const Contact* host = replica_.transport.find(replica_.leader.id());
   if (host && (replica_.leader.is_close() || new_root == replica_.id()))
     replica_.leader.suspect_no_later_than(host->last_heard + silence_limit);
@@ -20,24 +18,18 @@ void KeeperElection::on_host_lost_root(MemberId new_root, Duration silence_limit
 
 // A burst that hides the host from this peer may hide it from the keeper's probe too. Events can
 // wait longer than media, so they sit out much rarer ones.
-void KeeperElection::set_silence_limit(Duration limit) {
-  bursts_last_ = std::max(4 * (limit - kLimitWithoutBursts), Duration{});
+void Turns::set_silence_limit(Duration limit) {
+  longest_burst_ = std::max(4 * (limit - kLimitWithoutBursts), Duration{});
 }
 
-void KeeperElection::note_leader() {
+bool Turns::review_leader() {
   const std::pair leader(replica_.store.term(), replica_.leader.id());
   if (std::exchange(followed_, leader) != leader) following_since_ = replica_.now();
-  if (replica_.now() < missed_since() && replica_.leader.is_heard()) {
-    refusals_ = 0;
-    next_try_ = kLongAgo;
-    obstacle_ = Obstacle::kNone;
-    meeting_is_over_ = false;
-    keepers_ledger_.reset();
-  }
+  return replica_.now() < missed_since() && replica_.leader.is_heard();
 }
 
 // A host that is heard may still be of no use: it may not hear this peer, or not reach the keeper.
-Time KeeperElection::missed_since() const {
+Time Turns::missed_since() const {
   const KnownLeader& leader = replica_.leader;
   if (leader.is_heard() && replica_.now() - leader.unheard_at() < kIdlePatience) return kLongAgo;
   const Time able_at = std::max(replica_.host.able_at(), following_since_);
@@ -45,9 +37,8 @@ Time KeeperElection::missed_since() const {
   return watches ? std::min(leader.suspect_at(), able_at + kUnableFor) : leader.suspect_at();
 }
 
-Time KeeperElection::turn() const {
-  if (creates()) return kLongAgo;
-  if (seats_members()) return replica_.leader.suspect_at();
+Time Turns::own_turn() const {
+  if (replica_.store.seats_members()) return replica_.leader.suspect_at();
   const MemberId self = replica_.id();
   const Time missed = missed_since();
   if (!replica_.attendance.has_joined()) {
@@ -75,7 +66,7 @@ Time KeeperElection::turn() const {
   return std::max(missed, after_others) + offset;
 }
 
-void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicion) {
+void Turns::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   if (supporters_.size() > kMaxMembers) supporters_.clear();
   if (replica_.store.last() == 0 || replica_.whole_ledger().may_read(from.id))
     supporters_[from.id] = replica_.now();
@@ -85,12 +76,12 @@ void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicio
     replica_.post.send_urgently(from.id, Suspicion{.is_reply = true});
 }
 
-void KeeperElection::ask_for_support() {
+void Turns::ask_for_support() {
   for (const Contact& contact : replica_.transport.contacts())
     replica_.post.send_urgently(contact.id, Suspicion{});
 }
 
-uint32_t KeeperElection::supporters() const {
+uint32_t Turns::supporters() const {
   return static_cast<uint32_t>(std::ranges::count_if(supporters_, [this](const auto& one) {
     return replica_.now() - one.second <= kSupportHolds;
   }));

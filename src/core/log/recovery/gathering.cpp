@@ -10,13 +10,7 @@ constexpr Duration kAskAgainAfter = 200ms;
 constexpr Duration kMetWithin = 2s;
 
 Canvass canvass_by(Replica& replica) {
-  const LogStore& store = replica.store;
-  const bool has_hosted =
-      store.tag_at(store.last()) == tag_of(store.end().term, replica.seat().boot) &&
-      store.term_at(replica.settled()) == store.end().term;
-  const Position last = has_hosted ? replica.settled() : store.last();
   return {replica.stamp(),
-          {store.term_at(last), last},
           promotions_of(replica.id(), replica.whole_ledger(), *replica.context.config.suite)};
 }
 
@@ -70,6 +64,12 @@ bool Gathering::has_found_later_branch() const {
     return start_of(answer.second.history) > start_of(replica_.store.seating().history) &&
            !fits(answer.second);
   });
+}
+
+bool Gathering::is_worth_collecting() const {
+  return has_plan_ || std::ranges::any_of(answers_, [this](const auto& answer) {
+           return answer.second.end > replica_.store.end() && fits(answer.second);
+         });
 }
 
 void Gathering::plan() {

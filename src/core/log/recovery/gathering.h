@@ -23,6 +23,8 @@ class Gathering {
   const std::map<MemberId, Holdings>& answers() const { return answers_; }
   // Someone holds a later history, which lacks events of this log.
   bool has_found_later_branch() const;
+  // It has begun to collect, or someone holds a newer log than this one.
+  bool is_worth_collecting() const;
   // After the canvass. True once nothing is left to take. The keeper has the log up to `stored`.
   bool collect(Position stored, Alarm& alarm);
 

@@ -222,20 +222,15 @@ using Promotions = ShortList<Warrant, 8>;
 struct Canvass {
   static constexpr MessageType kType = MessageType::kCanvass;
   Duration stamp{};
-  LogEnd acknowledged;  // no later entry of the sender's log can have been
   Promotions promotions;
-  MemberId of = kNobody;  // who sent it and has vanished, if it is only passed on
 
-  static void fields(auto& self, auto& codec) {
-    codec(self.stamp, self.acknowledged, self.promotions, self.of);
-  }
+  static void fields(auto& self, auto& codec) { codec(self.stamp, self.promotions); }
 };
 
 // The answer: what of its log the sender will give.
 struct Holdings {
   static constexpr MessageType kType = MessageType::kHoldings;
-  Duration stamp{};  // echoed
-  Term term = 0;
+  Duration stamp{};         // echoed
   bool is_meeting = false;  // and nobody but the last host that it knows of can have hosted since
   Position oldest = 0;      // its entries follow this one
   Position last_gap = 0;    // it lacks none after this one
@@ -246,8 +241,8 @@ struct Holdings {
   Lineage lineage;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.stamp, self.term, self.is_meeting, self.oldest, self.last_gap, self.starts,
-          self.settled, self.end, self.history, self.lineage);
+    codec(self.stamp, self.is_meeting, self.oldest, self.last_gap, self.starts, self.settled,
+          self.end, self.history, self.lineage);
     codec.require(self.settled <= self.end.position);
   }
 };

@@ -65,14 +65,8 @@ KeeperLink::Reading KeeperLink::take_reading() {
 
 void KeeperLink::on_datagram(const Address& from, ByteView datagram) {
   if (!client_) return;
-  if (std::exchange(heard_at_, context_.now) < context_.now - keeper::kMeetingEndsAfter)
-    heard_again_at_ = context_.now;
+  heard_at_ = context_.now;
   client_->handle_datagram(context_.now, from, datagram);
-}
-
-bool KeeperLink::was_cut_off_since(Time time) const {
-  return client_ && heard_again_at_ > time &&
-         heard_at_ - client_->view().least_uptime < heard_again_at_ - keeper::kMeetingEndsAfter;
 }
 
 void KeeperLink::poll(Alarm& alarm) {

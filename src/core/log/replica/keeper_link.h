@@ -55,8 +55,8 @@ class KeeperLink final : private keeper::Client::Listener {
   // Until it is closed, or the log comes to name yet another.
   void accept_any_keeper();
 
-  // Since then, the keeper ran out of this peer's reach for long enough to have had other hosts.
-  bool was_cut_off_since(Time time) const;
+  // When the first of the servers that answer began its present run.
+  Time started_at() const { return client_ ? heard_at_ - client_->view().uptime : kNever; }
   // A lone server votes for no host just after its start, and so cannot yet take the seats over.
   bool is_about_to_vote() const;
 
@@ -98,7 +98,6 @@ class KeeperLink final : private keeper::Client::Listener {
   keeper::ClientConfig told_;  // to the client, of what may change
   uint64_t opened_ = 0;
   Time heard_at_ = kLongAgo;
-  Time heard_again_at_ = kLongAgo;  // after a long silence
   Reading reading_;
   std::deque<Reading> before_gaps_;
 };

@@ -139,6 +139,7 @@ void KeeperSeat::ask_for_vote(Alarm& alarm) {
   const keeper::Reign reign{std::max(store.history(), view.newest.history + (has_log ? 1 : 0)),
                             std::max(store.term(), view.newest.term + 1)};
   const bool is_new = store.seating().keeper == kAnyKeeper && !has_log;
+  if (!is_new && !moderates(replica_.id(), replica_.whole_ledger())) return client_.refresh();
   client_.stand({is_new ? Purpose::kCreate : Purpose::kReopen, reign, store.last()});
 }
 

@@ -87,6 +87,7 @@ class LogStore {
   const Seating& seating() const { return seating_; }
   const Council& council() const { return seating_.council; }
   bool is_kept() const { return seating_.is_kept(); }
+  bool seats_members() const { return last() > 0 && !is_kept(); }
   Position council_position() const { return council_position_; }
   // The one in force once the entry at that position is made, or the snapshot's.
   Seating seating_at(Position position) const;

@@ -1,12 +1,11 @@
-// The part of KeeperElection that reads the keeper's log, and takes it into this peer's.
+#include "core/log/catch_up/catch_up.h"
 
-#include "core/log/election/keeper_election.h"
 #include "core/log/replica/access_list.h"
 
 namespace lanternhall::control {
 namespace {
 
-constexpr Duration kBetweenReads = 2s;
+constexpr Duration kLongestRead = 30s;  // with no new entry
 
 bool is_of_another_branch(const keeper::Snapshot& snapshot, const Replica& replica) {
   const Position shared = std::min(snapshot.covers.position, replica.settled());
@@ -21,7 +20,7 @@ bool holds_no_events(const Replica& replica) {
 }  // namespace
 
 // The call was reopened, and nobody who was there had all of its events.
-bool KeeperElection::skip_what_the_keeper_lacks() {
+bool CatchUp::skip_what_the_keeper_lacks() {
   for (auto& earlier = replica_.keeper.before_gaps(); !earlier.empty(); earlier.pop_front()) {
     const KeeperLink::Reading& stretch = earlier.front();
     if (!skip_to(stretch.snapshot)) return false;
@@ -33,7 +32,7 @@ bool KeeperElection::skip_what_the_keeper_lacks() {
   return skip_to(replica_.keeper.reading().snapshot);
 }
 
-bool KeeperElection::skip_to(const std::optional<keeper::Snapshot>& given) {
+bool CatchUp::skip_to(const std::optional<keeper::Snapshot>& given) {
   LogStore& store = replica_.store;
   if (!given || holds_no_events(replica_) || given->covers.position <= replica_.settled() ||
       store.holds({given->covers.term, given->covers.position}) ||
@@ -54,130 +53,80 @@ bool KeeperElection::skip_to(const std::optional<keeper::Snapshot>& given) {
   return true;
 }
 
-// One short of where the last reading ended, so that a difference shows.
-Position KeeperElection::resume_after() const {
+Position CatchUp::read_after() const {
+  return replica_.settled() - (replica_.settled() > 1 ? 1 : 0);
+}
+
+Position CatchUp::resume_after() const {
   if (shared_through_ != 0) return shared_through_;
   return std::max(read_after() + 1, std::min(taken_through_, replica_.store.last())) - 1;
 }
 
-bool KeeperElection::is_catching_up() const {
-  const KeeperLink::Reading& read = replica_.keeper.reading();
-  return std::holds_alternative<Reading>(state_) && !read.snapshot &&
-         read.after + read.entries.size() > replica_.store.last();
-}
-
-void KeeperElection::catch_up(bool may_skip) {
-  if (replica_.now() < next_read_) return;
-  // Its ballot will never be answered.
-  if (std::holds_alternative<Standing>(state_) && !is_reopening() &&
-      hears_only_others(replica_.keeper.open().view()))
-    wait(obstacle_, {});
-  if (!std::holds_alternative<Waiting>(state_)) return;
+void CatchUp::prepare_client() {
   replica_.keeper.take_reading();
-  keeper::Client& client = replica_.keeper.open();
-  if (reads_whole_log_) client.read_whole_log();
-  client.read(resume_after());
-  state_ = Reading{replica_.now() + kLongestRead, may_skip};
+  if (reads_whole_log_) replica_.keeper.open().read_whole_log();
 }
 
-void KeeperElection::read_abroad() {
+void CatchUp::begin(bool may_skip) {
+  prepare_client();
+  replica_.keeper.open().read(resume_after());
+  read_ = {replica_.now(), may_skip};
+}
+
+void CatchUp::begin_at_other_keeper() {
   keeper::Client& client = replica_.keeper.open();
   replica_.keeper.accept_any_keeper();
   client.read_whole_log();  // a snapshot would hide who has vouched for that keeper
   client.read(read_after());
-  state_ = Reading{replica_.now() + kLongestRead, true, true};
+  read_ = {.progressed_at = replica_.now(), .may_skip = true, .is_at_other_keeper = true};
 }
 
-// The signature follows the reopener's log, which may be shorter than this one. True while it is
-// sought.
-bool KeeperElection::seeks_earlier_vouch(const Reading& reading) {
-  keeper::Client& client = replica_.keeper.open();
-  const keeper::View& view = client.view();
-  if (is_vouched_for()) vouched_keeper_ = view.keeper;
-  const bool is_found = vouched_keeper_ && vouched_keeper_ == view.keeper;
-  if (reading.seeks_vouch ? !is_found : is_found || view.standing != keeper::Standing::kAdmitted)
+bool CatchUp::poll(Time give_up_at, Alarm& alarm) {
+  const Time now = replica_.now();
+  const keeper::Client& client = replica_.keeper.open();
+  if (const size_t count = replica_.keeper.reading().entries.size(); count > read_.entries) {
+    read_.entries = count;
+    read_.progressed_at = now;
+  }
+  const bool has_just_begun = now < read_.progressed_at + kOwnKeeperWithin;
+  const bool hears_others = hears_only_others(client.view());
+  // If members have told of a reopening, the keeper that this log names need not be waited for.
+  const bool has_moved = !has_just_begun || !replica_.store.reaches_history(replica_.store.last());
+  if (!read_.is_at_other_keeper && has_moved && hears_others) {
+    begin_at_other_keeper();
+  } else if (client.is_reading() && now < read_.progressed_at + kLongestRead &&
+             (now < give_up_at || client.in_touch() ||
+              ((read_.is_at_other_keeper || hears_others) && has_just_begun))) {
+    alarm.no_later_than(now + kOwnKeeperWithin / 4);
+    return true;
+  } else if (!read_.is_at_other_keeper || !seeks_earlier_vouch()) {
     return false;
-  replica_.keeper.take_reading();
-  reading.seeks_vouch ? client.read(read_after()) : client.read_without_text(0);
-  state_ = Reading{replica_.now() + kLongestRead, true, true, !reading.seeks_vouch};
+  }
+  alarm.no_later_than(now);
   return true;
 }
 
-KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alarm) {
-  const Time now = replica_.now();
-  keeper::Client& client = replica_.keeper.open();
-  if (const size_t count = replica_.keeper.reading().entries.size(); count > reading.entries) {
-    state_ = Reading{now + kLongestRead, reading.may_skip, reading.is_abroad, reading.seeks_vouch,
-                     count};
-    alarm.no_later_than(now);
-    return {};
-  }
-  const bool has_just_begun = now < reading.ends - kLongestRead + kOwnKeeperWithin;
-  // Members have told of a reopening, so the keeper that this log names need not be waited for.
-  const bool has_moved = !has_just_begun || !replica_.store.reaches_history(replica_.store.last());
-  if (!reading.is_abroad && has_moved && hears_only_others(client.view())) {
-    read_abroad();
-    alarm.no_later_than(now);
-    return {};
-  }
-  if (client.is_reading() && now < reading.ends &&
-      (now < turn() || client.in_touch() ||
-       ((reading.is_abroad || hears_only_others(client.view())) && has_just_begun))) {
-    alarm.no_later_than(std::min(reading.ends, now + kTurn));
-    return {};
-  }
-  if (reading.is_abroad && seeks_earlier_vouch(reading)) {
-    alarm.no_later_than(now);
-    return {};
-  }
-  const keeper::View& view = client.view();
-  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
-  const bool is_trusted = !reading.is_abroad || (vouched_keeper_ && vouched_keeper_ == view.keeper);
-  const bool is_of_use = is_trusted && (seats_members() || !drop_late_snapshot());
-  if (is_of_use && !reads_as_latecomer() && !seats_members() && reading.may_skip && is_admitted &&
-      !skip_what_the_keeper_lacks()) {
-    alarm.no_later_than(now + kDiskTurn);
-    return {};
-  }
-  next_read_ = now + kBetweenReads;
-  state_ = Waiting{};
-  alarm.no_later_than(now);
-  if (reads_as_latecomer()) {
-    replica_.keeper.take_reading();
-    read_through_ = {client.view().history, client.view().end};
-    return {};
-  }
-  Outcome outcome;
-  if (is_of_use && seats_members()) {
-    if (!client.is_reading()) outcome = take_news(reading.may_skip);
-  } else if (is_of_use) {
-    // A server that lags may hold entries that were never committed, so its log proves nothing.
-    const KeeperLink::Reading& read = replica_.keeper.reading();
-    const bool is_proof = is_admitted && view.kept >= replica_.settled() && !read.entries.empty() &&
-                          read.entries.back().term == view.end.term;
-    const bool was_reopened_short =
-        is_admitted && view.end.position < replica_.settled() &&
-        start_of(view.history) > start_of(replica_.store.seating().history);
-    const bool reaches_this_log = !read.entries.empty() && read.last() >= replica_.settled();
-    const bool fits = take_reading();
-    const bool goes_on_from_this_log = fits && reaches_this_log;
-    if (!goes_on_from_this_log && view.standing >= keeper::Standing::kForgotten &&
-        !client.is_reading() && begins_to_seek_fork()) {
-      next_read_ = now;
-      catch_up();
-      return {};
-    }
-    has_checked_branch_ = goes_on_from_this_log || !is_usurped();
-    if (was_reopened_short || (!fits && (is_proof || !has_checked_branch_)))
-      return Verdict::kForked;
-    if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
-      replica_.commit_through(std::min(view.kept, view.end.position));
-  }
-  if (reading.is_abroad) replica_.keeper.close();
-  return outcome;
+bool CatchUp::is_trusted() {
+  return !read_.is_at_other_keeper ||
+         (vouched_keeper_ && vouched_keeper_ == replica_.keeper.open().view().keeper);
 }
 
-bool KeeperElection::is_vouched_for() {
+// The signature follows the reopener's log, which may be shorter than this one. It is then sought
+// in a read from the start, after which the first read is repeated. True if either has begun.
+bool CatchUp::seeks_earlier_vouch() {
+  keeper::Client& client = replica_.keeper.open();
+  if (is_vouched_for()) vouched_keeper_ = client.view().keeper;
+  if (read_.seeks_vouch ? !is_trusted()
+                        : is_trusted() || client.view().standing != keeper::Standing::kAdmitted)
+    return false;
+  replica_.keeper.take_reading();
+  read_.seeks_vouch ? client.read(read_after()) : client.read_without_text(0);
+  read_ = {replica_.now(), true, true, !read_.seeks_vouch};
+  return true;
+}
+
+// Whether a moderator whom this peer knows has reopened the call at the keeper that it has read.
+bool CatchUp::is_vouched_for() {
   const PeerConfig& config = replica_.context.config;
   const Bytes vouched =
       vouched_part(replica_.keeper.open().view().keeper.value_or(kAnyKeeper), config);
@@ -199,7 +148,7 @@ bool KeeperElection::is_vouched_for() {
 }
 
 // A member that has lost its folder is owed the events since its join, which a snapshot may hide.
-bool KeeperElection::drop_late_snapshot() {
+bool CatchUp::drop_late_snapshot() {
   const std::optional<keeper::Snapshot>& snapshot = replica_.keeper.reading().snapshot;
   Ledger ledger(replica_.transport);
   if (reads_whole_log_ || !snapshot || replica_.settled() > 0 ||
@@ -212,12 +161,11 @@ bool KeeperElection::drop_late_snapshot() {
   return true;
 }
 
-bool KeeperElection::take_reading() {
+bool CatchUp::take_reading() {
   const bool fits = std::ranges::all_of(replica_.keeper.before_gaps(),
                                         [this](const auto& stretch) { return take(stretch); });
   const KeeperLink::Reading last = replica_.keeper.take_reading();
-  joined_other_branch_.clear();
-  has_read_whole_branch_ = false;
+  other_branch_ = {};
   if (!fits || !take(last)) {
     note_other_branch(last);
     return false;
@@ -226,7 +174,7 @@ bool KeeperElection::take_reading() {
   return true;
 }
 
-bool KeeperElection::take(const KeeperLink::Reading& reading) {
+bool CatchUp::take(const KeeperLink::Reading& reading) {
   LogStore& store = replica_.store;
   if (const auto& snapshot = reading.snapshot; snapshot && holds_no_events(replica_)) {
     const StoredSnapshot stored{snapshot->covers.position, snapshot->bytes};
@@ -254,6 +202,28 @@ bool KeeperElection::take(const KeeperLink::Reading& reading) {
     taken_through_ = position;
   }
   return true;
+}
+
+void CatchUp::note_other_branch(const KeeperLink::Reading& reading) {
+  const auto is_own = [this](Position position, TermTag tag) {
+    return position <= replica_.settled() && !replica_.store.differs(position, tag);
+  };
+  Position position = reading.after;
+  other_branch_.is_whole =
+      reading.snapshot
+          ? is_own(position, Summary::of(reading.snapshot->bytes).lineage.tag_at(position))
+          : position <= shared_through_;
+  bool is_shared = true;
+  for (const keeper::Entry& read : reading.entries) {
+    const std::optional<Entry> entry = decode(read.body);
+    is_shared &= is_own(++position, entry ? entry->seating.tag : TermTag::kUnknown);
+    if (is_shared && other_branch_.is_whole) shared_through_ = position;
+    if (is_shared || !entry || entry->kind == EntryKind::kLeave) continue;
+    // A moderator who has only knocked there has accepted nothing.
+    if (is_request(entry->kind) || (entry->kind == EntryKind::kJoin &&
+                                    !moderates(entry->author.member, replica_.whole_ledger())))
+      other_branch_.members.push_back(entry->author.member);
+  }
 }
 
 }  // namespace lanternhall::control

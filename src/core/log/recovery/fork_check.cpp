@@ -1,0 +1,84 @@
+#include "core/log/recovery/fork_check.h"
+
+#include "core/log/replica/access_list.h"
+
+namespace lanternhall::control {
+namespace {
+
+bool is_kicked(MemberId member, const Ledger& ledger) {
+  const Account* account = ledger.account(member);
+  return account && account->presence == Presence::kKicked;
+}
+
+}  // namespace
+
+bool ForkCheck::is_unchecked() const {
+  return !is_done_ && !replica_.attendance.has_joined() && replica_.store.is_kept();
+}
+
+bool ForkCheck::is_pending() const {
+  if (!is_unchecked() || replica_.leader.is_self()) return false;
+  const Ledger& ledger = replica_.whole_ledger();
+  if (is_kicked(replica_.id(), ledger)) return false;
+  return std::ranges::any_of(ledger.roster().all_silenced(),
+                             [&](MemberId one) { return is_kicked(one, ledger); });
+}
+
+bool ForkCheck::doubts(MemberId member) const {
+  return is_unchecked() && is_kicked(member, replica_.whole_ledger());
+}
+
+std::optional<LogMark> ForkCheck::unchecked_end() const {
+  if (!is_pending()) return std::nullopt;
+  return LogMark{replica_.settled(), replica_.store.tag_at(replica_.settled())};
+}
+
+bool ForkCheck::is_usurped() const {
+  const keeper::Client* client = replica_.keeper.client();
+  if (!client) return false;
+  const keeper::View& view = client->view();
+  const Ledger& ledger = replica_.whole_ledger();
+  std::vector<MemberId> there = catch_up_.other_branch().members;
+  there.push_back(view.host.member);
+  if (std::ranges::any_of(there, [&](MemberId one) { return moderates(one, ledger); }))
+    return false;
+  const bool is_banned = view.standing == keeper::Standing::kBanned;
+  // A keeper in good order has weighed a moderator's receipt against its founder and its bans.
+  const bool is_judged = (is_banned || view.standing == keeper::Standing::kAdmitted) &&
+                         !view.may_take_back && moderates(replica_.id(), ledger);
+  const bool was_reopened = view.history > replica_.store.seating_at(replica_.settled()).history;
+  if (is_banned)
+    return !is_judged && !is_kicked(replica_.id(), ledger) && replica_.has_kicked(view.kicker);
+  if (was_reopened && is_kicked(view.founder, ledger)) return !is_judged;
+  if (was_reopened && moderates(view.founder, ledger)) return false;
+  // A moderator may have lifted the ban in a part that was not read.
+  if (!catch_up_.other_branch().is_whole && (is_judged || was_reopened)) return false;
+  return std::ranges::any_of(there, [&](MemberId one) { return is_kicked(one, ledger); });
+}
+
+bool ForkCheck::may_take_back() const {
+  const keeper::Client* client = replica_.keeper.client();
+  return client && client->view().may_take_back &&
+         moderates(replica_.id(), replica_.whole_ledger());
+}
+
+bool ForkCheck::appeal(std::optional<Verdict> verdict) {
+  if (!is_pending() && !may_take_back()) return false;
+  appealed_at_ = std::min(appealed_at_, replica_.now());
+  if (verdict) appealed_ = verdict;
+  return true;
+}
+
+std::optional<Verdict> ForkCheck::hear_appeal(bool holds_out, Alarm& alarm) {
+  const keeper::Client& client = replica_.keeper.open();
+  if (!holds_out && client.view().standing != keeper::Standing::kBanned && is_pending()) {
+    alarm.no_later_than(replica_.now() + kPatience);
+    if (client.in_touch() || replica_.now() < appealed_at_ + kOwnKeeperWithin) return std::nullopt;
+    is_done_ = true;
+  }
+  appealed_at_ = kNever;
+  const std::optional<Verdict> verdict = std::exchange(appealed_, std::nullopt);
+  return replica_.attendance.has_joined() || (holds_out && !is_done_) ? std::nullopt : verdict;
+}
+
+}  // namespace lanternhall::control

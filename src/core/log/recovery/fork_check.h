@@ -1,0 +1,48 @@
+#pragma once
+
+#include "core/log/catch_up/catch_up.h"
+
+namespace lanternhall::control {
+
+// Decides what a member does when the call has gone on without the end of its log. It normally
+// stops, and its next run sets that branch aside. But if the other branch exists only because the
+// keeper lost a kick, the member holds out: it waits with its events until a moderator takes the
+// call back. So a log with a kick is compared with the keeper's before anyone's refusal is
+// believed.
+class ForkCheck {
+ public:
+  ForkCheck(Replica& replica, CatchUp& catch_up) : replica_(replica), catch_up_(catch_up) {}
+
+  // This log has a kick, and is yet to be compared with the call's.
+  bool is_pending() const;
+  // Whether that member's word must wait for the comparison, since this log has kicked it.
+  bool doubts(MemberId member) const;
+  std::optional<LogMark> unchecked_end() const;
+  // After a reading that did not go on from this log. True if it must be read from further back.
+  bool begins_to_seek_fork() { return is_pending() && !is_usurped() && catch_up_.seek_fork(); }
+  // After any other reading. False if this peer holds out.
+  bool conclude(bool fits) { return is_done_ = fits || !is_usurped(); }
+
+  // The keeper's branch rests on a kick that it has lost, and no moderator has accepted it.
+  bool is_usurped() const;
+  // The keeper would let this moderator replace its branch.
+  bool may_take_back() const;
+
+  // A member has turned this peer away, but may be of a branch that has lost one of this log's
+  // kicks. If this is true, the keeper is asked first.
+  bool appeal(std::optional<Verdict> verdict);
+  bool has_appealed() const { return appealed_at_ != kNever; }
+  // The appealed verdict, once the keeper has shown that it stands or has failed to answer.
+  std::optional<Verdict> hear_appeal(bool holds_out, Alarm& alarm);
+
+ private:
+  bool is_unchecked() const;
+
+  Replica& replica_;
+  CatchUp& catch_up_;
+  bool is_done_ = false;
+  Time appealed_at_ = kNever;
+  std::optional<Verdict> appealed_;
+};
+
+}  // namespace lanternhall::control
