@@ -142,7 +142,7 @@ void KeeperProgram::open() {
     retry_.set(loop_.now() + kRetryEvery);
   }
   try {
-    if (service_) records_.emplace(path_, *service_);
+    if (service_) commands_.emplace(path_, *service_);
   } catch (const std::runtime_error& error) {
     tell(error.what());
   }
@@ -151,7 +151,7 @@ void KeeperProgram::open() {
 KeeperProgram::~KeeperProgram() {
   if (!is_passing_ || !service_ || !folder_) return;
   if (service_->status().counters.records > 0) return;
-  records_.reset();
+  commands_.reset();
   service_.reset();
   std::error_code ignored;
   fs::remove_all(folder_->path(), ignored);
@@ -210,6 +210,9 @@ void order_restore(const KeeperOptions& options, const Address& listen) {
 void accept_move(const KeeperOptions& options, const Address& listen) {
   mark_folder(options, listen, "move", [](const keeper::Folder& folder) {
     Database store = keeper::open_store(folder.database(), false);
+    if (keeper::is_backup(store))
+      throw std::runtime_error(
+          "it is a backup, and may lack events. Start the server on it as usual");
     keeper::adopt(store, folder.database());
     return "marked as moved whole. Start the server as usual";
   });

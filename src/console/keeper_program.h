@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "console/operator_socket.h"
 #include "console/partner_names.h"
-#include "console/records_socket.h"
 
 namespace lanternhall {
 
@@ -56,7 +56,7 @@ class KeeperProgram {
   std::optional<keeper::Folder> folder_;
   std::optional<keeper::Service> service_;
   std::optional<PartnerNames> partners_;
-  std::optional<RecordsSocket> records_;
+  std::optional<OperatorSocket> commands_;
   std::atomic<keeper::Service*> opened_ = nullptr;
   bool is_passing_ = false;  // and the folder is the default one
   std::atomic<bool> waits_for_room_ = false;

@@ -4,7 +4,6 @@ import json
 import shutil
 import sqlite3
 import subprocess
-import threading
 import time
 import urllib.error
 import urllib.request
@@ -163,7 +162,7 @@ def test_setting_the_clock_makes_no_call_idle(call: Call, monkeypatch: pytest.Mo
     assert {json.loads(line)["idle_days"] for line in server.records().stdout.splitlines()} == {0}
 
 
-def test_a_removal_waits_for_ntp_after_a_leap(call: Call, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_removal_believes_no_leap(call: Call, monkeypatch: pytest.MonkeyPatch) -> None:
     right = call.folder / "right"
     right.touch()
     preload(monkeypatch, call.folder, YEAR_BEHIND, WRONG_WHILE=right)
@@ -176,7 +175,6 @@ def test_a_removal_waits_for_ntp_after_a_leap(call: Call, monkeypatch: pytest.Mo
     right.unlink()
     server.start()
     time.sleep(8)  # after which it knows who is connected
-    threading.Timer(2, right.touch).start()
     removal = server.records("--idle-days", 180, "--remove")
     assert (removal.returncode, removal.stdout) == (0, "")
 

@@ -145,6 +145,19 @@ size_t Bed::texts_on_disks() {
   return count;
 }
 
+void Bed::restart_after(size_t index, Duration length) {
+  server(index).config().wall_clock += length;
+  restart(index);
+  if (length > Duration{}) state_last_stop(index, length);
+}
+
+void Bed::state_last_stop(size_t index, Duration length) {
+  Server& running = *server(index).server();
+  LANTERNHALL_REQUIRE(!running.stops().empty());
+  running.state_stop(now, running.stops().back().id, length);
+  server(index).handle_timer(now);
+}
+
 void Bed::restart(size_t index, Time disk_of) {
   server(index).stop();
   if (disk_of != kNever) server(index).roll_back_to(disk_of);

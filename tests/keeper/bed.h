@@ -78,6 +78,9 @@ class Bed {
   size_t texts_on_disks();
   // With its disk as it was then.
   void restart(size_t index = 0, Time disk_of = kNever);
+  // It restarts with its date that much later, and the operator confirms the stop.
+  void restart_after(size_t index, Duration length);
+  void state_last_stop(size_t index, Duration length);
   // Its timers wait, and so does what is sent to it from now on.
   void freeze(size_t index, Duration length) { servers_[index].thaws = now + length; }
 

@@ -1,16 +1,22 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
-// Servers whose date is wrong, or is set while they run.
+// How servers age chat and idle calls, though their date is wrong or is set while they run.
 namespace lanternhall::keeper::testing {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 constexpr Duration kDay = 24h;
 constexpr Duration kYear = 365 * kDay;
+
+void write_line(Bed& bed, Member& host, const std::string& text) {
+  host.log.push_back({host.reign.term, bytes_of(">" + text), {}, text.size()});
+  host.client.append(host.log.back());
+  EXPECT_TRUE(bed.run_until([&] { return host.client.stored() == host.last(); }));
+}
 
 class WrongDate : public ::testing::Test {
  protected:
@@ -21,15 +27,16 @@ class WrongDate : public ::testing::Test {
     bed.restart(0, disk);
     bed.run_for(10s);
   }
+  void stop_and_state(Duration length) {
+    bed.restart_after(0, length);
+    bed.run_for(10s);
+  }
+  std::vector<Stop> stops() { return bed.server().server()->stops(); }
   void set_clock(Duration step) {
     bed.server().shift_date(bed.now, step);
     bed.run_for(1s);
   }
-  void chat(const std::string& text) {
-    ada.log.push_back({ada.reign.term, bytes_of(">" + text), {}, text.size()});
-    ada.client.append(ada.log.back());
-    EXPECT_TRUE(bed.run_until([&] { return ada.client.stored() == ada.last(); }));
-  }
+  void chat(const std::string& text) { write_line(bed, ada, text); }
   // Once the server has had time to erase whatever it would.
   Texts lines() {
     bed.run_for(3min);
@@ -61,7 +68,7 @@ TEST_F(WrongDate, AnOldOneThatIsSetAfterTheStartAgesNothing) {
 TEST_F(WrongDate, AnOldOneThatIsSetBetweenTwoRunsAgesNothing) {
   ASSERT_TRUE(ada.create());
   chat("before");
-  stop_for(20 * kDay);
+  stop_and_state(20 * kDay);
   stop_for(-kYear);
   chat("meanwhile");
   stop_for(kYear);
@@ -76,7 +83,7 @@ TEST_F(WrongDate, AFutureOneThatIsSetSoonAfterTheStartErasesNothing) {
   chat("meanwhile");
   set_clock(-10 * kYear);
   EXPECT_THAT(lines(), ElementsAre(">before", ">meanwhile"));
-  stop_for(31 * kDay);
+  stop_and_state(31 * kDay);
   EXPECT_THAT(lines(), ElementsAre(">", ">"));
 }
 
@@ -107,7 +114,7 @@ TEST_F(WrongDate, NorDoesItCancelALaterStop) {
   set_clock(-60 * kDay);
   ASSERT_TRUE(ada.create());
   chat("private");
-  stop_for(40 * kDay);
+  stop_and_state(40 * kDay);
   EXPECT_THAT(lines(), ElementsAre(">"));
 }
 
@@ -117,13 +124,15 @@ TEST_F(WrongDate, AFutureOneMakesNoCallIdleOnceItIsSet) {
   stop_for(10 * kYear);
   bed.run_for(1h);
   stop_for(-10 * kYear + 2 * kDay);
+  EXPECT_EQ(idle_days(), 0);
+  bed.state_last_stop(0, 2 * kDay);
   EXPECT_EQ(idle_days(), 2);
 }
 
 TEST_F(WrongDate, TwoEarlyStopsLeaveACallAsIdleAsItWas) {
   ASSERT_TRUE(ada.create());
   ada.is_up = false;
-  stop_for(200 * kDay);
+  stop_and_state(200 * kDay);
   stop_for(0s);
   bed.run_for(3min);
   EXPECT_EQ(idle_days(), 200);
@@ -143,7 +152,7 @@ TEST_F(WrongDate, ChatStillExpiresAfterAFutureOne) {
   ASSERT_TRUE(ada.create());
   chat("private");
   ada.is_up = false;
-  stop_for(60 * kDay);
+  stop_and_state(60 * kDay);
   EXPECT_EQ(idle_days(), 60);
   Member& reader = bed.add(1);
   ASSERT_TRUE(reader.read());
@@ -190,169 +199,216 @@ TEST_F(WrongDate, TwoRunsFromOneBackupAreNotTakenForEachOther) {
   EXPECT_EQ(bed.counters().times_forgotten, 1);
 }
 
-// The members' clocks are right, unless a test says otherwise.
-class Leap : public WrongDate {
+// One line is stored, and its author has gone.
+class ProvenTime : public WrongDate {
  protected:
   void SetUp() override {
     WrongDate::SetUp();
-    ada.date_ahead = today;
+    ada.date_ahead = kToday;
     ASSERT_TRUE(ada.create());
     ASSERT_TRUE(ada.say("join", {Change::admit(bed.add(2).id()), Change::admit(bed.add(3).id())}));
     chat("before");
+    ada.is_up = false;
   }
-  Member& call(uint8_t person, Duration ahead = {}) {
-    Member& member = bed.add(person);
-    member.date_ahead = today + ahead;
-    EXPECT_TRUE(member.look());
-    return member;
+  void chat_again(const std::string& text) {
+    ada.is_up = true;
+    chat(text);
+    ada.is_up = false;
   }
   std::string line_for(uint8_t person, Duration ahead = {}) {
-    Member& reader = call(person, ahead);
+    Member& reader = bed.add(person);
+    reader.date_ahead = kToday + ahead;
     EXPECT_TRUE(reader.read());
     return reader.texts().at(2);
   }
+  // The machine stays up, so its boot clock goes on.
+  void stop_the_program_for(Duration length) {
+    bed.server().stop();
+    bed.run_for(length);
+    stop_for({});
+  }
 
-  Duration today = 57 * kYear;
+  static constexpr Duration kToday = 57 * kYear;
 };
 
-TEST_F(Leap, ThatIsSetLateErasesNothing) {
+TEST_F(ProvenTime, ADateThatIsAheadHidesNoChatFromTheOnlyMemberToCall) {
   stop_for(60 * kDay);
-  bed.run_for(10min);
-  EXPECT_TRUE(bed.server().server()->doubts_date());
-  set_clock(-60 * kDay);
   EXPECT_EQ(line_for(2), ">before");
 }
 
-TEST_F(Leap, NorDoesOneThatNobodyIsThereToDispute) {
-  ada.is_up = false;
-  for (int run = 0; run < 2; ++run) {
-    stop_for(60 * kDay);
-    bed.run_for(1h);
-    EXPECT_FALSE(bed.server().server()->doubts_date());
-  }
-  set_clock(-120 * kDay);
-  EXPECT_EQ(line_for(2), ">before");
-}
-
-TEST_F(Leap, NorDoesOneThatAMemberOnTheSameMachineShares) {
+TEST_F(ProvenTime, ADateThatIsAheadErasesNothingAtAServerThatIsShortOfRoom) {
   stop_for(60 * kDay);
-  call(2, 60 * kDay);
-  call(3);
+  bed.server().server()->set_short_of_room(true);
   bed.run_for(10min);
   EXPECT_EQ(bed.texts_on_disks(), 1);
 }
 
-TEST_F(Leap, HidesNoChatFromAMemberWhoComesLater) {
+TEST_F(ProvenTime, ADateThatIsAheadErasesNothingThoughAllCallersShareIt) {
   stop_for(60 * kDay);
+  for (const uint8_t person : {2, 3}) EXPECT_EQ(line_for(person, 60 * kDay), ">before");
+  bed.run_for(10min);
+  EXPECT_EQ(bed.texts_on_disks(), 1);
+}
+
+TEST_F(ProvenTime, ADateThatIsAheadMakesNoCallIdle) {
+  stop_for(200 * kDay);
+  bed.run_for(10min);
+  EXPECT_EQ(idle_days(), 0);
+}
+
+TEST_F(ProvenTime, ManySmallStepsOfTheDateEraseNothing) {
+  for (int day = 0; day < 40; ++day) stop_for(kDay);
   EXPECT_EQ(line_for(2), ">before");
-  bed.run_for(10min);
-  EXPECT_EQ(line_for(3), ">before");
 }
 
-// In the other story the server was off for that long, and so was the member's clock.
-TEST_F(Leap, KnownIssueHidesNoChatFromTheOnlyMemberToCall) {
-  ada.is_up = false;
-  stop_for(60 * kDay);
-  const std::string line = line_for(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(line, ">before"), "before");
-}
-
-TEST_F(Leap, KnownIssueErasesNothingAtAServerThatIsShortOfRoom) {
-  ada.is_up = false;
-  stop_for(60 * kDay);
-  bed.server().server()->set_short_of_room(true);
-  bed.run_for(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bed.texts_on_disks(), 1), "texts_on_disks");
-}
-
-TEST_F(Leap, ThatIsNeverSetKeepsNoChatBeyondItsDays) {
-  stop_for(10 * kYear);
-  chat("meanwhile");
-  ada.is_up = false;
-  for (int day = 0; day < 29; ++day) stop_for(kDay);
-  EXPECT_EQ(bed.texts_on_disks(), 2);
-  for (int day = 0; day < 2; ++day) stop_for(kDay);
+TEST_F(ProvenTime, AStopThatTheBootClockTimesCountsByItself) {
+  stop_the_program_for(30 * kDay - 5min);
+  EXPECT_EQ(line_for(2), ">before");
+  stop_the_program_for(10min);
   EXPECT_EQ(bed.texts_on_disks(), 0);
+  EXPECT_EQ(idle_days(), 30);
+  EXPECT_THAT(stops(), IsEmpty());
 }
 
-TEST_F(Leap, BackAfterATrueStopAgesNothingOnceItIsPutRight) {
-  ada.is_up = false;
+TEST_F(ProvenTime, TheBootClockOfAMachineThatHasBeenUpForLongerCountsForNothing) {
+  bed.server().config().wall_clock -= 200 * kDay;
+  stop_the_program_for(200 * kDay);
+  EXPECT_EQ(line_for(2), ">before");
+  EXPECT_EQ(idle_days(), 0);
+}
+
+TEST_F(ProvenTime, AStatedStopErasesChatThoughNobodyCalls) {
   stop_for(60 * kDay);
-  today += 60 * kDay;
+  bed.run_for(10min);
+  bed.state_last_stop(0, 60 * kDay);
+  bed.run_for(1s);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+  EXPECT_EQ(idle_days(), 60);
+}
+
+TEST_F(ProvenTime, AStatedStopAgesNoLineThatWasWrittenAfterIt) {
+  stop_for(60 * kDay);
+  chat_again("after");
+  bed.state_last_stop(0, 60 * kDay);
+  EXPECT_EQ(idle_days(), 0);
+  EXPECT_THAT(lines(), ElementsAre("join", ">", ">after"));
+}
+
+TEST_F(ProvenTime, AStopCanBeStatedAfterLaterOnesAndOutlastsARestart) {
+  stop_for(20 * kDay);
+  const uint32_t first = stops().back().id;
+  chat_again("between");
+  for (int reboot = 0; reboot < 20; ++reboot) stop_for(2min);
+  bed.server().server()->state_stop(bed.now, first, 20 * kDay);
+  bed.server().handle_timer(bed.now);
+  bed.run_for(1s);
+  stop_and_state(15 * kDay);
+  EXPECT_THAT(lines(), ElementsAre("join", ">", ">between"));
+}
+
+TEST_F(ProvenTime, StatingAStopAgainReplacesItsLength) {
+  stop_and_state(20 * kDay);
+  bed.state_last_stop(0, 20 * kDay);
+  EXPECT_EQ(idle_days(), 20);
+  bed.state_last_stop(0, 2 * kDay);
+  EXPECT_EQ(idle_days(), 2);
+}
+
+TEST_F(ProvenTime, ALeapOfTheDateCancelsNoLaterStop) {
+  stop_for(60 * kDay);
+  bed.run_for(10min);
+  chat_again("meanwhile");
+  stop_and_state(40 * kDay);
+  EXPECT_THAT(lines(), ElementsAre("join", ">", ">"));
+}
+
+TEST_F(ProvenTime, ALeapThatIsPutRightBetweenRunsCancelsNoLaterStop) {
+  stop_for(60 * kDay);
   bed.run_for(10min);
   stop_for(-60 * kDay);
-  ada.date_ahead = today;
-  ada.is_up = true;
-  chat("fresh");
-  stop_for(60 * kDay);
-  bed.run_for(5min);
-  Member& reader = call(2);
-  ASSERT_TRUE(reader.read());
-  EXPECT_EQ(reader.texts().back(), ">fresh");
-}
-
-TEST_F(Leap, ThatCallersDisputedCancelsNoLaterStop) {
-  stop_for(60 * kDay);
-  bed.run_for(10min);
-  set_clock(-60 * kDay);
-  stop_for(40 * kDay);
-  EXPECT_EQ(line_for(2, 40 * kDay), ">");
-}
-
-// The disk does not say which stop was disputed, so the latest is doubted, or taken for a repair.
-TEST_F(Leap, KnownIssueThatOutlastsItsRunCancelsNoLaterStop) {
-  stop_for(60 * kDay);
-  bed.run_for(10min);
-  chat("meanwhile");
-  ada.date_ahead = today += 40 * kDay;
-  stop_for(40 * kDay);
-  Member& reader = call(2);
-  ASSERT_TRUE(reader.read());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.texts().back(), ">"), "meanwhile");
-}
-
-TEST_F(Leap, KnownIssueThatIsSetBetweenRunsCancelsNoLaterStop) {
-  stop_for(60 * kDay);
-  bed.run_for(10min);
-  stop_for(-60 * kDay);
-  ada.date_ahead = today += 40 * kDay;
-  stop_for(40 * kDay);
-  const std::string line = line_for(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(line, ">"), "before");
-}
-
-TEST_F(Leap, OfADayLeavesTheRestOfATrueStopToCount) {
-  ada.date_ahead = today += 60 * kDay;
-  stop_for(61 * kDay);
+  stop_and_state(40 * kDay);
   EXPECT_EQ(line_for(2), ">");
-  bed.run_for(3min);
-  EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
-TEST_F(Leap, OfAServerThatWasAlreadyADayAheadHidesNothing) {
-  ada.date_ahead = today -= kDay;
-  stop_for(60 * kDay);
-  EXPECT_EQ(line_for(2), ">before");
+TEST_F(ProvenTime, TheLengthThatAStopSeemsToHaveFollowsTheSettingOfTheClock) {
+  stop_for(-kYear);
+  EXPECT_EQ(stops().back().seems, Duration{});
+  set_clock(kYear + 3 * kDay);
+  EXPECT_EQ(stops().back().seems / kDay, 3);
+  EXPECT_EQ(idle_days(), 0);
 }
 
-TEST_F(Leap, ATrueStopCountsWholeThoughItsFirstCallerIsSlow) {
+TEST(ProvenTimeAtThree, TwoServersWithOneWrongDateEraseNothing) {
+  Bed bed{3, 1, {.chat_days = 30}};
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  write_line(bed, ada, "fresh");
+  for (const size_t server : {0, 1}) {
+    bed.server(server).config().wall_clock += 60 * kDay;
+    bed.restart(server);
+    bed.run_for(10s);
+  }
+  bed.run_for(10min);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+}
+
+TEST(ProvenTimeAtThree, AStatedStopAgesNoLineThatWasCopiedAfterIt) {
+  Bed bed{3, 1, {.chat_days = 1}};
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  bed.run_for(1s);
+  bed.server(0).lose_power();
+  write_line(bed, ada, "during the stop");
   ada.is_up = false;
-  today += 40 * kDay;
-  stop_for(40 * kDay);
-  call(2, -20 * kDay);
-  bed.run_for(5s);
-  for (const uint8_t person : {3, 4, 5}) call(person);
-  bed.run_for(6min);
-  EXPECT_EQ(bed.texts_on_disks(), 0);
+  bed.run_for(2h);
+  bed.server(0).config().wall_clock += 21h;
+  bed.restart(0);
+  bed.run_for(10s);
+  ASSERT_EQ(bed.texts_on_disks(), 3);
+  bed.state_last_stop(0, 23h);
+  bed.run_for(3min);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+  EXPECT_EQ(bed.server(0).server()->listing_after(bed.now, {}).value_or(Listing{}).idle / 1h, 2);
 }
 
-TEST_F(Leap, ATrueStopCountsOnceAMemberBearsItOut) {
-  stop_for(60 * kDay);  // Ada's clock has stood still
-  today += 60 * kDay;
-  EXPECT_EQ(line_for(2, -10h), ">");
-  call(3, -50 * kYear);
-  bed.run_for(3min);
-  EXPECT_EQ(bed.texts_on_disks(), 0);
+TEST(Calendar, YearsOfStatedStopsMakeNoRowOlderAndFewMuchYounger) {
+  constexpr uint32_t kStops = 2000;
+  Calendar calendar;
+  calendar.start({}, {}, 0, 1);
+  const Duration stamp = calendar.now();
+  for (uint32_t stop = 1; stop <= kStops; ++stop) {
+    calendar.start(stop * kDay, {}, stop, stop);
+    calendar.state_stop(stop, kDay);
+  }
+  for (RowId row = 1; row <= kStops; ++row) {
+    const int64_t days = kStops + 1 - static_cast<int64_t>(row);
+    ASSERT_LE(calendar.age_of(stamp, row) / kDay, days) << row;
+    ASSERT_GE(calendar.age_of(stamp, row) / kDay, days / 2) << row;
+  }
+}
+
+// That release counted a true stop of 5 days, then a leap of 60 that was put right, and last a stop
+// of 40 days that it still doubted.
+TEST(Calendar, TakesFromStore3OnlyTheTimeThatItBelieved) {
+  const Duration start = 30 * kYear;
+  const Duration none{};
+  const auto stop = [](Duration ended, Duration length, Duration disproved) {
+    return std::tuple(ended, length, disproved);
+  };
+  const Bytes stored = std::apply(
+      [&](auto... stops) {
+        return encode(start + 105 * kDay, std::optional(kYear), none, 40 * kDay, none, none, none,
+                      uint32_t{3}, stops..., uint32_t{0});
+      },
+      std::tuple_cat(stop(start + 5 * kDay, 5 * kDay, none),
+                     stop(start + 65 * kDay, 60 * kDay, 60 * kDay),
+                     stop(start + 105 * kDay, 40 * kDay, none)));
+  Calendar calendar = decode<Calendar>(stored).value_or(Calendar{});
+  calendar.start(kYear, {}, 100, 1);
+  EXPECT_EQ(calendar.age_of(start, 1), 5 * kDay);
+  EXPECT_EQ(calendar.age_of(start + 65 * kDay, 100), none);
+  EXPECT_EQ(calendar.age_of(calendar.ago(7 * kDay), 101), 7 * kDay)
+      << "a line that is copied later";
 }
 
 }  // namespace

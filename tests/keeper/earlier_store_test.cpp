@@ -64,10 +64,11 @@ TEST_F(Store2, OpensWholeAndErasesWhatThatReleaseCouldNotFind) {
 
 TEST_F(Store2, KeepsTheAgeOfItsChat) {
   upgrade_after(31 * 24h);
+  EXPECT_THAT(log_of(0), ElementsAre("first", ">one", ">two"));
+  ASSERT_EQ(bed.server().server()->stops().size(), 1);
+  EXPECT_EQ((bed.server().server()->stops()[0].seems + 1h) / 24h, 31);
+  bed.state_last_stop(0, 31 * 24h);
   EXPECT_THAT(log_of(0), ElementsAre("first", ">", ">"));
-  Member& witness = bed.add(1);
-  witness.date_ahead = bed.server().config().wall_clock;
-  ASSERT_TRUE(witness.look());
   bed.run_for(180s);
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }

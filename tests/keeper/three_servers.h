@@ -35,6 +35,14 @@ class ThreeServers : public ::testing::Test {
     bed.server(index).lose_power();
     bed.restart(index);
   }
+  // For its next start.
+  void order_to_go_on_alone(size_t index) {
+    ServerConfig& config = bed.server(index).config();
+    config.servers.clear();
+    config.server = 0;
+    config.restore = config.has_new_key = true;
+    config.former_secret = std::exchange(config.secret, secret_of(101));
+  }
   void await_pledges() { bed.run_for(ServerConfig{}.pledge_after + 1s); }
   // By a newcomer who cannot reach that server.
   Texts inherited_without(size_t server) {

@@ -330,16 +330,39 @@ TEST_F(ThreeServers, ALoneKeeperGrowsToThreeUnderALiveHost) {
   EXPECT_THAT(inherited_without(0), ElementsAre("first", "alone", "together"));
 }
 
-TEST_F(ThreeServers, OneGoesOnAloneUnderALiveHostOnceRestored) {
+TEST_F(ThreeServers, OneGoesOnAloneUnderANewKeyOnceRestored) {
   bed.server(0).stop();
   bed.server(1).stop();
-  ServerConfig& config = bed.server(2).config();
-  config.servers.clear();
-  config.server = 0;
-  config.restore = true;
+  order_to_go_on_alone(2);
   bed.restart(2);
-  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  bed.run_for(10s);
+  ada.client.set_keeper({});
   EXPECT_TRUE(ada.reopen({Change::promote(ada.id())}));
+  EXPECT_EQ(ada.client.view().keeper, key_of(bed.suite, secret_of(101)));
+}
+
+TEST_F(ThreeServers, OneDoesNotGoOnAloneUnderTheKeyOfTheThree) {
+  cut_off(0);
+  bed.server(0).config().servers.clear();
+  bed.server(0).config().restore = true;
+  bed.restart(0);
+  Member& bo = bed.add(2);
+  cut(bo, 1);
+  cut(bo, 2);
+  EXPECT_FALSE(bo.look());
+  EXPECT_EQ(bed.server(0).server()->condition(), Condition::kNeedsNewKey);
+}
+
+TEST_F(ThreeServers, AMemberDoesNotTakeOneThatWentOnAloneForItsKeeper) {
+  cut_off(0);
+  order_to_go_on_alone(0);
+  bed.restart(0);
+  cut(ada, 1);
+  cut(ada, 2);
+  bed.run_for(30s);
+  EXPECT_NE(ada.client.view().standing, Standing::kForgotten);
+  bed.heal();
+  EXPECT_TRUE(ada.say("at the other two"));
 }
 
 TEST_F(ThreeServers, OneAddressLeadsToTheOthers) {

@@ -71,10 +71,10 @@ class ASplit : public TwoStories {
     cut(elsewhere, 2);
   }
   bool goes_on_alone() {
-    bed.server(0).config().servers.clear();
-    bed.server(0).config().restore = true;
+    order_to_go_on_alone(0);
     bed.restart(0);
     bed.run_for(10s);
+    elsewhere.client.set_keeper({});  // a moderator chooses to reopen at the new key
     return elsewhere.reopen({Change::promote(elsewhere.id())});
   }
 

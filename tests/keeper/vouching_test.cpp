@@ -232,8 +232,8 @@ TEST_F(Vouching, AReplacementThatOnceRanAloneCostsNoCallItsSeat) {
 TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   cut_off(0);
   ServerConfig& config = bed.server(0).config();
-  const std::vector<Address> all = std::exchange(config.servers, {});
-  config.restore = true;
+  const std::vector<Address> all = config.servers;
+  order_to_go_on_alone(0);
   bed.restart(0);
   bed.run_for(10s);
   bed.heal();
@@ -246,7 +246,8 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   bed.restart(0);
   cut(ada, 1);
   cut(ada, 2);
-  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  bed.run_for(10s);
+  ada.client.set_keeper({});
   ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
   bed.heal();
   bed.run_for(1s);
@@ -257,8 +258,10 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   EXPECT_FALSE(comes_to_serve(1));
 
   bed.heal();
-  bed.restart(1, kLongAgo);
-  bed.restart(2, kLongAgo);
+  for (const size_t server : {1, 2}) {
+    bed.server(server).config().secret = config.secret;
+    bed.restart(server, kLongAgo);
+  }
   bed.run_for(3s);
   config.servers = all;
   bed.restart(0);

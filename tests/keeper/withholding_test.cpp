@@ -140,10 +140,7 @@ TEST_P(Withholding, DeletionReachesALogThatBeginsFarOnAndTheShorterOneThatReplac
 
 TEST_P(Withholding, TextExpiresButTheCallStays) {
   const auto stop_for = [&](Duration time) {
-    for (size_t server = 0; server < GetParam(); ++server) {
-      bed.server(server).config().wall_clock += time;
-      bed.restart(server);
-    }
+    for (size_t server = 0; server < GetParam(); ++server) bed.restart_after(server, time);
     bed.run_for(10s);
   };
   EXPECT_EQ(ada.client.view().chat_days, 1);
@@ -183,10 +180,7 @@ TEST_P(Withholding, ExpiryMakesRoomThoughTheServersRestartAtOnce) {
   while (!ada.client.view().full) chat(ada, std::string(500, '.'));
   bed.run_for(3min);
   for (const Duration stop : {24h, 0h}) {
-    for (size_t server = 0; server < GetParam(); ++server) {
-      bed.server(server).config().wall_clock += stop;
-      bed.restart(server);
-    }
+    for (size_t server = 0; server < GetParam(); ++server) bed.restart_after(server, stop);
     bed.run_for(10s);
   }
   EXPECT_EQ(bed.texts_on_disks(), 0);
@@ -372,19 +366,26 @@ TEST_P(WithholdingAtThree, AServerWhoseDateStaysAheadNeitherErasesNorHidesChat) 
     bed.restart(server);
     bed.run_for(10min);
   }
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+  for (const size_t server : {0, 1, 2}) bed.state_last_stop(server, 60 * 24h);
+  bed.run_for(1s);
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
-TEST_P(WithholdingAtThree, AServerThatIsFilledJustAfterALongStopCountsThatStop) {
+TEST_P(WithholdingAtThree, AServerThatIsFilledCountsTheStopsThatItsPartnersHadBeenTold) {
   chat(ada, "old");
   for (const size_t server : {0, 1, 2}) {
     bed.server(server).config().wall_clock += 60 * 24h;
     bed.restart(server, server == 0 ? kLongAgo : kNever);
   }
   ASSERT_TRUE(bed.run_until([&] { return bed.serves(0); }));
-  bed.run_for(70s);
-  EXPECT_EQ(bed.texts_on_disks(), 3) << "the date may yet be set";
   bed.run_for(5min);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+  for (const size_t server : {1, 2}) bed.state_last_stop(server, 23h);
+  bed.restart(0, kLongAgo);
+  bed.run_for(50min);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+  bed.run_for(10min);
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
@@ -474,7 +475,7 @@ TEST_P(WithholdingAtThree, AServerThatWasAwayErasesThoughAnElectionCameToNothing
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
-TEST_P(WithholdingAtThree, AServerThatDoubtsItsDateHandsAPartnerAllItsChat) {
+TEST_P(WithholdingAtThree, AServerWithAWrongDateHandsAPartnerAllItsChat) {
   bed.server(2).stop();
   chat(ada, "minute");
   bed.server(0).config().wall_clock += 60 * 24h;
@@ -503,10 +504,7 @@ TEST_P(WithholdingAtThree, ARefilledServerCountsTheDaysFromWhenEachLineWasWritte
   ASSERT_TRUE(other.create());
   for (const char* text : {"old", "new"}) {
     for (Member* host : {&ada, &other}) chat(*host, text);
-    for (size_t server = 0; server < kMaxServers; ++server) {
-      bed.server(server).config().wall_clock += 10h;
-      bed.restart(server);
-    }
+    for (size_t server = 0; server < kMaxServers; ++server) bed.restart_after(server, 10h);
     bed.run_for(10s);
   }
   ada.is_up = other.is_up = false;

@@ -3,6 +3,7 @@
 #include <latch>
 
 #include "runtime/fixtures.h"
+#include "runtime/keeper/backup.h"
 #include "runtime/keeper/sqlite_storage.h"
 
 namespace lanternhall::keeper {
@@ -28,6 +29,28 @@ TEST(KeepersFiles, HoldNoErasedTextWhileTheServerRuns) {
   writer.purge_erased();
   write({.after = 1});
   EXPECT_FALSE(holds_text());
+}
+
+TEST(KeepersBackup, IsOfOneMomentAndHoldsUpNoCommit) {
+  const ScratchFolder scratch;
+  SqliteWriter writer(scratch / "db", [](const std::string& failure) { FAIL() << failure; });
+  const auto commits_soon = [&](const Batch& batch) {
+    const auto done = std::make_shared<std::promise<void>>();
+    writer.write(0, std::make_shared<Batch>(batch), [done](const auto&) { done->set_value(); });
+    // A purge that waited for the read would take ten seconds to give up.
+    return done->get_future().wait_for(8s) == std::future_status::ready;
+  };
+  ASSERT_TRUE(commits_soon({.rows = {Bytes{1}}}));
+  std::vector<Bytes> rows;
+  const SqliteWriter::LongRead reading(writer);
+  read_backup(writer.file(), {}, [&](const BackupPart& part) {
+    if (part.kind == BackupPart::Kind::kRow) rows.emplace_back(part.body.begin(), part.body.end());
+    if (part.kind != BackupPart::Kind::kStart) return;
+    EXPECT_TRUE(commits_soon({.after = 1, .rows = {Bytes{2}}, .rewritten = {{1, Bytes{3}}}}));
+    writer.purge_erased();
+    EXPECT_TRUE(commits_soon({.after = 2}));
+  });
+  EXPECT_EQ(rows, std::vector<Bytes>(1, Bytes{1}));
 }
 
 // Of several shards, so that rows are put between others.

@@ -433,6 +433,7 @@ struct Dates {
   Duration writer = 720h;
   Duration reopener = 720h;
   Duration second_server = 720h;
+  bool is_limit_lifted_for_the_reopening = false;
 };
 
 // Chat is kept for a day. Cy hosts and writes a line, which Ada reopens with, and Bo comes last.
@@ -451,10 +452,16 @@ bool is_served_after_reopening(Duration before, Duration after, const Dates& dat
     leave_in_turn(call, {"cy", "ada"});
     call.run_for(before);
     call.keeper_config().wall_clock = dates.second_server - kServersLead;
+    if (dates.is_limit_lifted_for_the_reopening) call.set_keeper_limits({});
     suffer(call, Loss::kLogs);
     call.restart("ada");
     reopen_when_told(call, "ada");
     leave_in_turn(call, {"ada"});
+    if (dates.is_limit_lifted_for_the_reopening) {
+      call.set_keeper_limits({.chat_days = 1});
+      call.set_server_up(0, false);
+      call.set_server_up(0, true);
+    }
     call.run_for(after);
     call.restart("bo");
     say(call, "bo", "hello", 15s);
@@ -467,6 +474,12 @@ TEST(ChatThatIsStoredAgain, ExpiresWhenItWouldHave) {
   EXPECT_FALSE(is_served_after_reopening(24h + 5min, 0h));
   EXPECT_FALSE(is_served_after_reopening(20h, 4h + 5min));
   EXPECT_TRUE(is_served_after_reopening(20h, 4h - 5min));
+}
+
+TEST(ChatThatIsStoredAgain, KeepsItsAgeForALimitThatIsSetLater) {
+  const Dates dates{.is_limit_lifted_for_the_reopening = true};
+  EXPECT_FALSE(is_served_after_reopening(20h, 4h + 5min, dates));
+  EXPECT_TRUE(is_served_after_reopening(20h, 4h - 5min, dates));
 }
 
 TEST(ChatThatIsStoredAgain, IsNotErasedByOneWrongDate) {
@@ -504,17 +517,14 @@ bool is_served_after_a_newcomers_reopening(bool had_limit, Duration before) {
   return is_served;
 }
 
-TEST(ChatThatIsStoredAgain, IsAgedOnlyByDatesThatAKeeperHasChecked) {
+TEST(ChatThatIsStoredAgain, KeepsItsAgeThoughItsHostsDateWasBehind) {
   EXPECT_TRUE(is_served_after_a_newcomers_reopening(true, 0h));
   EXPECT_TRUE(is_served_after_a_newcomers_reopening(false, 0h));
   EXPECT_FALSE(is_served_after_a_newcomers_reopening(true, 25h));
 }
 
-// As is all chat of release 0.5.0. Its date may be old, or only that of a slow clock.
-TEST(KnownIssue, AReopeningStoresNoOldChatWhoseDateWasNeverChecked) {
-  const bool is_served = is_served_after_a_newcomers_reopening(false, 25h);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+TEST(ChatThatIsStoredAgain, KeepsItsAgeThoughTheServerHadNoLimitWhenItWasWritten) {
+  EXPECT_FALSE(is_served_after_a_newcomers_reopening(false, 25h));
 }
 
 TEST(ACallOfOverSixty, IsReopenedWithAllOfThemListed) {

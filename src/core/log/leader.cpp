@@ -41,22 +41,12 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
 }
 
 // Most members never talk to the keeper, and none may hand on what that has let expire.
-// A keeper that loses its disk goes by the dates in the log, so that must say how wrong they are.
 void Leader::log_chat_days() {
   const keeper::View& view = replication_.keeper().view();
   if (view.standing != keeper::Standing::kAdmitted) return;
-  const auto [least, most] = std::minmax({view.minutes_behind, minutes_behind_});
-  // A newcomer's log begins with its meeting.
-  const bool is_due = view.chat_days > 0 && date_checked_at_ <= replica_.ledger().meeting_began();
-  if (is_due || most - least > 1 ||
-      (view.chat_days != replica_.ledger().chat_days() &&
-       view.chat_days != replica_.whole_ledger().chat_days())) {
-    date_checked_at_ = replica_.store.last() + 1;
-    minutes_behind_ = view.minutes_behind;
-    replication_.append({.kind = EntryKind::kChatDays,
-                         .number = view.chat_days,
-                         .minutes_behind = minutes_behind_});
-  }
+  if (view.chat_days != replica_.ledger().chat_days() &&
+      view.chat_days != replica_.whole_ledger().chat_days())
+    replication_.append({.kind = EntryKind::kChatDays, .number = view.chat_days});
 }
 
 void Leader::on_reply(const Contact& from, const AppendReply& reply) {

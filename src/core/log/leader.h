@@ -61,8 +61,6 @@ class Leader {
   VoterChanges voter_changes_;
   Admission admission_;
   Position recorded_through_ = 0;
-  uint32_t minutes_behind_ = 0;  // as last logged
-  Position date_checked_at_ = 0;
   Time last_poll_;
   Time in_touch_at_;                 // when it last had reason to think that it has a majority
   MemberId prepared_for_ = kNobody;  // at the tree's wish

@@ -4,6 +4,7 @@
 
 #include "runtime/net/addresses.h"
 #include "runtime/os/files.h"
+#include "runtime/state/identity.h"
 
 namespace lanternhall::keeper {
 namespace {
@@ -70,6 +71,10 @@ bool Folder::is_nearly_full(uint64_t free_in_database) const {
 void Folder::set_to_be_restored(bool ordered) const {
   if (ordered) return write_private_file(restore_mark(), "", IfPresent::kReplace, Lasting::kYes);
   if (fs::remove(restore_mark())) sync_to_disk(path_);
+}
+
+Secret load_key(const fs::path& file, const std::optional<Secret>& given) {
+  return load_secret(file, "lanternhall-keeper-1 ", "key", given);
 }
 
 }  // namespace lanternhall::keeper

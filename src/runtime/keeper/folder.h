@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/base/address.h"
+#include "core/base/ids.h"
 #include "runtime/state/file_lock.h"
 
 namespace lanternhall::keeper {
@@ -37,5 +38,8 @@ class Folder {
   std::filesystem::path path_;
   FileLock lock_;
 };
+
+// The keeper's secret. Creates the file if it is missing, with `given` or a random one.
+Secret load_key(const std::filesystem::path& file, const std::optional<Secret>& given = {});
 
 }  // namespace lanternhall::keeper

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <bitset>
-#include <stop_token>
 
 #include "core/keeper/server/server.h"
+#include "runtime/keeper/backup.h"
 #include "runtime/keeper/folder.h"
 #include "runtime/keeper/sqlite_storage.h"
 #include "runtime/server/threads.h"
@@ -45,7 +45,6 @@ class Service {
     std::string read_failure;
     Time polled_at = kNever;         // of the shard that has waited longest
     std::bitset<kMaxServers> heard;  // by any
-    bool doubts_date = false;
   };
 
   // Throws std::runtime_error, naming the cause. So does the loop, once the disk is found damaged.
@@ -60,8 +59,13 @@ class Service {
   // From a thread of its own. Tells of each record that has been idle for so long, until `tell`
   // gives false. With `removes`, it removes those that nobody is using. Throws if it is not
   // serving.
-  void list(Duration idle, bool removes, const std::stop_token& stop,
-            const std::function<bool(const Listing&)>& tell);
+  void list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell);
+  // These too are for a thread of their own. See Calendar.
+  std::vector<Stop> stops();
+  // Returns once it is on disk. Throws if there is no such stop.
+  void state_stop(uint32_t id, Duration length);
+  // Gives the store as it is at one moment, while the server goes on.
+  void back_up(const BackupSink& sink);
 
   // As in Server.
   void move_server(size_t server, const Address& address);
@@ -79,13 +83,17 @@ class Service {
   class Shard;
 
   ServerConfig config_for(const ServiceOptions& options);
+  std::filesystem::path former_key_file() const { return key_file_.native() + ".former"; }
   void stop();
   // False if the disk fails first, or it takes too long.
   bool await_shards(Duration within, const std::function<bool(size_t shard)>& is_ready);
-  void try_disk();
+  // False if the disk does not take a batch from each shard.
+  bool sync_all();
   // Leaves those that a quorum has removed, and gives what became of the others.
   std::string_view finish_removal(std::array<std::vector<Listing>, kShards>& found);
   void tell_of_wait();
+  // Of those whose length the operator has yet to state. It repeats only what has changed.
+  void tell_of_stops();
   void review_stalls();
   void purge();
   void review_room();
@@ -99,6 +107,11 @@ class Service {
   uint64_t max_bytes_;
   bool has_partners_;
   bool is_copy_ = false;
+  std::filesystem::path key_file_;
+  Secret secret_{};
+  uint32_t last_stop_id_ = 0;
+  std::string told_of_stop_;
+  bool told_of_earlier_stops_ = false;
   const Time started_ = boot_time();
   SqliteWriter writer_;
   std::array<std::unique_ptr<Shard>, kShards> shards_;

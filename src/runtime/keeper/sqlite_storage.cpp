@@ -1,5 +1,7 @@
 #include "runtime/keeper/sqlite_storage.h"
 
+#include <future>
+
 #include "core/keeper/wire/channel.h"
 #include "runtime/os/entropy.h"
 
@@ -34,6 +36,17 @@ SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change, bool
       commits_(decode<Commits>(fact(kCommitsFact)).value_or(Commits{})),
       on_change_(std::move(on_change)),
       free_bytes_(free_bytes_in(database_)) {}
+
+SqliteWriter::LongRead::LongRead(SqliteWriter& writer) : writer_(writer) {
+  const auto counted = std::make_shared<std::promise<void>>();
+  const std::future<void> done = counted->get_future();
+  // On the writer's thread, so that no purge is under way when the read begins.
+  writer.run([&writer, counted] {
+    ++writer.long_reads_;
+    counted->set_value();
+  });
+  done.wait();
+}
 
 Bytes SqliteWriter::fact(int64_t fact) {
   Database::Statement query = database_.prepare("SELECT body FROM facts WHERE fact = ?");
@@ -89,7 +102,7 @@ std::optional<uint64_t> SqliteWriter::work_under_way() const {
 void SqliteWriter::purge_erased() {
   run([this] {
     free_bytes_ = free_bytes_in(database_);
-    if (!holds_erased_) return;
+    if (!holds_erased_ || long_reads_ > 0) return;
     holds_erased_ = database_.integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0;
     database_.execute("PRAGMA shrink_memory");  // its cached pages are not scrubbed
   });

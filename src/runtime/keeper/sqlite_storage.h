@@ -18,6 +18,18 @@ class SqliteWriter {
   // Runs on that thread. `failure` is empty if the batch is durable.
   using OnWritten = std::function<void(const std::string& failure)>;
 
+  // While one exists, purge_erased() does nothing. It would wait for the read to end, and so would
+  // every commit.
+  class LongRead {
+   public:
+    explicit LongRead(SqliteWriter& writer);
+    LongRead(const LongRead&) = delete;
+    ~LongRead() { --writer_.long_reads_; }
+
+   private:
+    SqliteWriter& writer_;
+  };
+
   // See open_store(). The caller holds the folder's lock. `on_change` is told when the outcome of
   // commits changes.
   SqliteWriter(std::filesystem::path file, OnWritten on_change, bool is_restored = false);
@@ -27,6 +39,7 @@ class SqliteWriter {
   std::optional<PublicKey> owner();
   void set_owner(const PublicKey& key);
   bool is_copy() { return keeper::is_copy(database_, file_); }
+  bool is_backup() { return keeper::is_backup(database_); }
   void adopt() { keeper::adopt(database_, file_); }
   void adopt_soon() {
     run([this] { adopt(); });
@@ -78,6 +91,7 @@ class SqliteWriter {
   bool holds_erased_ = true;  // an earlier run may have left some
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> steps_ = 0;  // odd during work
+  std::atomic<int> long_reads_ = 0;
   std::mutex mutex_;
   std::vector<Job> waiting_;
   Workers thread_{1};

@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 
 constexpr int kApplicationId = 0x4c484b50;  // "LHKP"
 constexpr int kOldestFormat = 2;
+// In place of a file's identity, so release 0.5.1 too takes a backup for a copy.
+constexpr std::string_view kBackupMark = "backup";
 
 // Copying keeps neither of these, but a new file often gets the inode of one that was just deleted.
 Bytes identity_of(const fs::path& file) {
@@ -26,31 +28,6 @@ Bytes identity_of(const fs::path& file) {
           ? fmt::format("born {}.{:09}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec)
           : fmt::format("inode {}", status.stx_ino);
   return {text.begin(), text.end()};
-}
-
-// Rows are only appended, so a commit touches a few pages however many calls it is for.
-void create_tables(Database& store) {
-  store.execute(fmt::format(R"(
-      BEGIN;
-      PRAGMA application_id = {};
-      PRAGMA user_version = {};
-      CREATE TABLE journal(row INTEGER PRIMARY KEY, body BLOB NOT NULL);
-      CREATE TABLE heads(record BLOB PRIMARY KEY, body BLOB NOT NULL);
-      CREATE TABLE facts(fact INTEGER PRIMARY KEY, body BLOB NOT NULL);
-      COMMIT)",
-                            kApplicationId, kFormatVersion)
-                    .c_str());
-}
-
-void check_format(Database& store, const fs::path& file) {
-  if (store.integer("PRAGMA application_id") != kApplicationId)
-    throw std::runtime_error(fmt::format("{} is not a keeper's", file.filename().native()));
-  const int64_t version = store.integer("PRAGMA user_version");
-  if (version < kOldestFormat || version > kFormatVersion) {
-    throw std::runtime_error(fmt::format(
-        "it has format {}, and this release reads only {} to {}. Use the release that wrote it",
-        version, kOldestFormat, kFormatVersion));
-  }
 }
 
 // A blob's checksum cannot tell that the way to it is lost, and a record may rightly have no head.
@@ -75,17 +52,60 @@ void rebuild_if_old(Database& store, const fs::path& file) {
   }
 }
 
+void set_file_fact(Database& store, ByteView body) {
+  store
+      .prepare(
+          "INSERT INTO facts VALUES(?, ?) "
+          "ON CONFLICT DO UPDATE SET body = excluded.body WHERE body != excluded.body")
+      .bind(kFileFact)
+      .bind(body)
+      .step();
+}
+
+std::optional<Bytes> file_fact(Database& store) {
+  Database::Statement query = store.prepare("SELECT body FROM facts WHERE fact = ?");
+  if (!query.bind(kFileFact).step()) return std::nullopt;
+  return Bytes(query.blob(0).begin(), query.blob(0).end());
+}
+
 }  // namespace
+
+// Rows are only appended, so a commit touches a few pages however many calls it is for.
+void create_tables(Database& store, int64_t format) {
+  store.execute(fmt::format(R"(
+      BEGIN;
+      PRAGMA application_id = {};
+      PRAGMA user_version = {};
+      CREATE TABLE journal(row INTEGER PRIMARY KEY, body BLOB NOT NULL);
+      CREATE TABLE heads(record BLOB PRIMARY KEY, body BLOB NOT NULL);
+      CREATE TABLE facts(fact INTEGER PRIMARY KEY, body BLOB NOT NULL);
+      COMMIT)",
+                            kApplicationId, format)
+                    .c_str());
+}
+
+int64_t check_format(Database& store, const fs::path& file) {
+  if (store.integer("PRAGMA application_id") != kApplicationId)
+    throw std::runtime_error(fmt::format("{} is not a keeper's", file.filename().native()));
+  const int64_t version = store.integer("PRAGMA user_version");
+  if (version < kOldestFormat || version > kFormatVersion) {
+    throw std::runtime_error(fmt::format(
+        "it has format {}, and this release reads only {} to {}. Use the release that wrote it",
+        version, kOldestFormat, kFormatVersion));
+  }
+  return version;
+}
 
 Database open_store(const fs::path& file, bool is_restored) {
   if (!is_restored) check_journal(file);
   if (!fs::exists(file)) write_private_file(file, "", IfPresent::kKeep, Lasting::kYes);
   Database store(file, Database::Use::kWriter);
   const bool is_new = store.integer("SELECT count(*) FROM sqlite_schema") == 0;
-  is_new ? store.execute("PRAGMA auto_vacuum = INCREMENTAL") : check_format(store, file);
+  if (is_new) store.execute("PRAGMA auto_vacuum = INCREMENTAL");
+  if (!is_new) check_format(store, file);
   store.execute("PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA secure_delete = ON");
   scrub_written_pages(store);
-  if ((is_restored || is_new) && fs::remove(CommitMark::path_beside(file)))
+  if ((is_restored || is_new || is_backup(store)) && fs::remove(CommitMark::path_beside(file)))
     sync_to_disk(file.parent_path());
   if (is_new) create_tables(store);
   if (is_restored) store.execute("REINDEX heads");
@@ -97,19 +117,18 @@ Database open_store(const fs::path& file, bool is_restored) {
 }
 
 bool is_copy(Database& store, const fs::path& file) {
-  Database::Statement query = store.prepare("SELECT body FROM facts WHERE fact = ?");
-  return query.bind(kFileFact).step() && !std::ranges::equal(query.blob(0), identity_of(file));
+  const std::optional<Bytes> fact = file_fact(store);
+  return fact && fact != identity_of(file);
 }
 
-void adopt(Database& store, const fs::path& file) {
-  const Bytes identity = identity_of(file);
-  store
-      .prepare(
-          "INSERT INTO facts VALUES(?, ?) "
-          "ON CONFLICT DO UPDATE SET body = excluded.body WHERE body != excluded.body")
-      .bind(kFileFact)
-      .bind(identity)
-      .step();
+bool is_backup(Database& store) {
+  return std::ranges::equal(file_fact(store).value_or(Bytes{}), kBackupMark);
 }
+
+void mark_as_backup(Database& store) {
+  set_file_fact(store, Bytes(kBackupMark.begin(), kBackupMark.end()));
+}
+
+void adopt(Database& store, const fs::path& file) { set_file_fact(store, identity_of(file)); }
 
 }  // namespace lanternhall::keeper

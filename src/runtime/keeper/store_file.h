@@ -16,8 +16,17 @@ inline constexpr int64_t kCommitsFact = -3;
 // `is_restored`, it takes whatever is whole.
 Database open_store(const std::filesystem::path& file, bool is_restored);
 
+// For a new, empty database.
+void create_tables(Database& store, int64_t format = kFormatVersion);
+// Gives its format. Throws std::runtime_error unless it is a keeper's store that this release
+// reads.
+int64_t check_format(Database& store, const std::filesystem::path& file);
+
 // It was last used as another file, so a later state of it may exist or have existed.
 bool is_copy(Database& store, const std::filesystem::path& file);
+// It is a copy that `lanternhall backup` has made.
+bool is_backup(Database& store);
+void mark_as_backup(Database& store);
 // From now on it is no copy.
 void adopt(Database& store, const std::filesystem::path& file);
 

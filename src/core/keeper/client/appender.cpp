@@ -252,14 +252,17 @@ uint64_t Appender::send_items(Connection& server, uint64_t after) {
   const bool claims = state == kUnclaimed || state == kBehind;
   Append append{reign(), claims ? std::optional(certificate_) : std::nullopt, link_at(after)};
   size_t cost = claims ? kCertificateBytes : 0;
-  bool has_text = false;
   for (; after < last_index(); ++after) {
     const Queued& next = queue_[after - before_.index];
+    const size_t skipped = append.items.size() - append.written.size();
+    const bool is_dated = next.written != 0 && !next.stamped.text.empty();
     cost += cost_of(next.stamped);
+    // A message has room for its first item's date beyond the budget.
+    if (is_dated && !append.items.empty()) cost += skipped + sizeof next.written;
     if (cost > kItemsBudget) break;
-    if (!next.stamped.text.empty()) {
-      if (std::exchange(has_text, true) && next.written != append.written) break;
-      append.written = next.written;
+    if (is_dated) {
+      append.written.resize(append.items.size());
+      append.written.push_back(next.written);
     }
     append.items.push_back(next.stamped);
   }

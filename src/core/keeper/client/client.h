@@ -83,7 +83,7 @@ struct View {
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
-  uint32_t minutes_behind = 0;  // is this member's date, by such a server's
+  uint32_t minutes_behind = 0;  // is this member's date, by the servers'
   bool may_take_back = false;   // whoever reopened the record had no right to
   bool wants_recalls = false;   // nobody has given them whose word reaches as far back
   MemberId founder = kNobody;   // who that was, or else who created it

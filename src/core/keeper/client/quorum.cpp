@@ -115,7 +115,6 @@ void Quorum::review_log() {
   view_.host = {};
   view_.host_silence = 24h;
   view_.uptime = {};
-  view_.minutes_behind = 0;
   view_.has_missed_host = false;
   for (const Connection* member : members_) {
     if (!member->report()) continue;
@@ -133,7 +132,7 @@ void Quorum::review_log() {
     }
     view_.has_missed_host |= report.has_missed_host;
     view_.uptime = std::max(view_.uptime, report.uptime);
-    view_.minutes_behind = std::max(view_.minutes_behind, report.minutes_behind);
+    view_.minutes_behind = std::max(newest ? view_.minutes_behind : 0, report.minutes_behind);
     view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;
   }

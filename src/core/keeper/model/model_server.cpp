@@ -21,7 +21,7 @@ void ModelServer::start(Time now) {
   ServerConfig config = config_;
   config.wall_clock += now.time_since_epoch();
   config.run_step = Reader(config_.entropy).fixed<uint16_t>();
-  config_.restore = false;
+  config_.restore = config_.has_new_key = false;
   server_.emplace(config, static_cast<Storage&>(*this), output_, now).poll(now);
 }
 

@@ -1,40 +1,29 @@
 #include "core/keeper/server/calendar.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace lanternhall::keeper {
 namespace {
 
-// Stamps are stored in minutes.
 constexpr Duration kLeastStep = 1min;
-constexpr Duration kShortestDoubtedStop = 25h;  // a server may rest for a day
+constexpr Duration kClocksAgreeWithin = 1s;
+
+bool is_stated(const Stop& stop) { return stop.lasted.has_value(); }
+Duration stated_length(const Stop& stop) { return stop.lasted.value_or(Duration{}); }
 
 }  // namespace
 
-Duration Calendar::since(Duration stamp) const {
-  Duration age = now_ - stamp;
-  for (const Stop& stop : stops_) age -= std::clamp(stop.ended - stamp, {}, stop.disproved);
-  return age;
-}
-
-Duration Calendar::doubted_since(Duration stamp, Duration at_most) const {
-  Duration left = std::min(doubted_, at_most);
-  Duration later{};
-  for (auto stop = stops_.rbegin(); stop != stops_.rend(); ++stop) {
-    if (stop->length < kShortestDoubtedStop) continue;
-    const Duration part = std::min(left, stop->length - stop->disproved);
-    left -= part;
-    later += std::clamp(stop->ended - stamp, {}, part);
+Duration Calendar::age_of(Duration stamp, RowId row) const {
+  Duration age = since(stamp);
+  for (const Stop& stop : stops_) {
+    if (row <= stop.last_row) age += stated_length(stop);
   }
-  return later + left;
-}
-
-Duration Calendar::ago(Duration age) const {
-  Duration stamp = now_ - age;
-  for (auto stop = stops_.rbegin(); stop != stops_.rend() && stamp < stop->ended; ++stop)
-    stamp -= stop->disproved;
-  return std::max(stamp, {});
+  for (const DatedStop& stop : dated_stops_) {
+    if (row <= last_dated_row_) age -= std::clamp(stop.ended - stamp, {}, stop.unproven);
+  }
+  return age;
 }
 
 std::optional<Duration> Calendar::end_of_run_at(Duration stamp) const {
@@ -42,81 +31,89 @@ std::optional<Duration> Calendar::end_of_run_at(Duration stamp) const {
   return end == ends_.begin() || end == ends_.end() ? std::nullopt : std::optional(*end);
 }
 
-void Calendar::start(Duration date, Duration boot_clock) {
+void Calendar::start(Duration date, Duration boot_clock, RowId last_row, uint32_t id) {
+  if (last_dated_row_ == 0) discount_doubts_of_store_3(last_row);
   if (ends_.size() == kMostEnds) ends_.erase(ends_.begin());
   ends_.push_back(now_);
-  Duration length = date - std::exchange(date_, date).value_or(date);
+  const Duration seems = date - std::exchange(date_, date).value_or(date);
   const Duration timed = boot_clock - std::exchange(boot_clock_, boot_clock);
-  if (timed < Duration{} || std::chrono::abs(length - timed) > 1s) untimed_ = now_;
-  if (length <= -kLeastStep) undated_ = now_;
-  if (length < Duration{}) return go_back(-length);
-  // A date that is nearer to the one from before it was set back has been put right.
-  if (2 * length >= set_back_) {
-    const Duration regained = std::min(length, set_back_);
-    set_back_ -= regained;
-    length -= regained;
-  }
-  now_ += length;
-  if (length >= kShortestDoubtedStop) doubted_ += length;
-  if (length >= kLeastStep) stops_.push_back({now_, length});
-  if (stops_.size() > kMostStops) {
-    stops_.erase(std::ranges::min_element(
-        stops_.begin(), stops_.end() - 1, {},
-        [](const Stop& one) { return std::pair(one.disproved / 1h, one.length); }));
-  }
-}
-
-void Calendar::share_doubt(Duration length) {
-  if (length == Duration{} || ends_.size() != 1 || !stops_.empty() ||
-      undisputed_ >= kDateIsSetWithin)
+  // The boot clock of another boot or machine counts from another moment. It is the same clock as
+  // before only if it has moved just as far as the date.
+  if (timed >= Duration{} && std::chrono::abs(seems - timed) <= kClocksAgreeWithin) {
+    now_ += timed;
     return;
-  stops_.push_back({ends_.front(), length});
-  doubted_ = length;
+  }
+  untimed_ = now_;
+  if (seems <= -kLeastStep) undated_ = now_;
+  if (last_row == 0) return;
+  drop_shortest_unstated_stop();
+  stops_.push_back({.id = id, .seems = std::max(seems, {}), .last_row = last_row});
+  last_stop_seems_ = seems;
 }
 
-void Calendar::advance(Duration time, Duration asleep, std::optional<Duration> disputed) {
+void Calendar::advance(Duration time, Duration asleep) {
   now_ += time;
   boot_clock_ += time;
   slept_ += asleep;
-  is_disputed_ = disputed > Duration{};
-  if (doubted_ > Duration{} && disputed.value_or(doubted_) >= doubted_) {
-    undisputed_ = most_disputed_ = {};
-  } else {
-    undisputed_ += time;
-    most_disputed_ = std::max(most_disputed_, disputed.value_or(Duration{}));
-  }
-  if (undisputed_ >= kDateIsSetWithin) {
-    doubted_ = std::min(doubted_, most_disputed_);
-    if (doubted_ > Duration{}) undisputed_ = most_disputed_ = {};  // the rest is weighed anew
-  }
   if (date_) *date_ += time;
 }
 
 bool Calendar::set_date(Duration date) {
   const Duration step = date - std::exchange(date_, date).value_or(date);
   if (std::chrono::abs(step) < kLeastStep) return false;
-  if (step < Duration{}) {
-    go_back(-step);
-  } else {
-    set_back_ -= std::min(step, set_back_);
-  }
+  // A machine often gets the right date only after it has started the server.
+  if (last_stop_seems_) stops_.back().seems = std::max(*last_stop_seems_ += step, {});
   return true;
 }
 
-void Calendar::go_back(Duration step) {
-  // A stop that has only lacked a witness is more likely to be true than the step.
-  const bool is_suspect =
-      is_disputed_ || std::ranges::any_of(stops_, [this](const Stop& stop) {
-        return stop.length >= kShortestDoubtedStop && now_ - stop.ended < kDateIsSetWithin;
-      });
-  const bool ends_a_leap = is_suspect && doubted_ > Duration{} && step <= doubted_ + kLeastStep;
-  if (!ends_a_leap) set_back_ += step;
-  doubted_ -= std::min(step, doubted_);
-  for (auto stop = stops_.rbegin(); stop != stops_.rend(); ++stop) {
-    const Duration part = std::min(step, stop->length - stop->disproved);
-    stop->disproved += part;
-    step -= part;
+void Calendar::state_stop(uint32_t id, Duration length) {
+  const auto stop = std::ranges::find(stops_, id, &Stop::id);
+  if (stop == stops_.end()) return;
+  stop->lasted = length;
+  if (std::cmp_greater(std::ranges::count_if(stops_, is_stated), kMostStated)) merge_two_stops();
+}
+
+void Calendar::drop_shortest_unstated_stop() {
+  if (stops_.size() - std::ranges::count_if(stops_, is_stated) < kMostUnstated) return;
+  stops_.erase(std::ranges::min_element(
+      stops_, {}, [](const Stop& stop) { return std::pair(is_stated(stop), stop.seems); }));
+}
+
+// The earlier stop takes over the length of the later, so the rows between them lose that much of
+// their age. It picks the two whose lengths are the least share of those rows' age. The last stop
+// is left alone, since set_date() may still change it.
+void Calendar::merge_two_stops() {
+  Stop* later = nullptr;
+  std::pair<Stop*, Stop*> best;
+  double least_share = std::numeric_limits<double>::infinity();
+  Duration age = 1s + stated_length(stops_.back());
+  for (auto stop = std::next(stops_.rbegin()); stop != stops_.rend(); ++stop) {
+    if (!is_stated(*stop)) continue;
+    if (later) {
+      const double share = 1.0 * (stated_length(*stop) + stated_length(*later)) / age;
+      if (share < least_share) best = {&*stop, later};
+      least_share = std::min(least_share, share);
+    }
+    later = &*stop;
+    age += stated_length(*stop);
   }
+  const Duration both = stated_length(*best.first) + stated_length(*best.second);
+  *best.first = {.lasted = std::min(both, Stop::kLongest), .last_row = best.first->last_row};
+  stops_.erase(stops_.begin() + (best.second - stops_.data()));
+}
+
+// Release 0.5.1 doubted only its latest stops of over 25 hours.
+void Calendar::discount_doubts_of_store_3(RowId last_row) {
+  for (auto stop = dated_stops_.rbegin(); stop != dated_stops_.rend(); ++stop) {
+    if (stop->length < 25h) continue;
+    const Duration part = std::min(doubted_, stop->length - stop->unproven);
+    stop->unproven += part;
+    doubted_ -= part;
+  }
+  std::erase_if(dated_stops_, [&](const DatedStop& stop) {
+    return last_row == 0 || stop.unproven == Duration{};
+  });
+  last_dated_row_ = last_row;
 }
 
 }  // namespace lanternhall::keeper

@@ -49,31 +49,30 @@ Branch Chain::branch_at(const Node& node, const Branch& near) const {
 
 std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after, size_t pages,
                                                Position blank_through,
-                                               std::vector<uint32_t>* minutes) const {
+                                               std::vector<uint32_t>* ages) const {
   std::vector<std::vector<Stamped>> result(1);
   size_t cost = 0;
   for (; after < from.tip.link.index && !journal_.is_damaged(); after += kItemsPerStretch) {
-    std::vector<std::pair<Stamped, uint64_t>> stretch;
+    std::vector<std::pair<Stamped, uint32_t>> stretch;
     const Node last = ancestor(from, after + kItemsPerStretch);
     for (RowId next = last.row; after + stretch.size() < last.tip.link.index;) {
       ItemRow row = row_at(next);
-      if (row.node.end.position <= blank_through ||
-          (minutes ? journal_.has_expired(row.minute) : journal_.seems_expired(row.minute)))
+      if (row.node.end.position <= blank_through || journal_.has_expired(row.minute, next))
         row.text.clear();
-      stretch.push_back(
-          {{row.node.tip.reign, std::move(row.item), std::move(row.text)}, row.minute});
+      stretch.push_back({{row.node.tip.reign, std::move(row.item), std::move(row.text)},
+                         journal_.minutes_since(row.minute, next)});
       next = row.node.parent;
     }
     for (auto next = stretch.rbegin(); next != stretch.rend(); ++next) {
-      auto& [item, minute] = *next;
+      auto& [item, age] = *next;
       if (cost + cost_of(item) > kItemsBudget) {
         if (result.size() == pages) return result;
         result.emplace_back();
         cost = 0;
       }
       cost += cost_of(item);
-      if (minutes && !item.text.empty()) {
-        minutes->push_back(static_cast<uint32_t>(minute));
+      if (ages && !item.text.empty()) {
+        ages->push_back(age);
         cost += sizeof(uint32_t);
       }
       result.back().push_back(std::move(item));

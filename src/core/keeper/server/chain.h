@@ -169,11 +169,11 @@ class Chain {
   // The branch that ends at `node`. It is quick if that has the summary of `near`.
   Branch branch_at(const Node& node, const Branch& near) const;
   // The items after that index, in messages' worth. The result has at most `pages` of those.
-  // Entries up to `blank_through` go without their text, and so do expired ones. `minutes` gets
-  // the stamps of the other texts, and then the pages leave room for their ages.
+  // Entries up to `blank_through` go without their text, and so do expired ones. `ages` gets
+  // those of the other texts, in minutes, and then the pages leave room for them.
   std::vector<std::vector<Stamped>> pages(const Node& from, uint64_t after, size_t pages,
                                           Position blank_through,
-                                          std::vector<uint32_t>* minutes = nullptr) const;
+                                          std::vector<uint32_t>* ages = nullptr) const;
 
   static bool accepts(const Branch& branch, const Reign& reign, const Item& item);
   // Moves the branch on to an item that it accepts, and that is to be in the journal's next row.

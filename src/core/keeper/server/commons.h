@@ -5,7 +5,6 @@
 
 #include "core/base/rate_limit.h"
 #include "core/base/shards.h"
-#include "core/keeper/server/witnesses.h"
 #include "core/keeper/wire/types.h"
 
 namespace lanternhall::keeper {
@@ -30,7 +29,6 @@ struct Commons {
   std::array<std::atomic<Run>, kShards> eras{};
   std::array<std::atomic<Run>, kShards> outlived{};
   std::atomic<bool> distrusted = false;
-  Witnesses witnesses;
 };
 
 }  // namespace lanternhall::keeper

@@ -39,7 +39,7 @@ std::optional<RowId> Copier::first_owed() const {
 
 bool Copier::is_busy() const { return jobs_.size() >= kMostJobs; }
 
-void Copier::on(const Fetch& fetch, bool is_relayed, bool shares_date) {
+void Copier::on(const Fetch& fetch, bool is_relayed) {
   const auto answer = [&](PartnerMessage::Body body) {
     if (is_relayed) return link_.send_through_host(fetch.record, std::move(body));
     link_.send(std::move(body));
@@ -52,20 +52,16 @@ void Copier::on(const Fetch& fetch, bool is_relayed, bool shares_date) {
   if (!has_target || !chain.holds(last, fetch.after)) {
     return answer(Unfetched{fetch, has_target, record->tip()});
   }
-  const auto age_of = [&](uint64_t minute) {
-    return context_.journal.whole_minutes_since(minute, shares_date);
-  };
-  std::vector<uint32_t> minutes;
-  auto pages =
-      chain.pages(last, fetch.after.index, kPagesPerFetch, record->head().deleted, &minutes);
+  std::vector<uint32_t> ages;
+  auto pages = chain.pages(last, fetch.after.index, kPagesPerFetch, record->head().deleted, &ages);
   Link previous = fetch.after;
-  auto minute = minutes.begin();
+  auto age = ages.begin();
   for (const std::vector<Stamped>& items : pages) {
     Fetched fetched{fetch.record, previous, &items != &pages.back(), items};
-    fetched.idle = age_of(record->head().minute);
+    fetched.idle = context_.journal.minutes_since(record->head().minute, record->head().last_use());
     for (const Stamped& item : items) {
       previous = next_link(context_.suite, previous, item);
-      if (!item.text.empty()) fetched.ages.push_back(age_of(*minute++));
+      if (!item.text.empty()) fetched.ages.push_back(*age++);
     }
     answer(std::move(fetched));
   }
@@ -78,9 +74,12 @@ void Copier::on(const Fetched& fetched) {
   Record& record = context_.records.find_or_make(fetched.record, context_.now);
   if (!fetched.more_follow) job.due = kLongAgo;
   if (fetched.previous != job.after || !record.wants(job.target)) return;
+  const RowId last_use = record.head().last_use();
   if (const auto reached =
           record.copy(*job.draft, job.after, fetched.items, fetched.ages, job.target)) {
-    if (*reached == record.tip().link) record.set_idle(int64_t{fetched.idle} * 1min);
+    // The partner's age includes this server's stops, so it goes only with a row that follows them.
+    if (*reached == record.tip().link && record.head().last_use() != last_use)
+      record.set_idle(int64_t{fetched.idle} * 1min);
     context_.records.tidy(record);
     job.after = *reached;
     ++context_.counters.pages_copied;

@@ -18,8 +18,7 @@ class Copier {
   bool is_copying(const RecordId& record) const { return jobs_.contains(record); }
   void clear() { jobs_.clear(); }
 
-  // A partner with the same date has the same doubts, and takes them off the ages itself.
-  void on(const Fetch& fetch, bool is_relayed, bool shares_date);
+  void on(const Fetch& fetch, bool is_relayed);
   void on(const Fetched& fetched);
   void on(const Unfetched& unfetched);
   void poll(Alarm& alarm);

@@ -24,7 +24,7 @@ struct Cursor {
 
 // The last fields of a blob. False if it ends before them, as those of store 2 do.
 bool added(Encoder& codec, const auto&... values) { return codec(values...), true; }
-bool added(Decoder& codec, auto&... values) {
+bool added(Decoder& codec, auto&&... values) {
   ByteView rest;
   codec.rest(rest);
   if (rest.empty()) return false;
@@ -69,6 +69,17 @@ struct Meta {
     }
   };
 
+  // The fields since store 4. A blob of store 3 ends before them.
+  template <class Whole>
+  struct Extensions {
+    Whole& meta;
+
+    static void fields(auto& self, auto& codec) {
+      codec.extensions(Calendar::stops_extension(self.meta.calendar),
+                       Calendar::dated_rows_extension(self.meta.calendar));
+    }
+  };
+
   uint8_t server = 0;
   uint8_t servers = 0;       // 0 on an empty disk
   std::vector<Cursor> runs;  // the latest, each with the last row before it
@@ -104,10 +115,11 @@ struct Meta {
     codec(self.era, self.distrusted, self.last, self.checkpoint, self.bytes, self.records,
           self.minute, self.expired);
     for (auto& partner : self.partners) codec(partner);
-    const bool is_whole = added(
-        codec, self.calendar, self.earlier_runs, self.unlisted_before, self.outlived,
-        self.backdated, self.pledges[0], self.pledges[1], self.pledges[2], self.is_restored,
-        self.began_alone, self.left_three, self.went_on_alone, self.is_superseded, self.custodies);
+    const bool is_whole =
+        added(codec, self.calendar, self.earlier_runs, self.unlisted_before, self.outlived,
+              self.backdated, self.pledges[0], self.pledges[1], self.pledges[2], self.is_restored,
+              self.began_alone, self.left_three, self.went_on_alone, self.is_superseded,
+              self.custodies, Extensions<std::remove_reference_t<decltype(self)>>{self});
     if constexpr (requires { self.is_of_store_2 = true; }) self.is_of_store_2 = !is_whole;
   }
 };
@@ -135,26 +147,15 @@ class Journal {
   // The last row that is sure to be as it was then.
   RowId common_with(const Cursor& cursor);
 
-  Duration age_of(uint64_t minute) const {
-    return meta_.calendar.since(static_cast<int64_t>(minute) * 1min);
-  }
-  // At the least, which is what may be erased by.
-  uint32_t whole_minutes_since(uint64_t minute, bool with_doubted = false) const {
-    const Duration doubted = meta_.calendar.doubted_since(static_cast<int64_t>(minute + 1) * 1min);
-    const Duration age = age_of(minute + 1) - (with_doubted ? Duration{} : doubted);
+  // The least proven age of what that row has stored under the stamp of that minute.
+  uint32_t minutes_since(uint64_t minute, RowId row) const {
+    const Duration age = meta_.calendar.age_of(static_cast<int64_t>(minute + 1) * 1min, row);
     return static_cast<uint32_t>(std::max(age, {}) / 1min);
   }
-  // Of the text that was stored in that minute.
-  bool has_expired(uint64_t minute) const {
-    return chat_days > 0 && whole_minutes_since(minute) / (24h / 1min) >= chat_days;
-  }
-  bool seems_expired(uint64_t minute) const {
-    const Duration stamp = static_cast<int64_t>(minute + 1) * 1min;
-    return chat_days > 0 &&
-           (age_of(minute + 1) - meta_.calendar.doubted_since(stamp, overruled)) / 24h >= chat_days;
+  bool has_expired(uint64_t minute, RowId row) const {
+    return chat_days > 0 && minutes_since(minute, row) / (24h / 1min) >= chat_days;
   }
   uint32_t chat_days = 0;  // see Limits
-  Duration overruled{};    // see Witnesses
 
   RowId append(const RecordId& record, ByteView row);
   // Of one of the latest rows, which spares a partner's question a read of the disk.

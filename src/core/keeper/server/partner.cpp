@@ -106,9 +106,6 @@ void Partner::on(const Follow& follow) {
   examined_ = true;
   known_custody_ = follow.your_custody;
   if (!follow.is_resuming) note_custody(follow.custody);
-  hour_ = follow.hour;
-  Calendar& calendar = journal.edit_meta().calendar;
-  if (calendar.date() / 1h + kHoursApart >= hour_) calendar.share_doubt(follow.doubted);
   if (follow.third != 0) third().end_runs_other_than(follow.third);
   unanswered_ = journal.meta_is_durable() ? std::nullopt : std::optional(follow);
   if (!unanswered_) answer(follow);
@@ -230,7 +227,6 @@ void Partner::follow(Alarm& alarm) {
     const Meta& meta = context_.journal.meta();
     link_.send(Follow{taken_, stored().seen, third_, context_.config.custody,
                       meta.custodies.of[index()], context_.is_resuming,
-                      static_cast<uint32_t>(meta.calendar.date() / 1h), meta.calendar.doubted(),
                       context_.now - context_.started});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
     const bool is_pledging = is_heard() && pledge().binds() &&

@@ -31,10 +31,6 @@ class Partner {
   bool serves() const { return posture().serves && era_ == context_.era(); }
   // It has calls of its own, which this server's era would cost their seats.
   bool refuses_this_disk() const;
-  // Its date is hours before this server's.
-  bool disputes_date() const {
-    return hour_ + kHoursApart < context_.journal.meta().calendar.date() / 1h;
-  }
   void set_own_posture(const Posture& posture);
   void hurry() { follow_at_ = kLongAgo; }
   // After anything that may have hurried it.
@@ -67,14 +63,12 @@ class Partner {
   void poll(Alarm& alarm);
 
  private:
-  static constexpr int64_t kHoursApart = 2;
-
   Meta::Partner& stored() { return context_.journal.edit_meta().partners[link_.partner()]; }
   void on(const Greeting& /*greeting*/) {}
   void on(const Follow& follow);
   void on(const Notices& notices);
   void on(const Hosts& hosts);
-  void on(const Fetch& fetch) { copier_.on(fetch, is_relayed_, !disputes_date()); }
+  void on(const Fetch& fetch) { copier_.on(fetch, is_relayed_); }
   void on(const auto& message) { copier_.on(message); }
   void take(const Notices::Notice& notice);
   void answer(const Follow& follow);
@@ -90,7 +84,6 @@ class Partner {
   Copier copier_{context_, link_};
   Run era_ = 0;
   uint64_t known_custody_ = 0;
-  int64_t hour_ = 0;
   bool is_relayed_ = false;  // the last message
   Pledge::Number told_pledge_ = 0;
 

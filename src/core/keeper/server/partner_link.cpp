@@ -6,10 +6,11 @@ namespace {
 constexpr Duration kSilentAfter = 2s;
 constexpr size_t kClearBytes = Header::kBytes + 1;
 
-Secret secret_for(const ServerContext& context, size_t from, size_t to, ConnectionId salt) {
-  return context.suite.hash(context.config.secret,
-                            encode(std::string_view("lanternhall 1 partners"),
-                                   static_cast<uint8_t>(from), static_cast<uint8_t>(to), salt));
+Secret secret_for(const CipherSuite& suite, const Secret& keeper_secret, size_t from, size_t to,
+                  ConnectionId salt) {
+  return suite.hash(keeper_secret,
+                    encode(std::string_view("lanternhall 1 partners"), static_cast<uint8_t>(from),
+                           static_cast<uint8_t>(to), salt));
 }
 
 }  // namespace
@@ -19,7 +20,10 @@ PartnerLink::PartnerLink(ServerContext& context, size_t partner)
       partner_(partner),
       salt_(id_of(context.suite.derive(context.config.entropy, "keeper partner salt"),
                   context.shard)),
-      sealer_(context.suite, secret_for(context, context.config.server, partner, salt_), 0),
+      sealer_(
+          context.suite,
+          secret_for(context.suite, context.config.secret, context.config.server, partner, salt_),
+          0),
       challenge_(partner),
       heard_at_(context.now) {
   renew_challenge();
@@ -29,10 +33,11 @@ size_t PartnerLink::sender_of(ByteView datagram) {
   return datagram.size() < kClearBytes ? kMaxServers : datagram[Header::kBytes];
 }
 
-std::optional<Posture> PartnerLink::overhear(const ServerContext& context, const Header& header,
-                                             ByteView datagram) {
+std::optional<Posture> PartnerLink::overhear(const CipherSuite& suite, const Secret& keeper_secret,
+                                             const Header& header, ByteView datagram) {
   for (size_t to = 0; to < kMaxServers; ++to) {
-    Opener opener(context.suite, secret_for(context, sender_of(datagram), to, header.connection));
+    Opener opener(suite,
+                  secret_for(suite, keeper_secret, sender_of(datagram), to, header.connection));
     const auto opened = opener.open(datagram, kClearBytes);
     if (const auto message = opened ? decode_message<PartnerMessage>(opened->text) : std::nullopt)
       return message->posture;
@@ -55,9 +60,10 @@ void PartnerLink::close() {
 
 std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView datagram) {
   const bool is_known = opener_ && header.connection == their_salt_;
-  Opener fresh(context_.suite, is_known ? Secret{}
-                                        : secret_for(context_, partner_, context_.config.server,
-                                                     header.connection));
+  Opener fresh(context_.suite, is_known
+                                   ? Secret{}
+                                   : secret_for(context_.suite, context_.config.secret, partner_,
+                                                context_.config.server, header.connection));
   const auto opened = (is_known ? *opener_ : fresh).open(datagram, kClearBytes);
   std::optional<PartnerMessage> message =
       opened ? decode_message<PartnerMessage>(opened->text) : std::nullopt;

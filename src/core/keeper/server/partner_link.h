@@ -15,8 +15,8 @@ class PartnerLink {
   // The server that claims to have sent a datagram.
   static size_t sender_of(ByteView datagram);
   // What that one says of itself, for a server that has left the three.
-  static std::optional<Posture> overhear(const ServerContext& context, const Header& header,
-                                         ByteView datagram);
+  static std::optional<Posture> overhear(const CipherSuite& suite, const Secret& keeper_secret,
+                                         const Header& header, ByteView datagram);
 
   size_t partner() const { return partner_; }
   // A partner that only talks counts as silent.

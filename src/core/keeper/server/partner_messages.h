@@ -20,13 +20,10 @@ struct Follow {
   uint64_t custody = 0;  // see ServerConfig
   uint64_t your_custody = 0;
   bool is_resuming = false;  // so it may be on a machine that the server had left
-  uint32_t hour = 0;         // of its date
-  Duration doubted{};        // see Calendar
   Duration uptime{};
 
   static void fields(auto& self, auto& codec) {
-    codec(self.after, self.seen, self.third, self.is_resuming, self.hour, self.doubted,
-          self.uptime);
+    codec(self.after, self.seen, self.third, self.is_resuming, self.uptime);
     codec.fixed(self.custody, self.your_custody);
   }
 };

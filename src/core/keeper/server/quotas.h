@@ -11,7 +11,6 @@ class Quotas {
   explicit Quotas(ServerContext& context) : context_(context) {}
 
   void set_short_of_room(bool is_short) { short_of_room_ = is_short; }
-  bool is_short_of_room() const { return short_of_room_; }
 
   Refusal take_new_call(const Address& source, const RecordId& record, uint64_t permit);
   // These are false if the request must wait.

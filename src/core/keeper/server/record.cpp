@@ -68,8 +68,8 @@ void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped
   const bool is_tip = is_log || (!branch.summary.opening && (is_newer || replaces_any));
   const auto minute = static_cast<uint64_t>(journal_.meta().calendar.ago(age) / 1min);
   append_row({id_, ItemRow{branch.node, stamped.item, is_tip,
-                           journal_.has_expired(minute) ? Bytes{} : stamped.text, minute,
-                           std::exchange(head_.last_item, branch.node.row)}});
+                           journal_.has_expired(minute, branch.node.row) ? Bytes{} : stamped.text,
+                           minute, std::exchange(head_.last_item, branch.node.row)}});
   set_idle({});
   if (age > Duration{}) journal_.edit_meta().backdated = head_.last_item;
   if (!is_tip) return;
@@ -120,11 +120,13 @@ bool Record::stays_within(Latitude latitude, const Branch& opening, const Item& 
 }
 
 void Record::write(const Link& previous, std::span<const Stamped> items, Latitude latitude,
-                   Duration age) {
+                   std::span<const uint32_t> ages) {
   const Reign reign = promises().host.reign;
   Link at = previous;
   for (const Stamped& stamped : items) {
     const Link next = next_link(suite_, at, stamped);
+    const Duration age = ages.empty() ? Duration{} : int64_t{ages.front()} * 1min;
+    if (!ages.empty()) ages = ages.subspan(1);
     if (!has(hosts_draft_, next)) {
       const std::optional<Item> item = decode<Item>(stamped.item);
       if (!item || stamped.reign != reign || !host_may_add(at, *item)) return;

@@ -32,6 +32,9 @@ struct Head {
   uint64_t spend_before = 0;   // the index of a snapshot that a quorum holds whole
   Hosting hosting;
 
+  // The row with which `minute` was last set.
+  RowId last_use() const { return last_item != 0 ? last_item : through; }
+
   static void fields(auto& self, auto& codec) {
     codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,
           self.to_erase);
@@ -109,7 +112,9 @@ class Record {
   void set_promises(const Promises& promises);
 
   // For the certified host. Takes what follows the base and all that the host has written since.
-  void write(const Link& previous, std::span<const Stamped> items, Latitude latitude, Duration age);
+  // `ages` are in minutes, and the items beyond them are new.
+  void write(const Link& previous, std::span<const Stamped> items, Latitude latitude,
+             std::span<const uint32_t> ages);
   // Its last opening went too far, and so would another.
   bool has_refused(MemberId member) const { return refused_ == member; }
   // Where the host's next item must follow. Nothing if the server lacks the base.

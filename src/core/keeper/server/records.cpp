@@ -90,7 +90,8 @@ void Records::save(const RecordId& id) {
 void Records::save_the_idle() {
   for (const auto& [id, loaded] : loaded_) {
     const Head& head = loaded.record.head();
-    if (head.through != loaded.saved_through && journal_.age_of(head.minute) >= kLongStop) save(id);
+    const Duration idle = journal_.meta().calendar.since(static_cast<int64_t>(head.minute) * 1min);
+    if (head.through != loaded.saved_through && idle >= kLongStop) save(id);
   }
 }
 
@@ -111,15 +112,14 @@ void Records::expire(Time now, Alarm& alarm) {
     expiring_ = id;
     const auto row = journal_.row<Row>(id);
     if (const auto* item = std::get_if<ItemRow>(&row.body); item && !item->text.empty()) {
-      if (!journal_.has_expired(item->minute)) continue;
+      if (!journal_.has_expired(item->minute, id)) continue;
       find_or_make(row.record, now).erase_text(*item);
       changed.insert(row.record);
     }
     if (!is_ahead) ++meta.expired;
   }
   for (const RecordId& id : changed) save(id);
-  if (is_done && std::exchange(expiring_, 0) > meta.expired + 1 &&
-      meta.calendar.doubted() == Duration{})
+  if (is_done && std::exchange(expiring_, 0) > meta.expired + 1)
     look_ahead_at_ = now + kLookAheadEvery;
   alarm.no_later_than(expire_at_ = now + (is_done ? kReviewEvery : kBetweenReviews));
 }

@@ -39,6 +39,11 @@ class Records {
   // At a start, once the calendar has counted the stop.
   void save_the_idle();
   void expire(Time now, Alarm& alarm);
+  // For when rows have become older at a stroke.
+  void hurry_expiry() {
+    expire_at_ = look_ahead_at_ = kLongAgo;
+    expiring_ = 0;
+  }
 
  private:
   struct Loaded {

@@ -11,9 +11,6 @@
 namespace lanternhall::keeper {
 namespace {
 
-// A member takes withheld text for erased, so after a doubted stop reads wait for NTP's first
-// answer.
-constexpr Duration kReadsAwaitDateFor = 12s;
 constexpr Duration kReadsAwaitPartnersFor = 1s;
 // An idle server's time would otherwise count as a stop.
 constexpr Duration kSaveCalendarEvery = 1h;
@@ -22,9 +19,24 @@ constexpr RowId kRowsUnderWay = 512;
 constexpr size_t kMostUnwrittenBytes = 16'000'000;
 constexpr size_t kMostHeldReplies = 65'536;
 
-bool is_misplaced(const Meta& meta, const ServerContext& context) {
-  if (meta.servers != kMaxServers || context.config.restore) return false;
-  return context.is_lone() || meta.server != context.config.server;
+// Why this server must not use that disk, if it must not.
+std::optional<Condition> refusal_of(const Meta& meta, const ServerContext& context) {
+  const ServerConfig& config = context.config;
+  if (meta.servers != kMaxServers) return std::nullopt;
+  if (!config.restore && (context.is_lone() || meta.server != config.server))
+    return Condition::kMisplaced;
+  if (context.is_lone() && !config.has_new_key) return Condition::kNeedsNewKey;
+  return std::nullopt;
+}
+
+// The minutes since an opening's lines were first written. A server that has lost them has only
+// dates to go by. `date` is the earlier of its own and the host's, so one fast clock erases
+// nothing.
+std::vector<uint32_t> ages_of(const Append& append, Duration date) {
+  const auto now = static_cast<uint32_t>(date / 1min);
+  std::vector<uint32_t> ages = append.written;
+  for (uint32_t& age : ages) age = age == 0 ? 0 : now - std::min(age, now);
+  return ages;
 }
 
 }  // namespace
@@ -32,15 +44,16 @@ bool is_misplaced(const Meta& meta, const ServerContext& context) {
 class Server::Parts {
  public:
   Parts(const ServerConfig& config, Storage& storage, Output& output, Time now)
-      : context(config, storage, output, now), misplaced_(is_misplaced(journal.meta(), context)) {
-    if (misplaced_) return;
+      : context(config, storage, output, now), refusal_(refusal_of(journal.meta(), context)) {
+    if (refusal_) return;
     context.send_to_host = std::bind_front(&Parts::send_to_host, this);
     const bool is_empty = journal.meta().servers == 0;
     const Duration date = std::max(config.wall_clock, {});
     journal.chat_days = config.limits.chat_days;
+    const RowId last_row = journal.meta().last;
     journal.begin_run(date, config.run_step);
     if (journal.meta().is_of_store_2) migrate_store_2(journal, context.records, now);
-    journal.edit_meta().calendar.start(date, now.time_since_epoch());
+    journal.edit_meta().calendar.start(date, now.time_since_epoch(), last_row, config.run_step + 1);
     set_time(now);
     context.records.save_the_idle();
     context.runs.of[config.server] = journal.run();
@@ -63,45 +76,22 @@ class Server::Parts {
 
   void set_time(Time now) {
     Meta& meta = journal.edit_meta();
-    const bool had_doubt = doubts_date();
-    const std::optional<Duration> disputed = had_doubt ? disputed_time() : std::nullopt;
     const Time before = std::exchange(context.now, now);
-    meta.calendar.advance(now - before, now - std::min(now, std::max(before, alarm.due())),
-                          disputed);
-    const Time settled = context.started + Calendar::kDateIsSetWithin;
-    if (had_doubt && (!doubts_date() || (before < settled && now >= settled))) journal.hurry();
+    meta.calendar.advance(now - before, now - std::min(now, std::max(before, alarm.due())));
     meta.minute = meta.calendar.now() / 1min;
   }
 
-  bool doubts_date() const { return journal.meta().calendar.doubted() > Duration{}; }
-
-  bool is_date_disputed() const {
-    const auto agrees = [](const Partner& one) { return one.is_heard() && !one.disputes_date(); };
-    return doubts_date() && !partners_.empty() && std::ranges::none_of(partners_, agrees);
-  }
-
-  // A server that is short of room cannot wait for a witness, since only erasing makes any.
-  std::optional<Duration> disputed_time() const {
-    if (!context.is_lone())
-      return is_date_disputed() ? journal.meta().calendar.doubted() : Duration{};
-    return !witnesses_.disputed && quotas.is_short_of_room() ? Duration{} : witnesses_.disputed;
-  }
-
-  // The operator's word stands for a witness.
-  bool may_remove_by_date() const {
-    return !doubts_date() || (context.is_lone() && witnesses_.disputed <= Duration{} &&
-                              context.now >= context.started + Calendar::kDateIsSetWithin);
-  }
-
-  void on_date(Duration date) {
-    if (!journal.edit_meta().calendar.set_date(date) && context.now < save_calendar_at_) return;
+  bool on_date(Duration date) {
+    const bool was_set = journal.edit_meta().calendar.set_date(date);
+    if (!was_set && context.now < save_calendar_at_) return false;
     save_calendar_at_ = context.now + kSaveCalendarEvery;
     journal.hurry();
+    return was_set;
   }
 
   Condition condition() const {
     if (journal.is_damaged()) return Condition::kDamaged;
-    if (misplaced_) return Condition::kMisplaced;
+    if (refusal_) return *refusal_;
     if (std::ranges::any_of(partners_, &Partner::refuses_this_disk)) return Condition::kForeign;
     if (journal.meta().is_superseded && journal.meta_is_durable()) return Condition::kSuperseded;
     if (former_partners_.count() > 1) return Condition::kOutnumbered;
@@ -135,7 +125,6 @@ class Server::Parts {
     if (condition() > Condition::kServing) return;
     share_with_other_shards();
     learn_from_other_shards();
-    count_witnesses();
     for (Partner& partner : partners_) partner.poll(alarm);
     trust.review(alarm);
     for (Partner& partner : partners_) partner.follow(alarm);
@@ -200,20 +189,6 @@ class Server::Parts {
       journal.commit_meta().distrusted = true;
   }
 
-  void count_witnesses() {
-    if (!context.is_lone() || !doubts_date()) return;
-    witnesses_ = context.commons->witnesses.tally(context.now, journal.meta().calendar);
-    journal.overruled = witnesses_.overruled;
-  }
-
-  void hear_witness(Visitor& visitor) {
-    if (!context.is_lone() || !doubts_date() ||
-        desk_.standing_of(visitor, record_of(visitor)) < Standing::kForgotten)
-      return;
-    context.commons->witnesses.hear(context.now, visitor.holder.member, visitor.date);
-    count_witnesses();
-  }
-
   // A server that has been cut off may be reached by a newcomer just before its partners reach it.
   bool awaits_word_of_host(const Visitor& visitor) const {
     return !partners_.empty() && context.now < visitor.arrived + kReadsAwaitPartnersFor &&
@@ -227,9 +202,6 @@ class Server::Parts {
         connections.held_replies() > kMostHeldReplies)
       return true;
     if (const auto* read = std::get_if<Read>(&request.body)) {
-      if (doubts_date() && journal.chat_days > 0 &&
-          (context.now < context.started + kReadsAwaitDateFor || is_date_disputed()))
-        return true;
       if (awaits_word_of_host(visitor)) return true;
       return (context.is_behind && read->after == 0 && !read->from) ||
              !quotas.take_read(visitor.source);
@@ -247,14 +219,15 @@ class Server::Parts {
     }
     ++context.counters.malformed;
     if (!journal.meta().left_three || sender >= kMaxServers) return;
+    const Secret theirs = context.config.former_secret.value_or(context.config.secret);
     if (!journal.meta().went_on_alone) {
-      if (const auto posture = PartnerLink::overhear(context, header, datagram);
+      if (const auto posture = PartnerLink::overhear(context.suite, theirs, header, datagram);
           posture && posture->serves && !posture->misses_third)
         former_partners_[sender] = true;
       return;
     }
     if (!journal.meta_is_durable()) return;
-    const Bytes dismissal = context.notary.dismissal_of(header.connection);
+    const Bytes dismissal = Notary(context.suite, theirs).dismissal_of(header.connection);
     if (dismissal.size() <= datagram.size()) context.send(from, dismissal);
   }
 
@@ -276,7 +249,6 @@ class Server::Parts {
       return elections_.on_stance(visitor, *stance);
     }
     if (const Record* record = record_of(visitor); record && record->awaits_removal()) return;
-    hear_witness(visitor);
     if (must_wait(visitor, request)) {
       if (std::holds_alternative<Append>(request.body)) ++context.counters.shed_writes;
       return void(++context.counters.shed);
@@ -364,11 +336,8 @@ class Server::Parts {
     size_t bytes = 0;
     for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);
     if (bytes > 0 && has_room && quotas.take_bytes(visitor.source, bytes)) {
-      // Either clock may be ahead, and what is erased cannot be brought back.
-      const Duration date = std::min(visitor.date, journal.meta().calendar.date());
-      const Duration written = append.written == 0 ? date : int64_t{append.written} * 1min;
       record->write(append.previous, append.items, desk_.latitude_of(visitor, *record),
-                    std::max(date - written, {}));
+                    ages_of(append, std::min(visitor.date, journal.meta().calendar.date())));
       context.records.tidy(*record);
     } else if (bytes > 0) {
       ++context.counters.shed;
@@ -385,14 +354,13 @@ class Server::Parts {
     return {reign, kBehind};
   }
 
-  bool misplaced_;
+  std::optional<Condition> refusal_;
   Desk desk_{context, connections, quotas};
   Elections elections_{context, connections, desk_, quotas, journal.meta().servers != 0};
   std::deque<Partner> partners_;
   std::bitset<kMaxServers> former_partners_;  // that still serve
   Time save_calendar_at_ = context.started + kSaveCalendarEvery;
   bool was_distrusted_ = false;  // in this run
-  Witnesses::Tally witnesses_;
 };
 
 Server::Server(const ServerConfig& config, Storage& storage, Output& output, Time now) {
@@ -417,9 +385,9 @@ void Server::handle_write_done(Time now, bool durable) {
   ++(durable ? parts_->context.counters.commits : parts_->context.counters.failed_commits);
 }
 
-void Server::handle_date(Time now, Duration date) {
+bool Server::handle_date(Time now, Duration date) {
   parts_->set_time(now);
-  parts_->on_date(std::max(date, {}));
+  return parts_->on_date(std::max(date, {}));
 }
 
 void Server::poll(Time now) {
@@ -436,10 +404,12 @@ std::optional<Listing> Server::listing_after(Time now, const RecordId& record) {
   const std::optional<RecordId> next = parts_->context.records.after(record);
   if (!next) return std::nullopt;
   const Head head = parts_->context.records.head_of(*next);
+  const Duration idle = parts_->journal.meta().calendar.age_of(
+      static_cast<int64_t>(head.minute) * 1min, head.last_use());
   return Listing{*next,
                  head.log.node.end.position,
                  head.bytes,
-                 std::chrono::floor<std::chrono::minutes>(parts_->journal.age_of(head.minute)),
+                 std::chrono::floor<std::chrono::minutes>(idle),
                  parts_->connections.has_any(*next),
                  head.removed.has_value()};
 }
@@ -478,12 +448,19 @@ bool Server::hears(size_t partner) const { return parts_->hears(partner); }
 
 void Server::retire(Time now) {
   parts_->set_time(now);
+  parts_->journal.hurry();  // or the time since the last batch would count as part of the stop
   parts_->trust.retire();
 }
 
 bool Server::has_retired() const { return parts_->trust.has_retired(); }
 
-bool Server::doubts_date() const { return !parts_->may_remove_by_date(); }
+std::vector<Stop> Server::stops() const { return parts_->journal.meta().calendar.stops(); }
+
+void Server::state_stop(Time now, uint32_t id, Duration length) {
+  parts_->set_time(now);
+  parts_->journal.commit_meta().calendar.state_stop(id, length);
+  parts_->context.records.hurry_expiry();
+}
 
 Condition Server::condition() const { return parts_->condition(); }
 

@@ -6,6 +6,7 @@
 
 #include "core/base/shards.h"
 #include "core/crypto/cipher_suite.h"
+#include "core/keeper/server/calendar.h"
 #include "core/keeper/server/storage.h"
 #include "core/keeper/wire/encoding.h"
 
@@ -40,6 +41,10 @@ struct ServerConfig {
   size_t server = 0;             // this one, among those
   // The operator's word that this disk is the best that is left, though it may lack something.
   bool restore = false;
+  // One of three may go on alone only under a new key, or members would take it and its former
+  // partners for one keeper. With the former secret it can still hear those, and tell them to stop.
+  bool has_new_key = false;
+  std::optional<Secret> former_secret;
   bool is_copy = false;  // and the operator has not said whether it is a backup
   // It is the last run's only if this machine has seen every write since, and the disk has them
   // all. 0 if the machine cannot tell.
@@ -100,7 +105,8 @@ enum class Condition : uint8_t {
   // It does nothing in these.
   kDamaged,
   kMisplaced,  // the disk is that of another of three servers. A lone server needs `restore` for it
-  kForeign,    // the disk is a lone server's, and the partners have calls of their own
+  kNeedsNewKey,  // the disk is that of one of three, and it is to go on alone under their key
+  kForeign,      // the disk is a lone server's, and the partners have calls of their own
   kSuperseded,   // a partner was restored, and goes on alone
   kOutnumbered,  // it was restored to go on alone, but its partners still serve
 };
@@ -124,8 +130,8 @@ class Server {
   void handle_datagram(Time now, const Address& from, const Address& source, ByteView datagram,
                        Pace pace = Pace::kKeepingUp);
   void handle_write_done(Time now, bool durable);
-  // Unix time. Give it every second or so, since the clock may have been set.
-  void handle_date(Time now, Duration date);
+  // Unix time. Give it every second or so, since the clock may have been set. True if it was.
+  bool handle_date(Time now, Duration date);
   void poll(Time now);
   Time deadline() const;
 
@@ -148,8 +154,9 @@ class Server {
   bool has_synced(uint64_t batch) const;
   // A server that has just started, or is cut off, would take live calls for idle ones.
   bool knows_what_is_idle(Time now) const;
-  // Too much to say which calls are idle. See Calendar::doubted().
-  bool doubts_date() const;
+  // See Calendar.
+  std::vector<Stop> stops() const;
+  void state_stop(Time now, uint32_t id, Duration length);
 
   // Call this before a stop, and give it a moment. It can then start again beside one partner.
   void retire(Time now);

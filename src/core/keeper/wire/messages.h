@@ -137,12 +137,12 @@ struct Append {
   std::optional<Certificate> certificate;  // until the server has it
   Link previous;
   std::vector<Stamped> items;
-  uint32_t written = 0;  // see Entry
+  std::vector<uint32_t> written;  // of the first so many items. See Entry
 
   static void fields(auto& self, auto& codec) {
     codec(self.reign, self.certificate, self.previous);
     list(codec, self.items, kMaxItemsPerMessage);
-    if (!self.items.empty()) codec(self.written);
+    if (!self.items.empty()) list(codec, self.written, kMaxItemsPerMessage);
   }
 };
 
@@ -257,8 +257,7 @@ struct Report {
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
-          self.answer, self.uptime, self.chat_days);
-    if (self.chat_days > 0) codec(self.minutes_behind);
+          self.answer, self.uptime, self.chat_days, self.minutes_behind);
     codec.flags(self.may_take_back, self.has_missed_host, self.is_closed, self.wants_recalls);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);

@@ -43,24 +43,21 @@ std::vector<keeper::Change> orders_after(Position after, const Salvaged& log, Le
   return orders;
 }
 
-// No earlier than they were written, or a host with a slow clock would have fresh chat erased. So
-// one whose date no keeper has checked counts from the next that has been.
+// A keeper that has lost a line has lost its age too, and must not keep it for a new period. So
+// each is dated by the later of its host's and its keeper's dates at the time, and one slow clock
+// makes none older. A line of a release that noted no time counts from the next entry that has one.
 void date_entries(Salvaged& log) {
-  Term checked = 0;
-  uint32_t minutes_behind = 0;
-  uint32_t latest = 0;
+  std::pair<Term, uint32_t> lag_of_term;
   std::vector<keeper::Entry*> undated;
   for (auto& [position, held] : log.entries) {
     const Entry entry = decode_trusted(held.body);
-    if (entry.kind == EntryKind::kChatDays) {
-      checked = entry.number > 0 ? held.term : 0;
-      minutes_behind = entry.minutes_behind;
-      latest = 0;
-    }
-    undated.push_back(&held);
-    if (held.term != checked) continue;
-    latest = std::max(latest, static_cast<uint32_t>(entry.time_ms / 60'000) + 1 + minutes_behind);
-    for (keeper::Entry* one : std::exchange(undated, {})) one->written = latest;
+    if (entry.kind == EntryKind::kChatDays) lag_of_term = {held.term, entry.minutes_behind};
+    if (has_text(entry.kind)) undated.push_back(&held);
+    if (entry.time_ms == 0) continue;
+    const uint32_t lag = lag_of_term.first == held.term ? lag_of_term.second : 0;
+    const auto minute = static_cast<uint32_t>(entry.time_ms / 60'000);
+    for (keeper::Entry* one : std::exchange(undated, {}))
+      one->written = minute + 1 + std::max(lag, entry.date_lag);
   }
 }
 
@@ -218,7 +215,7 @@ bool KeeperSeat::has_gathered(Alarm& alarm) {
 void KeeperSeat::open_history(Position through) {
   if (!replica_.salvage_own_log(through)) return;
   Salvaged log = std::exchange(replica_.older_entries.salvaged, {});
-  if (client_.view().chat_days > 0) date_entries(log);
+  date_entries(log);
   Ledger& ledger = ledger_.emplace(replica_.ledger());
   while (ledger.applied() < through) ledger.apply(replica_.store.entry_at(ledger.applied() + 1));
 

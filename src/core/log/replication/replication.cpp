@@ -188,6 +188,7 @@ void Replication::append(Entry entry) {
     entry.seating.tag = tag_of(term_, replica_.seat().boot);
   } else {
     entry.time_ms = replica_.wall_clock() / 1ms;
+    entry.date_lag = has_text(entry.kind) ? keeper().view().minutes_behind : 0;
   }
   store.append(term_, encode(entry));
   store.hurry();

@@ -167,7 +167,7 @@ struct Entry {
   uint8_t setting = 0;
   uint64_t time_ms = 0;  // Unix time at the host that took it in. No signature covers it
   uint64_t token = 0;    // its request's, or kRetry
-  // In kChatDays: by how much the host's date is behind the keeper's, for the rest of its term.
+  // In a kChatDays of release 0.5.1: `date_lag` for the rest of its term.
   uint32_t minutes_behind = 0;
 
   // What follows was added later. It comes last, after a byte of flags, and only if there is any.
@@ -194,8 +194,12 @@ struct Entry {
   // Every field since release 0.6 is an extension, which an entry of any kind may have. They stand
   // in the head, because a line's text must stay last for the keeper to erase it.
   UnknownExtensions unknown_extensions;
+  // In an entry with text: the minutes by which `time_ms` was behind the keeper's date.
+  uint32_t date_lag = 0;
 
-  static void extensions(auto& self, auto& codec) { codec.extensions(self.unknown_extensions); }
+  static void extensions(auto& self, auto& codec) {
+    codec.extensions(self.unknown_extensions, extension<10>(self.date_lag));
+  }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }
 

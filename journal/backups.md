@@ -1,0 +1,32 @@
+# Backups of a running server, and going on alone
+
+**The problem.** A backup needed the server stopped, because only the server may open its store. The operator then had to remember `--restore`. A copy is usually noticed by its file's birth time, but one that is written over the store keeps that time.
+
+## Making the copy
+
+| option | why not |
+| --- | --- |
+| SQLite's backup API or `VACUUM INTO`, in the server, to the operator's folder | The packaged unit can write only to its own folder. |
+| The same into its own folder, for the command to move | It needs room for a second store just when a disk is filling, and leaves an unscrubbed copy after a crash. |
+| The server holds a read open, and the command copies the files | The copy has free pages and a journal, with whatever erased text they still hold. |
+| **The server reads its rows in one transaction, and sends them through its socket** | Chosen. The command writes a new store with its own permissions. The same two functions copy a stopped server. |
+
+These were reasoned, and only the choice was built.
+
+The purge of erased text truncates the write-ahead log, and for that SQLite waits up to 10 s for readers, on the thread that commits. So purges are skipped during a backup, and the server gives up on a caller that takes nothing for a minute.
+
+## The mark
+
+The mark is a fact inside `keeper.db`, so it survives however the file is copied. It takes the place of the file's identity, so 0.5.1 also takes the file for a copy.
+
+The first plan was to write the file that `--restore` leaves. That is wrong for three servers: one that started on its backup beside two healthy partners would make every call reopen. So a lone server takes the mark as a restore, and one of three takes it as a copy that must catch up.
+
+The backup has an empty `keeper.db-wal`. Without it, copying the backup over a killed server's folder would leave that server's journal for SQLite to apply to the wrong file.
+
+## Going on alone
+
+One of three that was restored alone kept the key. Members took it for their keeper, were told that it had forgotten, and reopened, while the other two went on out of its reach. It now refuses to start under that key. Members ignore another key until a moderator reopens there.
+
+Making the new key automatically was rejected. The manual's restore gives no `--servers`, so a forgotten option would silently replace a key that three servers share.
+
+Deleting the code that stops the former partners was rejected too, though the new key cannot speak to them. If they come back, absent members would go on with the old history there. So the operator renames the old key and does not delete it, and the server uses it only to hear those two and dismiss them.

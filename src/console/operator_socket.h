@@ -1,0 +1,53 @@
+#pragma once
+
+#include <thread>
+
+#include "runtime/keeper/service.h"
+
+// The operator's commands ask the running server through a socket in its state folder, so they are
+// for whoever may write there. The caller sends one command. The server answers with packets that
+// are JSON lines or pieces of a backup, and last with "done" or what went wrong.
+namespace lanternhall {
+
+struct RecordsQuery {
+  uint32_t idle_days = 0;
+  bool removes = false;
+
+  static void fields(auto& self, auto& codec) { codec(self.idle_days, self.removes); }
+};
+
+struct StopsQuery {
+  uint32_t stop = 0;  // whose length is stated, or 0
+  Duration lasted{};
+
+  static void fields(auto& self, auto& codec) { codec(self.stop, self.lasted); }
+};
+
+// The server's end. It answers one caller at a time, from a thread of its own.
+class OperatorSocket {
+ public:
+  // Throws std::system_error.
+  OperatorSocket(const std::filesystem::path& folder, keeper::Service& service);
+  ~OperatorSocket();
+
+ private:
+  void serve(const std::stop_token& stop);
+
+  std::filesystem::path folder_;
+  keeper::Service& service_;
+  Descriptor socket_;
+  std::jthread thread_;
+};
+
+// These throw std::runtime_error, naming the cause.
+
+// Prints a JSON line for each record.
+void print_records(const std::filesystem::path& folder, const RecordsQuery& query);
+// Prints a JSON line for each stop.
+void print_stops(const std::filesystem::path& folder, const StopsQuery& query);
+// The server may be running or stopped. Only a stopped one needs `key_file`, and only if its key is
+// outside its folder.
+void back_up(const std::filesystem::path& folder, const std::filesystem::path& key_file,
+             const std::filesystem::path& to);
+
+}  // namespace lanternhall
