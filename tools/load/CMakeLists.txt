@@ -9,3 +9,12 @@ endforeach()
 target_sources(keeper_load PRIVATE page_sockets.cpp)
 target_link_libraries(keeper_load PRIVATE lanternhall_browser Boost::headers CLI11::CLI11)
 target_link_libraries(load_front PRIVATE Boost::headers)
+
+file(GLOB sources CONFIGURE_DEPENDS tabs/*.cpp)
+add_executable(tab_load ${sources})
+target_compile_options(tab_load PRIVATE ${lanternhall_warnings})
+target_link_libraries(tab_load PRIVATE lanternhall_browser lanternhall_web Boost::headers CLI11::CLI11)
+# Optimising the whole core again would take minutes, and the load is not what is measured.
+set_target_properties(tab_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+                      INTERPROCEDURAL_OPTIMIZATION OFF)
+target_link_options(tab_load PRIVATE -fno-lto)

@@ -1,0 +1,136 @@
+"""Meetings of tabs at three real servers, through TLS, while one server is killed and returns.
+
+By default the load shares this machine with the servers. To spread them over a closed network, run
+the same command on each of --machines, with one --start-at, and its own --machine and --out. Then
+give those files to --report."""
+
+import argparse
+import json
+import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import randrange
+from socket import gethostbyname
+from tempfile import TemporaryDirectory
+
+from harness import BUILD, PROGRAM, Loopback
+
+from .servers_parts import Second
+from .servers_report import by_part, rate, spread
+from .tabs_parts import Plan, play_load, play_server
+from .trials import print_table
+
+SERVERS = 3
+STARTING_S = 8
+PHASES = "arriving", "settling", "calm", "one dead", "returning"
+
+
+def play(options: argparse.Namespace) -> list[Second]:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with TemporaryDirectory(dir=options.folder) as folder, Loopback() as network:
+        if options.machines:
+            plan = Plan(options, [*map(gethostbyname, options.machines[:SERVERS])], Path(folder))
+            if options.machine < SERVERS:
+                return play_server(plan, options.machine)
+            return play_load(plan, options.machine - SERVERS, len(options.machines) - SERVERS)
+        plan = Plan(options, [network.add_host().ip for _ in range(SERVERS)], Path(folder))
+        with ThreadPoolExecutor(SERVERS) as pool:
+            servers = [pool.submit(play_server, plan, place) for place in range(SERVERS)]
+            return play_load(plan, 0, 1) + [each for part in servers for each in part.result()]
+
+
+def tabs_row(phase: str, seconds: list[Second]) -> list[object]:
+    loads = list(by_part(seconds, "tabs").values())
+    all_seconds = [second for load in loads for second in load]
+
+    def times(name: str) -> str:
+        return spread([ms for second in all_seconds for ms in second["times_ms"].get(name, [])])
+
+    def count(name: str) -> int:
+        return sum(second["counts"].get(name, 0) for second in all_seconds)
+
+    return [phase, *(sum(load[-1][name] for load in loads)
+                     for name in ("tabs", "connected", "sockets")),
+            count("connections"), count("connections_failed"), count("messages_up"),
+            times("join"), times("write"), times("recovery"),
+            spread([second["lag_ms"] for second in all_seconds])]
+
+
+def server_rows(phase: str, seconds: list[Second]) -> list[list[object]]:
+    rows: list[list[object]] = []
+    for name, part in by_part([each for each in seconds if each.get("metrics")], "metrics").items():
+        last = part[-1]
+        programs = [program for program in ("server", "proxy") if f"{program}_s" in last]
+        busiest = max(rate(list(pair), *(f"{each}_s" for each in programs))
+                      for pair in zip(part, part[1:]))
+        rows.append([phase, name, int(last["pages"]),
+                     f"{rate(part, 'requests_total', 'keeper_datagrams_total'):.0f}",
+                     f"{rate(part, 'signals_total'):.0f}",
+                     " + ".join(f"{1000 * rate(part, f'{each}_s'):.1f}" for each in programs),
+                     f"{1000 * busiest:.0f}",
+                     " + ".join(f"{last[f'{each}_mib']:.0f}" for each in programs),
+                     f"{rate(part, 'stolen_s'):.2f}"])
+    return rows
+
+
+def report(seconds: list[Second]) -> bool:
+    """Whether every acknowledged event was read back."""
+    phases = {phase: chosen for phase in PHASES
+              if (chosen := [second for second in seconds if second["phase"] == phase])}
+    print("Times are the median, p99 and longest, in ms, as tabs see them.")
+    print_table(["phase", "tabs", "connected", "sockets", "connections made", "failed",
+                 "messages sent", "join", "write", "recovery", "the load's lag"],
+                [tabs_row(*each) for each in phases.items()])
+    print_table(["phase", "part", "sockets", "requests/s", "signals/s", "CPU ms/s, with the proxy",
+                 "in the busiest second", "MiB", "cores stolen"],
+                [row for each in phases.items() for row in server_rows(*each)])
+    verdicts = [second for second in seconds if "lost" in second]
+    total = {name: sum(each[name] for each in verdicts)
+             for name in ("acknowledged", "lost", "conflicts", "unanswered")}
+    print(", ".join(f"{count} {name}" for name, count in total.items()))
+    loads = {second["part"] for second in seconds if second["part"].startswith("load")}
+    return len(verdicts) == len(loads) > 0 and total["lost"] + total["conflicts"] == 0
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--front", default="gateway", help="what ends TLS",
+                        choices=("gateway", "haproxy", "caddy", "caddy-by-tcp"))
+    parser.add_argument("--calls", type=int, default=60, help="of 15 tabs on average")
+    parser.add_argument("--waiting", type=int, default=0, help="further tabs, in the preview")
+    parser.add_argument("--processes", type=int, default=2, help="of the load, on all machines")
+    parser.add_argument("--threads", type=int, help="of each server, if not one for each core")
+    parser.add_argument("--arrive-s", type=int, default=30)
+    parser.add_argument("--seconds", type=int, default=30, help="of calm")
+    parser.add_argument("--dead-s", type=int, default=30, help="with 0, no server dies")
+    parser.add_argument("--return-s", type=int, default=90)
+    parser.add_argument("--patience", type=int, default=140, help="seconds for reading back")
+    parser.add_argument("--seed", type=int, default=randrange(1, 10**9), help="of the calls")
+    parser.add_argument("--load-options", default="", help="further ones for tab_load")
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    parser.add_argument("--load", type=Path, default=BUILD / "tab_load")
+    parser.add_argument("--page", type=Path, default=BUILD / "page")
+    parser.add_argument("--folder", default=str(BUILD), help="on the disk to be measured")
+    parser.add_argument("--machines", nargs="+", help="their names or addresses, servers first")
+    parser.add_argument("--machine", type=int, default=0, help="this one's place there, from 0")
+    parser.add_argument("--start-at", type=float, help="the Unix time at which tabs first arrive")
+    parser.add_argument("--out", type=Path, help="a file for the figures of each second")
+    parser.add_argument("--report", type=Path, nargs="+", help="only sum up these files")
+    options = parser.parse_args()
+    if options.machines and not (options.out and options.start_at):
+        parser.error("--machines needs --out and --start-at")
+    options.start_at = options.start_at or time.time() + STARTING_S
+    if options.report:
+        seconds = [each for file in options.report for each in json.loads(file.read_text())]
+    else:
+        seconds = play(options)
+    if options.out:
+        options.out.write_text(json.dumps(seconds))
+    if not options.machines and not report(seconds):
+        raise SystemExit("Some acknowledged events were not read back.")
+
+
+if __name__ == "__main__":
+    main()

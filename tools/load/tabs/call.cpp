@@ -1,0 +1,152 @@
+#include "call.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace lanternhall::load {
+namespace {
+
+constexpr size_t kLineBytes = 60;
+constexpr Duration kLeavingTakes = 3s;
+
+std::string name_of(size_t visit) { return "guest" + std::to_string(visit); }
+
+}  // namespace
+
+std::shared_ptr<Visitor> Crowd::send(World& world, Visitor::Plan plan, Visitor::OnEvent on_event) {
+  plan.is_first_visit = plan.stored.empty() && world.random.chance(first_visits);
+  plan.home = first_home;
+  uint32_t carry = count++ % homes;
+  for (size_t place = plan.home.ip.size(); carry > 0; carry >>= 8) {
+    carry += plan.home.ip.at(--place);
+    plan.home.ip[place] = static_cast<uint8_t>(carry);
+  }
+  auto visitor = std::make_shared<Visitor>(world, std::move(plan), std::move(on_event));
+  visitor->arrive(cache);
+  return visitor;
+}
+
+Duration Call::random_wait(Duration mean) {
+  return scaled(mean, -std::log1p(-world_.random.unit()));
+}
+
+void Call::begin() { add_member(); }
+
+void Call::add_member() {
+  if (is_quiet_) return;
+  const size_t joined =
+      std::ranges::count_if(members_, [](const auto& each) { return !each->name().empty(); });
+  const std::string name = joined < habits_.most_joined ? name_of(visits_++) : "";
+  members_.push_back(
+      crowd_.send(world_, {.name = name, .link = link_}, std::bind_front(&Call::on_event, this)));
+}
+
+// Nobody can tell what became of its last lines.
+void Call::remove(const Visitor* member) {
+  std::erase_if(said_, [&](const auto& line) { return line.second.speaker == member; });
+  unrecovered_.erase(member);
+  std::erase_if(members_, [&](const auto& each) { return each.get() == member; });
+}
+
+size_t Call::connected() const {
+  return std::ranges::count_if(members_, [](const auto& each) { return each->is_connected(); });
+}
+
+void Call::on_event(Visitor& member, const nlohmann::json& event) {
+  if (event["event"] == "host") host_ = event["name"];
+  if (event["event"] == "applied") on_applied(member, event);
+  if (member.is_connected() && founders_storage_.empty()) on_founded(member);
+}
+
+void Call::on_founded(Visitor& founder) {
+  link_ = founder.link();
+  founders_storage_ = founder.stored();
+  for (size_t guest = 1; guest < habits_.size; ++guest)
+    after(world_.agenda, world_.random.between(0s, habits_.gathers_in), [this] { add_member(); });
+  after(world_.agenda, random_wait(habits_.line_every), [this] { keep_talking(); });
+  after(world_.agenda, habits_.gathers_in + random_wait(habits_.stay / habits_.size),
+        [this] { keep_turning_over(); });
+}
+
+void Call::on_applied(const Visitor& member, const nlohmann::json& event) {
+  const uint64_t index = event["index"];
+  const std::string text = event.value("text", "");
+  const std::string content =
+      fmt::format("{} {} {}", event.value("kind", ""), event.value("from", ""), text);
+  if (is_reading_back_) {
+    if (!log_.contains(index)) return;
+    log_[index] == content ? void(read_.insert(index)) : void(++conflicts_);
+    return;
+  }
+  if (log_.try_emplace(index, content).first->second != content) ++conflicts_;
+  const auto line = said_.find(text);
+  if (line == said_.end() || line->second.speaker != &member) return;
+  const Time now = world_.agenda.now();
+  const Time said_at = line->second.said_at;
+  said_.erase(line);
+  if (outage_at_ == kNever) return world_.tally.add_time("write", now - said_at);
+  if (said_at >= outage_at_) unrecovered_.erase(&member);
+  if (unrecovered_.empty())
+    world_.tally.add_time("recovery", now - std::exchange(outage_at_, kNever));
+}
+
+Visitor* Call::anyone_connected() {
+  if (members_.empty()) return nullptr;
+  const size_t first = world_.random.below(members_.size());
+  for (size_t step = 0; step < members_.size(); ++step) {
+    Visitor& member = *members_[(first + step) % members_.size()];
+    if (member.is_connected()) return &member;
+  }
+  return nullptr;
+}
+
+void Call::say(Visitor& member) {
+  const std::string text = fmt::format("{:.<{}}", ++lines_, kLineBytes);
+  said_[text] = {world_.agenda.now(), &member};
+  member.ask({{"do", "chat"}, {"text", text}});
+}
+
+void Call::keep_talking() {
+  if (is_quiet_) return;
+  if (Visitor* speaker = anyone_connected()) say(*speaker);
+  after(world_.agenda, random_wait(habits_.line_every), [this] { keep_talking(); });
+}
+
+// Half of those who go press Leave, and the others shut their lids.
+void Call::keep_turning_over() {
+  if (is_quiet_) return;
+  after(world_.agenda, random_wait(habits_.stay / habits_.size), [this] { keep_turning_over(); });
+  Visitor* leaver = anyone_connected();
+  if (leaver == nullptr) return;
+  const bool says_goodbye = world_.random.chance(0.5);
+  if (says_goodbye) leaver->ask({{"do", "leave"}});
+  after(world_.agenda, says_goodbye ? kLeavingTakes : 0s, [this, gone = leaver->weak_from_this()] {
+    if (const auto member = gone.lock()) remove(member.get());
+    add_member();
+  });
+}
+
+void Call::suffer_outage() {
+  for (const auto& member : std::vector(members_)) {
+    if (member->name() == host_ || world_.random.chance(1.0 / 3)) remove(member.get());
+  }
+  for (const auto& member : members_) {
+    if (!member->is_connected()) continue;
+    outage_at_ = world_.agenda.now();
+    unrecovered_.insert(member.get());
+    say(*member);
+  }
+  if (outage_at_ != kNever) ++world_.tally.counts["outages"];
+}
+
+void Call::read_back() {
+  is_reading_back_ = true;
+  members_.clear();
+  if (founders_storage_.empty()) return;
+  members_.push_back(crowd_.send(
+      world_, {.name = name_of(0), .link = link_, .is_timed = false, .stored = founders_storage_},
+      std::bind_front(&Call::on_event, this)));
+}
+
+}  // namespace lanternhall::load

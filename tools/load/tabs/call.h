@@ -1,0 +1,92 @@
+#pragma once
+
+#include <set>
+
+#include "visitor.h"
+
+namespace lanternhall::load {
+
+// Where new visitors come from.
+struct Crowd {
+  PageCache cache;
+  double first_visits = 0;  // their share
+  Address first_home;       // unknown if the kernel is to choose
+  uint32_t homes = 1;       // consecutive addresses
+  uint32_t count = 0;
+
+  std::shared_ptr<Visitor> send(World& world, Visitor::Plan plan, Visitor::OnEvent on_event);
+};
+
+// One meeting of tabs, and the check that the servers kept its log.
+//
+// Every event that any member applies has been acknowledged, so it is noted with its index. To read
+// them back, all tabs vanish, and the founder returns with its storage as it was when the call had
+// just begun. It can then get the events only from the servers, and must apply the same ones.
+class Call : public Mortal<Call> {
+ public:
+  struct Habits {
+    size_t size = 0;
+    size_t most_joined = 0;  // any further tabs stay in the preview
+    Duration gathers_in{};   // from the first guest to the last
+    Duration line_every{};   // on average, in the whole call
+    Duration stay{};         // on average. A newcomer takes each leaver's place
+  };
+
+  Call(World& world, Crowd& crowd, const Habits& habits)
+      : world_(world), crowd_(crowd), habits_(habits) {}
+
+  void begin();
+  // The host and a third of the others vanish. It has recovered once each survivor has had a line
+  // acknowledged.
+  void suffer_outage();
+  // Nobody speaks, comes or goes any more.
+  void fall_quiet() { is_quiet_ = true; }
+  void read_back();
+
+  size_t tabs() const { return members_.size(); }
+  size_t connected() const;
+  size_t acknowledged() const { return log_.size(); }
+  // Lines that were said, and that nobody has applied.
+  size_t unanswered() const { return said_.size(); }
+  // Events that have not been read back.
+  size_t missing() const { return log_.size() - read_.size(); }
+  // Events that differed from another under the same index.
+  size_t conflicts() const { return conflicts_; }
+
+ private:
+  struct Line {
+    Time said_at;
+    const Visitor* speaker = nullptr;
+  };
+
+  Duration random_wait(Duration mean);
+  void add_member();
+  void remove(const Visitor* member);
+  void on_event(Visitor& member, const nlohmann::json& event);
+  void on_founded(Visitor& founder);
+  void on_applied(const Visitor& member, const nlohmann::json& event);
+  Visitor* anyone_connected();
+  void say(Visitor& member);
+  void keep_talking();
+  void keep_turning_over();
+
+  World& world_;
+  Crowd& crowd_;
+  Habits habits_;
+  std::string link_;
+  std::string host_;
+  std::vector<Bytes> founders_storage_;
+  std::vector<std::shared_ptr<Visitor>> members_;
+  size_t visits_ = 0;
+  size_t lines_ = 0;
+  std::map<std::string, Line> said_;
+  std::map<uint64_t, std::string> log_;
+  std::set<uint64_t> read_;
+  size_t conflicts_ = 0;
+  Time outage_at_ = kNever;  // until it has recovered
+  std::set<const Visitor*> unrecovered_;
+  bool is_quiet_ = false;
+  bool is_reading_back_ = false;
+};
+
+}  // namespace lanternhall::load
