@@ -66,8 +66,10 @@ class Plan:
 
     def server_command(self, place: int) -> list[object]:
         ip, options = self.ips[place], self.options
-        way_in = {"gateway": ["--https", f"{ip}:{HTTPS_PORT}", "--certificate", self.certificate],
-                  "caddy-by-tcp": []}.get(options.front, ["--http-socket", self.socket_of(place)])
+        ways_in: dict[str, list[object]] = {
+            "gateway": ["--https", f"{ip}:{HTTPS_PORT}", "--certificate", self.certificate],
+            "caddy-by-tcp": []}
+        way_in = ways_in.get(options.front, ["--http-socket", self.socket_of(place)])
         return [options.program, "rendezvous", "--listen", f"{ip}:{PORT}",
                 "--http", f"{self.local_ip(place)}:{HTTP_PORT}", *way_in,
                 "--metrics", f"{ip}:{METRICS_PORT}", "--page-dir", options.page,
@@ -88,7 +90,8 @@ class Plan:
             text = (SAMPLES / "haproxy.cfg").read_text()
             for sample, own in {":::443 v4v6": f"{ip}:{HTTPS_PORT}",
                                 "/etc/haproxy/certificate.pem": self.certificate,
-                                "/run/lanternhall-http/socket": self.socket_of(place)}.items():
+                                "/run/lanternhall/http.socket": self.socket_of(place),
+                                "user haproxy": "", "group haproxy": ""}.items():
                 text = text.replace(sample, str(own))
             file.write_text(text)
             return ["haproxy", "-f", file]
@@ -108,6 +111,8 @@ class Plan:
                 "--waiting", options.waiting // options.processes,
                 "--arrive-s", options.arrive_s, "--seconds", len(self.phases),
                 "--seed", options.seed + number, *([] if options.machines else homes),
+                # Through a proxy a browser uses HTTP/2, and so one connection.
+                *(["--page-connections", 6] if options.front == "gateway" else []),
                 *options.load_options.split()]
 
 

@@ -3,8 +3,14 @@ set(lanternhall_warnings -Wall -Wextra -Wshadow -Wno-missing-field-initializers
     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 
 # A static library of every source below the calling folder, linked to the given libraries.
+# Any names after FOLDERS narrow it to those folders.
 function(lanternhall_library name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 library "" "" FOLDERS)
+  list(TRANSFORM library_FOLDERS APPEND /*.cpp)
+  if(NOT library_FOLDERS)
+    set(library_FOLDERS *.cpp)
+  endif()
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${library_FOLDERS})
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_compile_options(${name} PRIVATE ${lanternhall_warnings})
@@ -12,7 +18,7 @@ function(lanternhall_library name)
     # Machine code too, for the tests and for applications that link without this optimisation.
     target_compile_options(${name} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-ffat-lto-objects>)
   endif()
-  target_link_libraries(${name} PUBLIC ${ARGN})
+  target_link_libraries(${name} PUBLIC ${library_UNPARSED_ARGUMENTS})
   if(TARGET library_headers)
     target_precompile_headers(${name} REUSE_FROM library_headers)
   endif()

@@ -1,7 +1,7 @@
 # A client of the public library and of the room. Nothing here is a dependency of the relay.
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
-pkg_check_modules(meet_libraries REQUIRED IMPORTED_TARGET cpp-httplib libsodium)
+pkg_check_modules(meet_libraries REQUIRED IMPORTED_TARGET libsodium)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(lanternhall-meet ${sources})

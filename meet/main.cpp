@@ -64,14 +64,14 @@ void meet(const Options& options) {
   // Each of the HTTP server's many threads would keep a heap of its own.
   mallopt(M_ARENA_MAX, 2);
   const lanternhall::web::Site site(options.page_dir);
-  PagePort port(options.port);
+  lanternhall::web::Port port = take_page_port(options.port);
   lanternhall::Call call(options.call, options.council == "members"
                                            ? lanternhall::Council::kMembers
                                            : lanternhall::Council::kServers);
   LibraryParticipant participant(call);
   MediaSocket media(participant);
   SharedRoom room(participant);
-  const PageServer server(port, site, room, media);
+  const PageServer server(std::move(port), site, room, media);
   Reporter reporter(call, server.url(), options.json);
   for (std::optional<Clock::time_point> exit_by;;) {
     if (told_to_leave && !exit_by) {

@@ -7,7 +7,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/lanternhall TYPE INCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
 # Whatever `make page` has built.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/build-wasm/page DESTINATION share/lanternhall OPTIONAL)
-install(DIRECTORY samples DESTINATION share/lanternhall)
+install(DIRECTORY samples DESTINATION share/lanternhall USE_SOURCE_PERMISSIONS)
 install(FILES turnserver.conf DESTINATION share/lanternhall/samples)
 install(FILES lanternhall-rendezvous.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME lanternhall.conf)

@@ -51,8 +51,11 @@ add_executable(module ${root}/src/browser/exports.cpp)
 target_link_libraries(module PRIVATE session runtime)
 add_executable(media ${root}/src/endpoint/exports.cpp)
 target_link_libraries(media PRIVATE endpoint runtime)
+# The names of functions would be a tenth of the download. Brotli takes seconds, so it runs here
+# and not when a server starts.
 foreach(each module media)
-  target_link_options(${each} PRIVATE -mexec-model=reactor LINKER:--strip-debug)
+  target_link_options(${each} PRIVATE -mexec-model=reactor LINKER:--strip-all)
+  add_custom_command(TARGET ${each} POST_BUILD COMMAND brotli --force --best $<TARGET_FILE:${each}>)
 endforeach()
 
 # The folder that the rendezvous serves.
@@ -67,6 +70,8 @@ add_custom_target(page ALL
           -P ${PROJECT_SOURCE_DIR}/icons.cmake
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module> ${page}/peer/core.wasm
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:media> ${page}/media/media.wasm
+  COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module>.br ${page}/peer/core.wasm.br
+  COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:media>.br ${page}/media/media.wasm.br
   COMMAND ${CMAKE_COMMAND} -E cat ${licences} > ${page}/licences.txt)
 
 if(LANTERNHALL_TESTS)

@@ -1,5 +1,6 @@
 #include "meet/server/page_server.h"
 
+#include <netinet/in.h>
 #include <sodium.h>
 
 #include <array>
@@ -8,8 +9,8 @@
 namespace meet {
 namespace {
 
-using httplib::Request;
-using httplib::Response;
+using lanternhall::web::Port;
+using Exchange = lanternhall::web::SimpleServer::Exchange;
 
 constexpr size_t kMaxBodyBytes = 256 << 10;
 // A closed page is noticed by a write that fails.
@@ -18,9 +19,9 @@ constexpr std::string_view kPulse = "retry: 200\n\n";
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kNotUnderstood = "lanternhall-meet did not understand the page. Reload it.";
 constexpr int kDefaultPort = 80;
+constexpr int kOk = 200;
 constexpr int kBadRequest = 400;
 constexpr int kForbidden = 403;
-constexpr int kNotFound = 404;
 constexpr int kConflict = 409;
 
 std::string secret_path() {
@@ -32,8 +33,8 @@ std::string secret_path() {
          "/";
 }
 
-uint64_t number(const Request& request, const char* name) {
-  const std::string text = request.get_param_value(name);
+uint64_t number(const Exchange& request, const char* name) {
+  const std::string text = request.parameter(name);
   uint64_t value = 0;
   if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc()) {
     throw std::invalid_argument(kNotUnderstood);
@@ -41,143 +42,89 @@ uint64_t number(const Request& request, const char* name) {
   return value;
 }
 
-// For the page that was opened last. What `answer` throws goes back as the cause.
-httplib::Server::Handler for_current_page(SharedRoom& room, httplib::Server::Handler answer) {
-  return [&room, answer = std::move(answer)](const Request& request, Response& response) {
-    try {
-      if (!room.is_current(number(request, "page"))) {
-        response.status = kConflict;
-        return;
-      }
-      answer(request, response);
-    } catch (const std::exception& error) {
-      response.status = kBadRequest;
-      response.set_content(error.what(), kPlainText);
-    }
-  };
-}
-
-httplib::Server::Handler driving(SharedRoom& room,
-                                 std::function<std::string(const Request&)> answer) {
-  return for_current_page(room,
-                          [answer = std::move(answer)](const Request& request, Response& response) {
-                            response.set_content(answer(request), kPlainText);
-                          });
-}
-
 // A stream of no events, which lasts as long as the page does. Unlike a heartbeat from the page's
 // script, it goes on while that is busy or shows a dialog.
-void attend(SharedRoom& room, uint64_t page, Response& response) {
+void attend(SharedRoom& room, uint64_t page, Exchange& exchange) {
   room.arrive();
-  response.set_chunked_content_provider(
-      "text/event-stream",
-      [&room, page](size_t /*offset*/, httplib::DataSink& sink) {
-        std::this_thread::sleep_for(kPulseEvery);
-        return room.is_current(page) && sink.write(kPulse.data(), kPulse.size());
-      },
-      [&room](bool /*finished*/) { room.depart(); });
+  exchange.begin_stream("text/event-stream");
+  do {
+    std::this_thread::sleep_for(kPulseEvery);
+  } while (room.is_current(page) && exchange.stream(kPulse));
+  room.depart();
 }
 
 }  // namespace
 
-PagePort::PagePort(uint16_t number) : number_(number) {
-  // The library's default, SO_REUSEPORT, would let another process share the port.
-  server_.set_socket_options([](int fd) {
-    const int on = 1;
-    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
-  if (number == 0) number_ = server_.bind_to_any_port("127.0.0.1");
-  if (number_ < 0 || (number != 0 && !server_.bind_to_port("127.0.0.1", number))) {
-    throw std::system_error(errno, std::generic_category(), "cannot serve the page");
-  }
+Port take_page_port(uint16_t number) {
+  return {lanternhall::Address::v4(INADDR_LOOPBACK, number), "cannot serve the page"};
 }
 
-PageServer::PageServer(PagePort& port, const lanternhall::web::Site& site, SharedRoom& room,
+PageServer::PageServer(Port port, const lanternhall::web::Site& site, SharedRoom& room,
                        MediaSocket& media)
-    : base_(secret_path()), port_(port.number()), server_(port.server()), media_(media) {
-  server_.set_payload_max_length(kMaxBodyBytes);
-  server_.set_default_headers(
-      {{"Content-Security-Policy",
-        "default-src 'self' blob: 'wasm-unsafe-eval'; img-src data:; frame-ancestors 'none'"},
-       {"X-Content-Type-Options", "nosniff"},
-       {"Referrer-Policy", "same-origin"},
-       {"Cache-Control", "no-store"}});
-  server_.set_pre_routing_handler([this](const Request& request, Response& response) {
-    if (admits(request)) return httplib::Server::HandlerResponse::Unhandled;
-    response.status = kForbidden;
-    return httplib::Server::HandlerResponse::Handled;
-  });
-  add_routes(room);
-  add_files(site);
-  thread_ = std::jthread([this] { server_.listen_after_bind(); });
-  // A server that is not yet running ignores stop().
-  while (!server_.is_running()) std::this_thread::yield();
-}
+    : base_(secret_path()),
+      port_(port.address().port),
+      site_(site),
+      room_(room),
+      media_(media),
+      server_(
+          std::move(port),
+          {kMaxBodyBytes,
+           {{"Content-Security-Policy",
+             "default-src 'self' blob: 'wasm-unsafe-eval'; img-src data:; frame-ancestors 'none'"},
+            {"X-Content-Type-Options", "nosniff"},
+            {"Referrer-Policy", "same-origin"},
+            {"Cache-Control", "no-store"}}},
+          std::bind_front(&PageServer::answer, this)) {}
 
-PageServer::~PageServer() {
-  media_.close();
-  server_.stop();
-}
+PageServer::~PageServer() { media_.close(); }
 
-bool PageServer::admits(const Request& request) const {
-  const std::string host = request.get_header_value("Host");
+bool PageServer::admits(const Exchange& request) const {
+  const std::string host = request.header("host");
   const auto is_own = [&](const std::string& name) {
     // Browsers leave out the default port.
     return host == name + ":" + std::to_string(port_) || (port_ == kDefaultPort && host == name);
   };
-  const bool only_reads =
-      request.method == "GET" && !request.has_header("Origin") && !request.has_header("Upgrade");
+  const bool only_reads = request.method == "GET" && request.header("origin").empty() &&
+                          request.header("upgrade").empty();
   return request.path.size() >= base_.size() &&
          sodium_memcmp(request.path.data(), base_.data(), base_.size()) == 0 &&
          (is_own("127.0.0.1") || is_own("localhost")) &&
-         (only_reads || request.get_header_value("Origin") == "http://" + host);
+         (only_reads || request.header("origin") == "http://" + host);
 }
 
-void PageServer::add_routes(SharedRoom& room) {
-  server_.Get(base_ + "preview", [&room](const Request&, Response& response) {
-    response.set_content(room.preview(), kPlainText);
-  });
-  server_.Post(base_ + "open", [&room](const Request&, Response& response) {
-    response.set_content(std::to_string(room.open_page()), "text/plain");
-  });
-  server_.Get(base_ + "attend",
-              for_current_page(room, [&room](const Request& request, Response& response) {
-                attend(room, number(request, "page"), response);
-              }));
-  server_.Get(base_ + "view", driving(room, [&room](const Request& request) {
-                return room.view(number(request, "version"), number(request, "line"));
-              }));
-  server_.Post(base_ + "do",
-               for_current_page(room, [&room](const Request& request, Response& response) {
-                 const auto answer = room.receive(number(request, "page"), request.body);
-                 if (!answer) response.status = kConflict;
-                 response.set_content(answer.value_or(""), kPlainText);
-               }));
-  server_.set_upgrade_handler([this, &room](const Request& request, auto head, int socket) {
-    const uint64_t page = std::strtoull(request.get_param_value("page").c_str(), nullptr, 10);
-    const auto is_current = [&] { return page > 0 && room.is_current(page); };
-    if (!admits(request) || request.path != base_ + "media" || !is_current()) return false;
-    media_.serve(socket, head, is_current);
-    return true;
-  });
-}
-
-void PageServer::add_files(const lanternhall::web::Site& site) {
+void PageServer::answer(Exchange& exchange) {
+  if (!admits(exchange)) return exchange.answer(kForbidden);
+  const std::string name = exchange.path.substr(base_.size());
+  const std::string route = exchange.method + ' ' + name;
+  if (route == "GET preview") return exchange.answer(kOk, kPlainText, room_.preview());
+  if (route == "POST open")
+    return exchange.answer(kOk, "text/plain", std::to_string(room_.open_page()));
+  if (route == "GET attend" || route == "GET view" || route == "POST do")
+    return answer_current_page(route, exchange);
+  if (route == "GET media" && !exchange.header("upgrade").empty()) {
+    const uint64_t page = std::strtoull(exchange.parameter("page").c_str(), nullptr, 10);
+    const auto is_current = [&] { return page > 0 && room_.is_current(page); };
+    if (is_current()) media_.serve(exchange.take_socket(), exchange.head, is_current);
+    return;
+  }
   // The page reaches its room through this file. Here the room is not in a Worker.
-  server_.Get(base_ + "backend.js", [](const Request&, Response& response) {
-    response.set_content(R"(export * from "./program/backend.js";)", "text/javascript");
-  });
-  server_.Get(base_ + "(.*)", [&site](const Request& request, Response& response) {
-    if (const auto* file = site.find("/" + request.matches.str(1))) {
-      // The library would compress a plain body at each request, which takes longer than loopback.
-      response.set_content_provider(file->plain.size(), std::string(file->type),
-                                    [file](size_t at, size_t size, httplib::DataSink& sink) {
-                                      return sink.write(file->plain.data() + at, size);
-                                    });
-    } else {
-      response.status = kNotFound;
-    }
-  });
+  if (route == "GET backend.js")
+    return exchange.answer(kOk, "text/javascript", R"(export * from "./program/backend.js";)");
+  const auto* file = exchange.method == "GET" ? site_.find_original('/' + name) : nullptr;
+  if (file != nullptr) exchange.answer(kOk, file->type, file->plain);
+}
+
+// Only the page that was opened last is answered. What the room throws goes back as the cause.
+void PageServer::answer_current_page(const std::string& route, Exchange& exchange) try {
+  const uint64_t page = number(exchange, "page");
+  if (!room_.is_current(page)) return exchange.answer(kConflict);
+  if (route == "GET attend") return attend(room_, page, exchange);
+  const std::optional<std::string> text =
+      route == "GET view" ? room_.view(number(exchange, "version"), number(exchange, "line"))
+                          : room_.receive(page, exchange.body);
+  exchange.answer(text ? kOk : kConflict, kPlainText, text.value_or(""));
+} catch (const std::exception& error) {
+  exchange.answer(kBadRequest, kPlainText, error.what());
 }
 
 }  // namespace meet

@@ -1,33 +1,21 @@
 #pragma once
 
-#include <thread>
-
 #include "meet/server/media_socket.h"
 #include "meet/server/shared_room.h"
-#include "web/request_server.h"
+#include "web/simple_server.h"
 #include "web/site.h"
 
 namespace meet {
 
 // The page's port on loopback. It is taken before the call begins, so that a start which fails for
 // want of it leaves the call as it was.
-class PagePort {
- public:
-  // Port 0 takes any free one. Throws std::runtime_error, naming the cause.
-  explicit PagePort(uint16_t number);
-
-  int number() const { return number_; }
-  lanternhall::web::RequestServer& server() { return server_; }
-
- private:
-  lanternhall::web::RequestServer server_;
-  int number_;
-};
+// Port 0 takes any free one. Throws std::runtime_error, naming the cause.
+lanternhall::web::Port take_page_port(uint16_t number);
 
 // Serves the page on loopback, to whoever knows its secret address and to no other site.
 class PageServer {
  public:
-  PageServer(PagePort& port, const lanternhall::web::Site& site, SharedRoom& room,
+  PageServer(lanternhall::web::Port port, const lanternhall::web::Site& site, SharedRoom& room,
              MediaSocket& media);
   PageServer(const PageServer&) = delete;
   ~PageServer();
@@ -35,15 +23,18 @@ class PageServer {
   std::string url() const { return "http://127.0.0.1:" + std::to_string(port_) + base_; }
 
  private:
-  bool admits(const httplib::Request& request) const;
-  void add_routes(SharedRoom& room);
-  void add_files(const lanternhall::web::Site& site);
+  using Exchange = lanternhall::web::SimpleServer::Exchange;
+
+  bool admits(const Exchange& request) const;
+  void answer(Exchange& exchange);
+  void answer_current_page(const std::string& route, Exchange& exchange);
 
   std::string base_;
   int port_;
-  lanternhall::web::RequestServer& server_;
+  const lanternhall::web::Site& site_;
+  SharedRoom& room_;
   MediaSocket& media_;
-  std::jthread thread_;
+  lanternhall::web::SimpleServer server_;
 };
 
 }  // namespace meet

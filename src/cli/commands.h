@@ -12,6 +12,7 @@ void add_rendezvous_command(CLI::App& app, int& exit_code);
 void add_records_command(CLI::App& app);
 void add_stops_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
+void add_export_page_command(CLI::App& app);
 void add_demo_command(CLI::App& app, int& exit_code);
 void add_sim_command(CLI::App& app, int& exit_code);
 void add_swarm_command(CLI::App& app, int& exit_code);

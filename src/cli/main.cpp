@@ -33,6 +33,7 @@ int run(int argc, char** argv) {
   lanternhall::add_records_command(app);
   lanternhall::add_stops_command(app);
   lanternhall::add_backup_command(app);
+  lanternhall::add_export_page_command(app);
   lanternhall::add_demo_command(app, exit_code);
   lanternhall::add_sim_command(app, exit_code);
   lanternhall::add_swarm_command(app, exit_code);

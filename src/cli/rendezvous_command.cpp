@@ -1,6 +1,7 @@
 #include "cli/checks.h"
 #include "cli/commands.h"
 #include "console/rendezvous_program.h"
+#include "web/site.h"
 
 namespace lanternhall {
 namespace {
@@ -65,6 +66,29 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
       ->excludes(restore);
 }
 
+void add_entrance_options(CLI::App& command, RendezvousOptions& options, CLI::Option* http) {
+  CLI::Option* https = add_address(command, "--https", options.https,
+                                   "Serve them here over TLS, and have --http only redirect")
+                           ->needs(http);
+  https->needs(
+      command
+          .add_option(
+              "--certificate", options.certificate,
+              "A PEM file with the certificate chain and its key. It is read again when it changes")
+          ->type_name("FILE")
+          ->needs(https));
+  command
+      .add_option("--challenge-dir", options.challenge_dir,
+                  "The web root of an ACME client such as certbot, whose challenges it answers")
+      ->type_name("DIR")
+      ->needs(http);
+  command
+      .add_option("--http-socket", options.http_socket,
+                  "Serve them at this Unix socket too, so that a proxy cannot run out of ports")
+      ->type_name("FILE")
+      ->needs(http);
+}
+
 void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option* http) {
   command
       .add_option("--page-url", options.page_url,
@@ -100,6 +124,7 @@ void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
   add_address(command, "--metrics", options->metrics, "Serve Prometheus metrics over HTTP here");
   CLI::Option* http = add_address(command, "--http", options->http,
                                   "Serve the meeting page and its WebSocket here");
+  add_entrance_options(command, *options, http);
   command
       .add_option("--page-dir", options->page_dir, "The page's files, if not the installed ones")
       ->type_name("DIR")
@@ -117,12 +142,26 @@ void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
       ->capture_default_str()
       ->transform(whole_number(1, kMostCalls));
   command
-      .add_option("--threads", options->threads, "That serve calls. By default one for each core")
+      .add_option("--threads", options->threads,
+                  "That serve calls, and as many for pages. By default one for each core")
       ->type_name("N")
       ->transform(whole_number(1, kShards));
   add_keeper_options(command, options->keeper);
   command.add_flag("--json", options->json, "Print its address as a JSON line");
   command.callback([options] { run_rendezvous(*options); });
+}
+
+void add_export_page_command(CLI::App& app) {
+  const auto folders = std::make_shared<std::pair<std::string, std::string>>();
+  CLI::App& command =
+      *app.add_subcommand("export-page", "Write the page's files for a static host");
+  command.add_option("folder", folders->first, "The host's web root")->type_name("DIR")->required();
+  command.add_option("--page-dir", folders->second, "The page's files, if not the installed ones")
+      ->type_name("DIR");
+  command.callback([folders] {
+    const auto& [to, from] = *folders;
+    web::Site(from.empty() ? web::default_page_folder().string() : from).write_to(to);
+  });
 }
 
 }  // namespace lanternhall

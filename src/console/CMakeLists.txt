@@ -1,4 +1,3 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(libedit REQUIRED IMPORTED_TARGET libedit)
-lanternhall_library(lanternhall_console lanternhall_web lanternhall_json)
-target_link_libraries(lanternhall_console PRIVATE PkgConfig::httplib PkgConfig::libedit)
+lanternhall_library(lanternhall_console lanternhall_server lanternhall_web lanternhall_json)
+target_link_libraries(lanternhall_console PRIVATE PkgConfig::libedit)

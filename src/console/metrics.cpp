@@ -1,7 +1,6 @@
 #include "console/metrics.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <future>
 
@@ -9,21 +8,18 @@ namespace lanternhall {
 namespace {
 
 constexpr auto kPatience = 1s;
+constexpr int kOk = 200;
 constexpr int kServiceUnavailable = 503;
 
-void add_route(httplib::Server& server, EventLoop& loop,
-               const std::function<std::string()>& collect) {
-  server.set_read_timeout(kPatience).set_write_timeout(kPatience).set_payload_max_length(0);
-  server.Get("/metrics", [&loop, collect](const httplib::Request&, httplib::Response& response) {
-    const auto task = std::make_shared<std::packaged_task<std::string()>>(collect);
-    std::future<std::string> text = task->get_future();
-    loop.post([task] { (*task)(); });
-    if (text.wait_for(kPatience) == std::future_status::ready) {
-      response.set_content(text.get(), "text/plain; version=0.0.4");
-    } else {
-      response.status = kServiceUnavailable;
-    }
-  });
+void answer(EventLoop& loop, const std::function<std::string()>& collect,
+            web::SimpleServer::Exchange& exchange) {
+  if (exchange.method != "GET" || exchange.path != "/metrics") return;
+  const auto task = std::make_shared<std::packaged_task<std::string()>>(collect);
+  std::future<std::string> text = task->get_future();
+  loop.post([task] { (*task)(); });
+  if (text.wait_for(kPatience) != std::future_status::ready)
+    return exchange.answer(kServiceUnavailable);
+  exchange.answer(kOk, "text/plain; version=0.0.4", text.get());
 }
 
 }  // namespace
@@ -40,6 +36,7 @@ std::string exposition(std::string_view prefix, std::span<const Figure> figures)
 
 MetricsServer::MetricsServer(EventLoop& loop, const Address& address,
                              const std::function<std::string()>& collect)
-    : http_(address, [&](httplib::Server& server) { add_route(server, loop, collect); }) {}
+    : http_(web::Port(address, "cannot listen on " + to_string(address)), {},
+            std::bind_front(answer, std::ref(loop), collect)) {}
 
 }  // namespace lanternhall

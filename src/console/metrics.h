@@ -2,9 +2,10 @@
 
 #include <span>
 
-#include "console/http_server.h"
+#include "runtime/net/addresses.h"
 #include "runtime/os/event_loop.h"
 #include "session/figures.h"
+#include "web/simple_server.h"
 
 namespace lanternhall {
 
@@ -21,7 +22,7 @@ class MetricsServer {
   const Address& address() const { return http_.address(); }
 
  private:
-  HttpServer http_;
+  web::SimpleServer http_;
 };
 
 }  // namespace lanternhall

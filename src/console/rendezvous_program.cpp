@@ -10,7 +10,6 @@
 #include "core/gateway/stun.h"
 #include "json/json_events.h"
 #include "runtime/os/entropy.h"
-#include "web/server.h"
 #include "web/site.h"
 
 namespace lanternhall {
@@ -38,10 +37,14 @@ std::string metrics_of(const RendezvousCounters& total) {
 std::string metrics_of(const web::ServerCounters& total) {
   const std::array figures{
       figure("", "pages", "Pages connected by WebSocket", total.pages),
+      figure("", "http_connections_total", "Connections accepted", total.connections),
       figure("", "http_requests_total", "HTTP requests", total.requests),
       figure("", "http_refused_total", "Connections refused for want of room", total.refused_full),
       figure("", "foreign_origins_total", "WebSockets refused to pages of other sites",
              total.refused_origin),
+      figure("", "page_messages_total", "Messages received from pages", total.messages),
+      figure("", "page_received_bytes_total", "WebSocket payload received", total.bytes_received),
+      figure("", "page_sent_bytes_total", "WebSocket payload sent", total.bytes_sent),
       figure("", "signals_total", "Messages passed between a page and another member",
              total.signals),
       figure("", "page_messages_dropped_total", "Messages dropped at a full queue", total.dropped),
@@ -83,6 +86,26 @@ web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound
   return greeting;
 }
 
+web::ServerOptions gateway_options(const RendezvousOptions& options, const web::Greeting& greeting,
+                                   const KeeperProgram& keeper) {
+  return {.address = parse_address(options.http),
+          .https_address =
+              options.https.empty() ? std::nullopt : std::optional(parse_address(options.https)),
+          .certificate = options.certificate,
+          .challenge_folder = options.challenge_dir,
+          .socket = options.http_socket,
+          .page_folder =
+              options.page_dir.empty() ? web::default_page_folder().string() : options.page_dir,
+          .greeting = greeting,
+          .max_connections = options.max_connections,
+          .threads = options.threads,
+          .trouble = [&keeper] { return keeper.trouble(); },
+          .tell =
+              [](const std::string& words) {
+                std::fputs(("lanternhall: " + words + '\n').c_str(), stderr);
+              }};
+}
+
 class RendezvousProgram {
  public:
   explicit RendezvousProgram(const RendezvousOptions& options)
@@ -92,10 +115,7 @@ class RendezvousProgram {
     if (!options.http.empty()) {
       const web::Greeting greeting = greeting_of(options, threads_.address(), keeper_);
       web_.emplace(
-          web::ServerOptions{
-              parse_address(options.http),
-              options.page_dir.empty() ? web::default_page_folder().string() : options.page_dir,
-              greeting, options.max_connections, [this] { return keeper_.trouble(); }},
+          gateway_options(options, greeting, keeper_),
           [this](const Address& page, const Address& source, ByteView datagram) {
             return threads_.of(datagram).post(page, source, datagram);
           },
@@ -122,7 +142,10 @@ class RendezvousProgram {
     }
     if (web_) {
       line["http"] = to_string(web_->address());
-      words += fmt::format("\nthe page is at http://{}/", to_string(web_->address()));
+      const std::optional<Address>& secure = web_->https_address();
+      if (secure) line["https"] = to_string(*secure);
+      words += fmt::format("\nthe page is at {}://{}/", secure ? "https" : "http",
+                           to_string(secure.value_or(web_->address())));
     }
     line["state_dir"] = keeper_.folder();
     std::fputs((json ? line_of(line) : words + '\n').c_str(), stdout);

@@ -4,6 +4,7 @@
 
 #include "console/keeper_program.h"
 #include "core/rendezvous/server.h"
+#include "web/server.h"
 
 namespace lanternhall {
 
@@ -11,12 +12,16 @@ struct RendezvousOptions {
   std::string listen;
   std::string metrics;
   std::string http;
+  std::string https;
+  std::string certificate;
+  std::string challenge_dir;
+  std::string http_socket;
   std::string page_dir;
   std::string page_url;
   std::vector<std::string> urls;
   std::vector<std::string> turn_urls;
   std::string turn_secret_file;
-  size_t max_connections = 100'000;
+  size_t max_connections = web::default_max_connections();
   size_t max_calls = RendezvousServer::kDefaultMaxCalls;
   size_t threads = ServerThreads::default_count();
   KeeperOptions keeper;

@@ -1,6 +1,5 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 lanternhall_library(lanternhall_demo
-  lanternhall_console PkgConfig::httplib)
+  lanternhall_console)
 
 # The page is compiled in, so that the program stays one file.
 foreach(type html css js)

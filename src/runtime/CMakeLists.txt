@@ -2,4 +2,8 @@ find_package(fmt REQUIRED)
 find_package(SQLite3 REQUIRED)
 find_package(Threads REQUIRED)
 lanternhall_library(lanternhall_runtime lanternhall_session lanternhall_webrtc fmt::fmt
-                    SQLite::SQLite3 Threads::Threads)
+                    SQLite::SQLite3 Threads::Threads FOLDERS net os ports session state)
+# A member, and an application that uses the library, has none of this.
+if(PROJECT_IS_TOP_LEVEL)
+  lanternhall_library(lanternhall_server lanternhall_runtime FOLDERS keeper server)
+endif()

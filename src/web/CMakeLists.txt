@@ -1,6 +1,5 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(ZLIB REQUIRED)
 lanternhall_library(lanternhall_web lanternhall_runtime OpenSSL::SSL)
-target_link_libraries(lanternhall_web PRIVATE Boost::headers PkgConfig::httplib ZLIB::ZLIB)
+target_link_libraries(lanternhall_web PRIVATE Boost::headers ZLIB::ZLIB)

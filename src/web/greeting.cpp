@@ -114,7 +114,7 @@ Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
   }
   if (turn_urls.empty()) return gateway::encode(welcome);
   // What follows the colon is the user whose allocations coturn counts.
-  const std::string user = fmt::format("{}:{:02x}", (unix_time + kTurnPasswordLasts) / 1s,
+  const std::string user = fmt::format("{}:{:02x}", (unix_time + gateway::kTurnPasswordLasts) / 1s,
                                        fmt::join(ByteView(page.ip).last(8), ""));
   const std::string password = turn_password(turn_secret, user);
   gateway::Turn& turn = welcome.turn.emplace(gateway::Turn{.user = user, .password = password});

@@ -15,10 +15,6 @@ struct Greeting {
     std::string outer;
   };
 
-  // A page that stays is greeted again long before its password for TURN runs out.
-  static constexpr Duration kTurnPasswordLasts = 1h;
-  static constexpr Duration kRepeatEvery = 20min;
-
   uint16_t udp_port = 0;
   bool wants_token = false;
   std::vector<std::string> servers;  // the keeper's three, or none

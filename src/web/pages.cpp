@@ -2,7 +2,7 @@
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
-#include <deque>
+#include <list>
 
 #include "core/base/rate_limit.h"
 #include "core/gateway/protocol.h"
@@ -14,11 +14,13 @@ namespace {
 
 namespace beast = boost::beast;
 namespace websocket = beast::websocket;
-using beast::error_code;
 
 constexpr Duration kHelloWithin = 10s;
-// A ping goes after half of this, which also keeps proxies and NATs from closing the connection.
-constexpr Duration kSilenceLimit = 40s;
+constexpr Duration kCloseWithin = 10s;
+// A page sends a Ping of its own before this. Any other client gets the WebSocket's, which also
+// keeps proxies and NATs from closing the connection.
+constexpr Duration kPingAfter = gateway::kPingEvery * 4 / 3;
+constexpr Duration kSilenceLimit = kPingAfter + 20s;
 // 500 messages or 250 kB a second. A host that greets a whole call at once needs less.
 constexpr Duration kLeastMessageCost = 2ms;
 constexpr Duration kByteCost = 4us;
@@ -28,57 +30,41 @@ constexpr size_t kMostQueuedBytes = size_t{128} * 1024;
 constexpr Duration kNativeSignalCost = 10ms;
 constexpr size_t kMostNativesKnown = 64;
 
-// Beast reads empty fragments without telling anyone, so the socket itself has a limit too. It is
-// twice that of messages, and a page that sends only those never meets it.
-class ReadLimit {
- public:
-  size_t available_read_bytes() const { return boot_time() < limit_.ready_at() ? 0 : SIZE_MAX; }
-  void transfer_read_bytes(size_t bytes) {
-    limit_.take(boot_time(), kByteCost / 2 * static_cast<int64_t>(bytes), kBurst);
-  }
-  static size_t available_write_bytes() { return SIZE_MAX; }
-  static void transfer_write_bytes(size_t /*bytes*/) {}
-  static void on_timer() {}
-
- private:
-  RateLimit limit_;
-};
-
-using Stream =
-    beast::basic_stream<boost::asio::ip::tcp, beast::tcp_stream::executor_type, ReadLimit>;
-
 }  // namespace
 
 // Lives for as long as a read or a write of its socket is under way.
 class Pages::Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Pages& pages, beast::tcp_stream stream, const Address& source,
+  Connection(Pages& pages, Worker& worker, Stream stream, const Address& source,
              std::array<Quota::Place, 2> places)
       : pages_(pages),
-        socket_(stream.release_socket()),
+        worker_(worker),
+        socket_(std::move(stream)),
         source_(source),
         places_(std::move(places)) {}
+  Connection(const Connection&) = delete;
   ~Connection() { unlist(); }
 
   void accept(const Request& upgrade) {
-    socket_.next_layer().expires_never();
-    socket_.set_option(websocket::stream_base::timeout{kHelloWithin, kSilenceLimit, true});
+    // Beast reads empty fragments without telling anyone, so the socket itself has a limit too. It
+    // is twice that of messages, and a page that sends only those never meets it.
+    socket_.next_layer().limit_reading(kByteCost / 2, kBurst);
     socket_.read_message_max(gateway::kMaxMessageBytes);
     socket_.binary(true);
+    socket_.auto_fragment(false);
     // Pings and pongs cannot be read more slowly, and no browser sends many.
     socket_.control_callback([this](websocket::frame_type, beast::string_view) {
-      if (!control_frames_.take(boot_time(), kLeastMessageCost, kBurst)) cut();
+      heard_at_ = boot_time();
+      if (!control_frames_.take(heard_at_, kLeastMessageCost, kBurst)) cut();
     });
-    timer_.expires_after(kHelloWithin);
-    timer_.async_wait([weak = weak_from_this()](error_code error) {
-      if (const auto self = weak.lock(); self && !error && !is_known(self->page_)) self->cut();
-    });
+    review_after(kHelloWithin);
     socket_.async_accept(upgrade, [self = shared_from_this()](error_code error) {
       if (!error) self->read();
     });
   }
 
-  void deliver(ByteView datagram) {
+  // From the rendezvous, the keeper or a native member.
+  void deliver(Bytes datagram) {  // NOLINT(performance-unnecessary-value-param): see Pages::post
     if (const auto signal = gateway::read_datagram<gateway::Signal>(datagram)) {
       if (!native_signals_.take(boot_time(), kNativeSignalCost, kBurst)) return;
       ++pages_.counters_.signals;
@@ -93,6 +79,18 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
     send(gateway::encode(gateway::Datagram{datagram}));
   }
 
+  // A page that does not read loses what follows, as it would on UDP.
+  void send(Bytes message) {
+    if (!is_listed_) return;
+    if (queued_bytes_ + message.size() > kMostQueuedBytes) return void(++pages_.counters_.dropped);
+    queue(std::move(message));
+  }
+
+  void cut() {
+    unlist();
+    socket_.next_layer().close();
+  }
+
  private:
   // A page may signal only native members whom this server has shown it. Otherwise it could have
   // the server send to any address at all.
@@ -104,20 +102,28 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void greet() {
-    send(pages_.greeting_.welcome(page_, unix_time()));
-    if (pages_.greeting_.turn_urls.empty()) return;
-    greeter_.expires_after(Greeting::kRepeatEvery);
-    greeter_.async_wait([weak = weak_from_this()](error_code error) {
-      if (const auto self = weak.lock(); self && !error) self->greet();
+    greeted_at_ = boot_time();
+    queue(pages_.greeting_.welcome(page_, unix_time()));
+  }
+
+  // Messages only note their time, since moving a timer for each would cost more than they do.
+  void review_after(Duration wait) {
+    reviewer_.expires_after(wait);
+    reviewer_.async_wait([weak = weak_from_this()](error_code error) {
+      if (const auto self = weak.lock(); self && !error) self->review();
     });
   }
 
-  // A page that does not read loses what follows, as it would on UDP.
-  void send(Bytes bytes) {
-    if (queued_bytes_ + bytes.size() > kMostQueuedBytes) return void(++pages_.counters_.dropped);
-    queued_bytes_ += bytes.size();
-    queue_.push_back(std::move(bytes));
-    if (queue_.size() == 1) write();
+  void review() {
+    const Time now = boot_time();
+    const Duration silence = now - heard_at_;
+    if (!is_listed_ || silence >= kSilenceLimit) return cut();
+    if (!pages_.greeting_.turn_urls.empty() && now - greeted_at_ >= gateway::kRenewTurnEvery)
+      greet();
+    if (silence < kPingAfter) return review_after(kPingAfter - silence);
+    review_after(kSilenceLimit - silence);
+    if (std::exchange(is_pinging_, true)) return;
+    socket_.async_ping({}, [self = shared_from_this()](error_code) { self->is_pinging_ = false; });
   }
 
   void read() {
@@ -130,11 +136,13 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   // A page that is over its allowance is read more slowly, and loses nothing.
   void on_read() {
     const ByteView bytes(static_cast<const uint8_t*>(incoming_.cdata().data()), incoming_.size());
-    const Time now = boot_time();
+    const Time now = heard_at_ = boot_time();
     if (!allowance_.take(now, std::max(kLeastMessageCost, kByteCost * std::ssize(bytes)), kBurst)) {
-      timer_.expires_after(allowance_.ready_at() - now);
-      return timer_.async_wait([self = shared_from_this()](error_code) { self->on_read(); });
+      const auto pause = std::make_shared<Alarm>(worker_.context(), allowance_.ready_at() - now);
+      return pause->async_wait([self = shared_from_this(), pause](error_code) { self->on_read(); });
     }
+    ++pages_.counters_.messages;
+    pages_.counters_.bytes_received += bytes.size();
     const auto message = socket_.got_binary() ? gateway::decode(bytes) : std::nullopt;
     if (!message || std::holds_alternative<gateway::Hello>(*message) == is_known(page_))
       return refuse();
@@ -143,37 +151,47 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
 
   void handle(const gateway::Hello& hello) {
     page_ = gateway::address_of_page(real_suite(), hello.token);
+    is_listed_ = hello.version == gateway::kVersion;
+    if (is_listed_) pages_.list(page_, {&worker_, weak_from_this()});
     greet();
-    if (hello.version != gateway::kVersion)
-      return close({websocket::close_code::policy_error, "the page is of another version"});
-    if (Connection* earlier = pages_.find(page_)) earlier->cut();
-    pages_.connections_[page_] = this;
-    ++pages_.counters_.connected;
-    read();
+    if (is_listed_) return read();
+    close({websocket::close_code::policy_error, "the page is of another version"});
   }
 
   void handle(const gateway::Welcome& /*welcome*/) { refuse(); }
 
+  void handle(const gateway::Ping& ping) {
+    send(gateway::encode(ping));
+    read();
+  }
+
   void handle(const gateway::Datagram& datagram) {
-    if (is_listed() && !pages_.on_datagram_(page_, source_, datagram.bytes))
+    if (is_listed_ && !pages_.on_datagram_(page_, source_, datagram.bytes))
       ++pages_.counters_.dropped;
     read();
   }
 
   void handle(const gateway::Signal& signal) {
-    if (Connection* other = pages_.find(signal.other)) {
+    const gateway::Signal from_here{page_, signal.bytes};
+    if (pages_.post(signal.other, gateway::encode(from_here), &Connection::send)) {
       ++pages_.counters_.signals;
-      other->send(gateway::encode(gateway::Signal{page_, signal.bytes}));
     } else if (std::ranges::count(natives_, signal.other) > 0) {
       ++pages_.counters_.signals;
-      const Bytes datagram = gateway::as_datagram(gateway::Signal{page_, signal.bytes});
-      if (!pages_.send_udp_(signal.other, datagram)) ++pages_.counters_.dropped;
+      if (!pages_.send_udp_(signal.other, gateway::as_datagram(from_here)))
+        ++pages_.counters_.dropped;
     }
     read();
   }
 
+  void queue(Bytes message) {
+    pages_.counters_.bytes_sent += message.size();
+    queued_bytes_ += message.size();
+    queue_.push_back(std::move(message));
+    if (queue_.size() == 1) write();
+  }
+
   void write() {
-    socket_.async_write(boost::asio::buffer(queue_.front()),
+    socket_.async_write(asio::buffer(queue_.front()),
                         [self = shared_from_this()](error_code error, size_t) {
                           error ? self->cut() : self->on_written();
                         });
@@ -192,51 +210,78 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
 
   void close(const websocket::close_reason& reason) {
     unlist();
+    review_after(kCloseWithin);
     socket_.async_close(reason, [self = shared_from_this()](error_code) { self->cut(); });
   }
 
-  void cut() {
-    unlist();
-    socket_.next_layer().close();
-  }
-
-  bool is_listed() const { return pages_.find(page_) == this; }
-
   void unlist() {
-    if (!is_listed()) return;
-    pages_.connections_.erase(page_);
-    --pages_.counters_.connected;
+    if (std::exchange(is_listed_, false)) pages_.unlist(page_, weak_from_this());
   }
 
   Pages& pages_;
+  Worker& worker_;
   websocket::stream<Stream, /*deflateSupported=*/false> socket_;
-  boost::asio::steady_timer timer_{socket_.get_executor()};
-  boost::asio::steady_timer greeter_{socket_.get_executor()};
+  Alarm reviewer_{worker_.context()};
   Address source_;
   std::array<Quota::Place, 2> places_;
   Address page_;  // unknown until its Hello
+  bool is_listed_ = false;
+  bool is_pinging_ = false;
+  Time heard_at_ = boot_time();
+  Time greeted_at_;
   RateLimit allowance_;
   RateLimit control_frames_;
   RateLimit native_signals_;
   std::vector<Address> natives_;  // the latest last
   beast::flat_buffer incoming_;
-  std::deque<Bytes> queue_;
+  std::list<Bytes> queue_;  // an empty deque would take 600 bytes
   size_t queued_bytes_ = 0;
 };
 
-void Pages::accept(beast::tcp_stream stream, const Request& upgrade, const Address& source,
+void Pages::accept(Worker& worker, Stream stream, const Request& upgrade, const Address& source,
                    std::array<Quota::Place, 2> places) {
-  std::make_shared<Connection>(*this, std::move(stream), source, std::move(places))
+  std::make_shared<Connection>(*this, worker, std::move(stream), source, std::move(places))
       ->accept(upgrade);
 }
 
 void Pages::send(const Address& page, ByteView datagram) {
-  if (Connection* connection = find(page)) connection->deliver(datagram);
+  post(page, datagram, &Connection::deliver);
 }
 
-Pages::Connection* Pages::find(const Address& page) const {
-  const auto found = connections_.find(page);
-  return found == connections_.end() ? nullptr : found->second;
+void Pages::list(const Address& page, const Listing& listing) {
+  Part& part = part_of(page);
+  const std::lock_guard lock(part.mutex);
+  const Listing earlier = std::exchange(part.listings[page], listing);
+  if (earlier.worker == nullptr) return void(++counters_.connected);
+  asio::post(earlier.worker->context(), [weak = earlier.connection] {
+    if (const auto connection = weak.lock()) connection->cut();
+  });
+}
+
+void Pages::unlist(const Address& page, const std::weak_ptr<Connection>& connection) {
+  Part& part = part_of(page);
+  const std::lock_guard lock(part.mutex);
+  const auto found = part.listings.find(page);
+  if (found == part.listings.end()) return;
+  const std::weak_ptr<Connection>& listed = found->second.connection;
+  if (listed.owner_before(connection) || connection.owner_before(listed)) return;
+  part.listings.erase(found);
+  --counters_.connected;
+}
+
+bool Pages::post(const Address& page, ByteView bytes, void (Connection::*take)(Bytes)) {
+  Part& part = part_of(page);
+  std::unique_lock lock(part.mutex);
+  const auto found = part.listings.find(page);
+  if (found == part.listings.end()) return false;
+  Listing listing = found->second;
+  lock.unlock();
+  const bool is_taken = listing.worker->offer([weak = std::move(listing.connection), take,
+                                               copy = Bytes(bytes.begin(), bytes.end())]() mutable {
+    if (const auto connection = weak.lock()) (*connection.*take)(std::move(copy));
+  });
+  if (!is_taken) ++counters_.dropped;
+  return true;
 }
 
 }  // namespace lanternhall::web

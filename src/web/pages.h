@@ -1,57 +1,77 @@
 #pragma once
 
 #include <atomic>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 
 #include "core/base/wire.h"
 #include "core/gateway/protocol.h"
 #include "web/greeting.h"
 #include "web/quota.h"
 #include "web/requests.h"
+#include "web/worker.h"
 
 namespace lanternhall::web {
 
-// Any thread may read these.
-struct PageCounters {
-  std::atomic<uint64_t> connected = 0;
-  std::atomic<uint64_t> signals = 0;
-  std::atomic<uint64_t> dropped = 0;
-  std::atomic<uint64_t> malformed = 0;
-};
-
 // The pages that are connected by WebSocket. It passes their datagrams to and from the rendezvous,
-// and their signals to each other and to native members. It belongs to the thread that runs their
-// sockets.
+// and their signals to each other and to native members. Any thread may use it: a table says which
+// worker has each page, and whatever is for that page is posted there.
 class Pages {
  public:
   // As in Server.
   using OnDatagram = std::function<bool(const Address& page, const Address& source, ByteView)>;
   using SendUdp = std::function<bool(const Address& to, ByteView datagram)>;
 
-  Pages(Greeting greeting, PageCounters& counters, OnDatagram on_datagram, SendUdp send_udp)
+  struct Counters {
+    std::atomic<uint64_t> connected = 0;
+    std::atomic<uint64_t> messages = 0;  // from pages
+    std::atomic<uint64_t> bytes_received = 0;
+    std::atomic<uint64_t> bytes_sent = 0;
+    std::atomic<uint64_t> signals = 0;
+    std::atomic<uint64_t> dropped = 0;
+    std::atomic<uint64_t> malformed = 0;
+  };
+
+  Pages(Greeting greeting, OnDatagram on_datagram, SendUdp send_udp)
       : greeting_(std::move(greeting)),
-        counters_(counters),
         on_datagram_(std::move(on_datagram)),
         send_udp_(std::move(send_udp)) {}
 
-  // The places are held until the connection ends.
-  void accept(boost::beast::tcp_stream stream, const Request& upgrade, const Address& source,
+  // On the stream's worker. The places are held until the connection ends.
+  void accept(Worker& worker, Stream stream, const Request& upgrade, const Address& source,
               std::array<Quota::Place, 2> places);
   void send(const Address& page, ByteView datagram);
+  const Counters& counters() const { return counters_; }
 
  private:
   class Connection;
 
-  Connection* find(const Address& page) const;
+  // Only its worker may lock the pointer, since the last owner destroys the connection.
+  struct Listing {
+    Worker* worker = nullptr;
+    std::weak_ptr<Connection> connection;
+  };
+  // The table is in parts, so that threads seldom wait for each other.
+  struct Part {
+    std::mutex mutex;
+    std::map<Address, Listing> listings;
+  };
+
+  Part& part_of(const Address& page) { return parts_[page.ip.back()]; }
+  // Cuts off any earlier connection of that page.
+  void list(const Address& page, const Listing& listing);
+  // Unless a later connection has replaced it.
+  void unlist(const Address& page, const std::weak_ptr<Connection>& connection);
+  // Has the page's worker call `take` with a copy of the bytes. False if it is not connected.
+  bool post(const Address& page, ByteView bytes, void (Connection::*take)(Bytes));
 
   Greeting greeting_;
-  PageCounters& counters_;
+  Counters counters_;
   OnDatagram on_datagram_;
   SendUdp send_udp_;
-  std::map<Address, Connection*> connections_;
+  std::array<Part, 256> parts_;
 };
 
 }  // namespace lanternhall::web

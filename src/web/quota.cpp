@@ -13,16 +13,22 @@ Address home_of(const Address& source) {
 }  // namespace
 
 Quota::Place Quota::take() {
+  const std::lock_guard lock(mutex_);
   if (open_ == most_) return nullptr;
   ++open_;
-  return {this, [this](void*) { --open_; }};
+  return {this, [this](void*) {
+            const std::lock_guard again(mutex_);
+            --open_;
+          }};
 }
 
 Quota::Place Quota::take_for(const Address& source) {
+  const std::lock_guard lock(mutex_);
   const auto home = open_from_.try_emplace(home_of(source)).first;
   if (home->second == most_from_one_) return nullptr;
   ++home->second;
   return {this, [this, home](void*) {
+            const std::lock_guard again(mutex_);
             if (--home->second == 0) open_from_.erase(home);
           }};
 }

@@ -2,12 +2,13 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 
 #include "core/base/address.h"
 
 namespace lanternhall::web {
 
-// Bounds how many connections are open, in all and from any one home.
+// Bounds how many connections are open, in all and from any one home. Any thread may use it.
 class Quota {
  public:
   // Holds one place for as long as it lives. The quota outlives it.
@@ -22,6 +23,7 @@ class Quota {
  private:
   size_t most_;
   size_t most_from_one_;
+  std::mutex mutex_;
   size_t open_ = 0;
   std::map<Address, size_t> open_from_;
 };

@@ -14,7 +14,13 @@ using http::status;
 constexpr std::string_view kPolicy =
     "default-src 'none'; script-src 'self' blob: 'wasm-unsafe-eval'; worker-src 'self'; "
     "connect-src 'self'; style-src 'self'; img-src 'self' data: blob:; media-src 'self' blob:; "
-    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    "base-uri 'self'; form-action 'none'; frame-ancestors 'none'";
+
+// Only the member's Worker talks to the servers, and it shows nobody's text. Its policy cannot list
+// them, since browsers keep it with the file while servers are added and renamed.
+constexpr std::string_view kMembersWorker = "/peer/worker/worker.js";
+const std::string kMembersPolicy =
+    std::string(kPolicy).insert(kPolicy.find("; style-src"), " ws: wss: http: https:");
 
 Response response_of(status code, std::string_view type, std::string_view body) {
   Response response(code, 11);
@@ -29,9 +35,9 @@ Response response_of(status code, std::string_view type, std::string_view body) 
   return response;
 }
 
-bool takes_gzip(const Request& request) {
+bool takes(const Request& request, std::string_view wanted) {
   for (const auto& [coding, parameters] : http::ext_list(request[field::accept_encoding])) {
-    if (!boost::beast::iequals(coding, "gzip")) continue;
+    if (!boost::beast::iequals(coding, wanted)) continue;
     return std::none_of(parameters.begin(), parameters.end(), [](const auto& weight) {
       return weight.second.find_first_not_of("0.") == std::string_view::npos;
     });
@@ -39,12 +45,18 @@ bool takes_gzip(const Request& request) {
   return false;
 }
 
-Response file_response(const Request& request, const Site::File& file) {
-  const bool packs = takes_gzip(request);
-  Response response = response_of(status::ok, file.type, packs ? file.gzipped : file.plain);
+Response file_response(const Request& request, const Site& site, const Site::File& file) {
+  using Form = std::pair<std::string_view, std::string_view>;
+  const auto [coding, body] = !file.brotli.empty() && takes(request, "br") ? Form("br", file.brotli)
+                              : takes(request, "gzip") ? Form("gzip", file.gzipped)
+                                                       : Form("", file.plain);
+  Response response = response_of(status::ok, file.type, body);
   response.set(field::etag, file.tag);
   response.set(field::vary, "Accept-Encoding");
-  if (packs) response.set(field::content_encoding, "gzip");
+  if (!coding.empty()) response.set(field::content_encoding, coding);
+  if (site.is_immutable(request.target()))
+    response.set(field::cache_control, "public, max-age=31536000, immutable");
+  if (&file == site.find(kMembersWorker)) response.set("Content-Security-Policy", kMembersPolicy);
   if (request[field::if_none_match].find(file.tag) != std::string_view::npos) {
     response.result(status::not_modified);
     response.body() = {};
@@ -67,7 +79,8 @@ Response health_response(std::string_view trouble) {
 }
 
 Response response_to_get(const Request& request, const Site& site) {
-  if (const Site::File* file = site.find(request.target())) return file_response(request, *file);
+  if (const Site::File* file = site.find(request.target()))
+    return file_response(request, site, *file);
   if (auto redirect = back_to_fragment(request.target())) return std::move(*redirect);
   return plain_response(status::not_found, "There is no such page here.\n");
 }
@@ -98,18 +111,22 @@ Response plain_response(status code, std::string_view text) {
   return response_of(code, "text/plain; charset=utf-8", text);
 }
 
-std::string security_policy(const Request& request, const std::vector<std::string>& urls) {
-  std::string sources;
-  for (const std::string& url : urls)
-    sources.append(" ws").append(url, std::strlen("http")).append(" ").append(url).append("/ws");
-  // A lone server may grow to three of any name while the page is open. A Worker has its own
-  // policy, and this one shows nobody's text.
-  if (urls.size() <= 1 && request.target() == "/peer/worker/worker.js")
-    sources = " ws: wss: http: https:";
-  return std::string(kPolicy).insert(kPolicy.find("; style-src"), sources);
+std::string_view without_port(std::string_view host) {
+  const size_t colon = host.rfind(':');
+  return host.ends_with(']') ? host : host.substr(0, colon);
 }
 
-Response respond(const Request& request, const Site& site, std::string_view policy,
+Response redirect_to_https(const Request& request, uint16_t port) {
+  constexpr uint16_t kUsualPort = 443;
+  std::string url = "https://" + std::string(without_port(request[field::host]));
+  if (port != kUsualPort) url += ':' + std::to_string(port);
+  Response response = plain_response(status::permanent_redirect, "");
+  response.set(field::location,
+               url.append(request.target().starts_with('/') ? request.target() : "/"));
+  return response;
+}
+
+Response respond(const Request& request, const Site& site,
                  const std::function<std::string_view()>& trouble) {
   const bool is_head = request.method() == http::verb::head;
   if (request.method() != http::verb::get && !is_head) {
@@ -119,7 +136,6 @@ Response respond(const Request& request, const Site& site, std::string_view poli
   }
   Response response =
       request.target() == "/healthz" ? health_response(trouble()) : response_to_get(request, site);
-  response.set("Content-Security-Policy", policy);
   // A page asks there whether a WebSocket is worth trying.
   if (request.target() == "/ws") response.set(field::access_control_allow_origin, "*");
   if (is_head) response.body() = {};

@@ -17,17 +17,18 @@ using Request = http::request<http::empty_body>;
 // Its body is in the site, or is a literal.
 using Response = http::response<http::span_body<const char>>;
 
-// Of a page that may connect to the servers at those addresses.
-std::string security_policy(const Request& request, const std::vector<std::string>& urls);
 // For anything but a WebSocket.
-Response respond(const Request& request, const Site& site, std::string_view policy,
+Response respond(const Request& request, const Site& site,
                  const std::function<std::string_view()>& trouble);
 // A browser keeps storage for each origin, and would be a stranger to its meetings under a second
 // one. So whoever asks for a page under one of the servers' own `urls` is sent to `page_url`.
 std::optional<Response> redirect_to(std::string_view page_url, const Request& request,
                                     const std::vector<std::string>& urls);
+Response redirect_to_https(const Request& request, uint16_t port);
 Response plain_response(http::status status, std::string_view text);
 
+// Takes HOST or HOST:PORT.
+std::string_view without_port(std::string_view host);
 // False if a page of another site makes the request. Only browsers say where they come from.
 bool is_own_origin(const Request& request, std::string_view page_url,
                    const std::vector<std::string>& urls);

@@ -1,39 +1,27 @@
 #include "web/server.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/v6_only.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/read.hpp>
-#include <boost/beast/http/write.hpp>
-#include <boost/beast/websocket/rfc6455.hpp>
-#include <thread>
+#include <boost/asio/posix/basic_stream_descriptor.hpp>
+#include <deque>
 
 #include "runtime/net/addresses.h"
-#include "web/pages.h"
+#include "web/certificate.h"
+#include "web/exchange.h"
+#include "web/listening.h"
 
 namespace lanternhall::web {
 namespace {
-
-namespace asio = boost::asio;
-namespace beast = boost::beast;
-using asio::ip::tcp;
-using beast::error_code;
 
 // A town hall's audience behind one NAT, each with a WebSocket and the page's downloads.
 constexpr size_t kMostFromOneHome = 4096;
 // Left for the keeper's files and the other sockets, and for saying no.
 constexpr size_t kSpareDescriptors = 256;
-constexpr Duration kRequestWithin = 10s;
-// For each part of a response, so a thin link may take as long as it needs over the whole.
-constexpr Duration kProgressWithin = 30s;
+// With TLS, and with the kernel's share.
+constexpr size_t kBytesOfAConnection = 32 * 1024;
 constexpr Duration kAcceptAgainAfter = 100ms;
-// Cookies that other programs on the same host name have set come with every request.
-constexpr uint32_t kMostHeaderBytes = 32 * 1024;
-// On their way to this thread.
-constexpr size_t kMostWaitingDatagrams = 16'384;
-constexpr std::string_view kFull = "This server is full. Try again in a moment.\n";
+constexpr Duration kReadCertificateEvery = 2s;
 
 // How many connections this process can hold, once it has asked for all that it may.
 size_t room_for_connections() {
@@ -44,196 +32,158 @@ size_t room_for_connections() {
   return files.rlim_max - std::min(files.rlim_max / 2, rlim_t{kSpareDescriptors});
 }
 
-// Counts the datagrams that other threads have handed to this one.
-class Backlog {
+// One worker's watch on a listening socket.
+class Acceptor {
  public:
-  bool add() { return waiting_ < kMostWaitingDatagrams && (++waiting_, true); }
-  void remove() { --waiting_; }
+  using OnAccepted = std::function<void(Descriptor, const SocketAddress& peer)>;
 
- private:
-  std::atomic<size_t> waiting_ = 0;
-};
-
-struct Shared {
-  Site site;
-  Quota quota;
-  Pages pages;
-  std::vector<std::string> urls;
-  std::string page_url;
-  std::function<std::string_view()> trouble;
-  std::atomic<uint64_t> requests = 0;
-  std::atomic<uint64_t> refused_full = 0;
-  std::atomic<uint64_t> refused_origin = 0;
-};
-
-// One HTTP connection, until it ends or becomes a WebSocket.
-class Exchange : public std::enable_shared_from_this<Exchange> {
- public:
-  Exchange(Shared& shared, tcp::socket socket, const Address& peer)
-      : shared_(shared), stream_(std::move(socket)), peer_(peer) {}
-
-  void start() {
-    // A proxy on this machine speaks for many, who are counted once it has named them.
-    places_[0] = shared_.quota.take();
-    places_[1] = is_loopback(peer_) ? places_[0] : shared_.quota.take_for(peer_);
-    places_[0] && places_[1] ? read() : refuse_as_full();
+  Acceptor(Worker& worker, const Descriptor& listener, OnAccepted on_accepted)
+      : listener_(worker.context(),
+                  checked(fcntl(listener.get(), F_DUPFD_CLOEXEC, 0), "cannot serve HTTP")),
+        pause_(worker.context()),
+        on_accepted_(std::move(on_accepted)) {
+    wait();
   }
 
  private:
-  void read() {
-    parser_.emplace().header_limit(kMostHeaderBytes);
-    stream_.expires_after(kRequestWithin);
-    http::async_read(stream_, buffer_, *parser_,
-                     [self = shared_from_this()](error_code error, size_t) {
-                       error ? self->on_unreadable(error) : self->answer(self->parser_->get());
-                     });
+  void wait() {
+    listener_.async_wait(asio::posix::descriptor_base::wait_read, [this](error_code error) {
+      if (!error) accept();
+    });
   }
 
-  void on_unreadable(error_code error) {
-    const bool is_malformed = error.category() == error_code(http::error::bad_target).category();
-    if (is_malformed && error != http::error::end_of_stream)
-      write(plain_response(http::status::bad_request, "That request cannot be read.\n"), false);
+  void accept() {
+    SocketAddress peer{};
+    socklen_t length = sizeof peer;
+    const int fd = accept4(listener_.native_handle(), &peer.any, &length, SOCK_CLOEXEC);
+    if (fd >= 0) on_accepted_(Descriptor(fd), peer);
+    if (fd >= 0 || errno == EAGAIN || errno == ECONNABORTED) return wait();
+    // It is out of descriptors or memory, which asking again at once would not mend.
+    pause_.expires_after(kAcceptAgainAfter);
+    pause_.async_wait([this](error_code error) {
+      if (!error) wait();
+    });
   }
 
-  void answer(const Request& request) {
-    ++shared_.requests;
-    const bool keeps_alive = request.keep_alive() && request.version() >= 11;
-    if (auto redirect = redirect_to(shared_.page_url, request, shared_.urls))
-      return write(std::move(*redirect), keeps_alive);
-    if (request.target() != "/ws" || !beast::websocket::is_upgrade(request)) {
-      const std::string policy = security_policy(request, shared_.urls);
-      return write(respond(request, shared_.site, policy, shared_.trouble), keeps_alive);
-    }
-    if (!is_own_origin(request, shared_.page_url, shared_.urls)) {
-      ++shared_.refused_origin;
-      return write(
-          plain_response(http::status::forbidden,
-                         "The Origin header matches neither the Host header nor --page-url.\n"),
-          false);
-    }
-    const auto client = is_loopback(peer_) ? forwarded_for(request) : std::nullopt;
-    if (client) places_[1] = shared_.quota.take_for(*client);
-    if (!places_[1]) return refuse_as_full();
-    shared_.pages.accept(std::move(stream_), request, client.value_or(peer_), std::move(places_));
-  }
-
-  void refuse_as_full() {
-    ++shared_.refused_full;
-    write(plain_response(http::status::service_unavailable, kFull), false);
-  }
-
-  void write(Response response, bool keeps_alive) {
-    response_ = std::move(response);
-    response_.keep_alive(keeps_alive);
-    serializer_.emplace(response_);
-    write_some();
-  }
-
-  void write_some() {
-    stream_.expires_after(kProgressWithin);
-    http::async_write_some(stream_, *serializer_,
-                           [self = shared_from_this()](error_code error, size_t) {
-                             if (!error) self->on_written();
-                           });
-  }
-
-  void on_written() {
-    if (!serializer_->is_done()) return write_some();
-    if (response_.keep_alive()) return read();
-    error_code ignored;
-    stream_.socket().shutdown(tcp::socket::shutdown_send, ignored);
-  }
-
-  Shared& shared_;
-  beast::tcp_stream stream_;
-  Address peer_;
-  std::array<Quota::Place, 2> places_;
-  beast::flat_buffer buffer_;
-  std::optional<http::request_parser<http::empty_body>> parser_;
-  Response response_;
-  std::optional<http::response_serializer<Response::body_type>> serializer_;
+  asio::posix::basic_stream_descriptor<Executor> listener_;
+  Alarm pause_;
+  OnAccepted on_accepted_;
 };
 
 }  // namespace
 
-class Server::Listener {
+size_t default_max_connections() {
+  return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGE_SIZE) / 2 / kBytesOfAConnection;
+}
+
+class Server::Parts {
  public:
-  Listener(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
-      : shared_{Site(options.page_folder),
+  Parts(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
+      : gateway{options, Site(options.page_folder),
                 Quota(std::min(options.max_connections, room_for_connections()), kMostFromOneHome),
-                Pages(options.greeting, counters_, std::move(on_datagram), std::move(send_udp)),
-                options.greeting.urls,
-                options.greeting.page_url,
-                options.trouble} {
-    listen(options.address);
-    accept();
-    thread_ = std::jthread([this] { io_.run(); });
+                Pages(options.greeting, std::move(on_datagram), std::move(send_udp))},
+        workers_(options.threads) {
+    const Entrance plain = options.https_address ? Entrance::kBesideHttps : Entrance::kPlain;
+    address = listen(options.address, "HTTP", plain);
+    if (options.https_address) {
+      https_address = listen(*options.https_address, "HTTPS", Entrance::kSecure);
+      gateway.https_port = https_address->port;
+      certificate_.emplace(options.certificate, options.tell);
+      keep_refreshing_certificate();
+    }
+    if (!options.socket.empty()) {
+      accept_from(listen_at(options.socket, "cannot serve HTTP at " + options.socket.string()),
+                  Entrance::kPlain);
+    }
+    for (Worker& worker : workers_) worker.start();
   }
-  ~Listener() { io_.stop(); }
-
-  void send(const Address& page, ByteView datagram) {
-    if (!outgoing_.add()) return void(++counters_.dropped);
-    asio::post(io_, [this, page, bytes = Bytes(datagram.begin(), datagram.end())] {
-      outgoing_.remove();
-      shared_.pages.send(page, bytes);
-    });
+  Parts(const Parts&) = delete;
+  // Workers post to each other, so all must stop before any is destroyed.
+  ~Parts() {
+    for (Worker& worker : workers_) worker.stop();
   }
 
-  const Address& address() const { return address_; }
-
-  ServerCounters counters() const {
-    return {counters_.connected, shared_.requests,  shared_.refused_full, shared_.refused_origin,
-            counters_.signals,   counters_.dropped, counters_.malformed};
-  }
+  Gateway gateway;  // outlives the connections, which the workers hold
+  Address address;
+  std::optional<Address> https_address;
 
  private:
-  void listen(const Address& address) try {
-    const tcp::endpoint local(asio::ip::make_address(ip_to_string(address)), address.port);
-    acceptor_.open(local.protocol());
-    acceptor_.set_option(tcp::acceptor::reuse_address(true));
-    if (!is_ipv4(address)) acceptor_.set_option(asio::ip::v6_only(false));
-    acceptor_.bind(local);
-    acceptor_.listen();
-    address_ = from_socket_address(*acceptor_.local_endpoint().data());
-  } catch (const boost::system::system_error& error) {
-    throw std::runtime_error("cannot serve HTTP on " + to_string(address) + ": " +
-                             error.code().message());
+  Address listen(const Address& local, const std::string& protocol, Entrance entrance) {
+    const Descriptor listener =
+        listen_on(local, "cannot serve " + protocol + " on " + to_string(local));
+    accept_from(listener, entrance);
+    return address_of(listener);
   }
 
-  void accept() {
-    acceptor_.async_accept(caller_, [this](error_code error, tcp::socket socket) {
-      if (error) {
-        // Out of descriptors or memory, which asking again at once would not mend.
-        pause_.expires_after(kAcceptAgainAfter);
-        return pause_.async_wait([this](error_code) { accept(); });
-      }
-      socket.set_option(tcp::no_delay(true), error);
-      std::make_shared<Exchange>(shared_, std::move(socket), from_socket_address(*caller_.data()))
-          ->start();
-      accept();
+  void accept_from(const Descriptor& listener, Entrance entrance) {
+    for (Worker& worker : workers_) {
+      acceptors_.emplace_back(worker, listener,
+                              [this, entrance](Descriptor fd, const SocketAddress& peer) {
+                                hand_on(std::move(fd), peer, entrance);
+                              });
+    }
+  }
+
+  void hand_on(Descriptor accepted, const SocketAddress& peer, Entrance entrance) {
+    Worker& worker = workers_[next_worker_++ % workers_.size()];
+    worker.offer([this, &worker, owned = std::move(accepted), peer, entrance]() mutable {
+      const bool is_secure = entrance == Entrance::kSecure;
+      TlsSession tls = is_secure ? certificate_->new_session() : nullptr;
+      if (is_secure && !tls) return;
+      const int fd = owned.release();
+      Socket socket(worker.context());
+      error_code error;
+      socket.assign({peer.any.sa_family, 0}, fd, error);
+      if (error) return void(close(fd));
+      const bool is_local = peer.any.sa_family == AF_UNIX;
+      serve(gateway, worker, Stream(std::move(socket), std::move(tls)),
+            is_local ? Address::v4(INADDR_LOOPBACK, 0) : from_socket_address(peer.any), entrance);
     });
   }
 
-  Backlog outgoing_;
-  PageCounters counters_;
-  Shared shared_;  // outlives the connections, which io_ holds
-  asio::io_context io_{1};
-  tcp::acceptor acceptor_{io_};
-  tcp::endpoint caller_;
-  asio::steady_timer pause_{io_};
-  Address address_;
-  std::jthread thread_;
+  void keep_refreshing_certificate() {
+    refresher_.expires_after(kReadCertificateEvery);
+    refresher_.async_wait([this](error_code error) {
+      if (error) return;
+      certificate_->refresh();
+      keep_refreshing_certificate();
+    });
+  }
+
+  std::optional<Certificate> certificate_;
+  std::deque<Worker> workers_;
+  std::atomic<size_t> next_worker_ = 0;
+  std::deque<Acceptor> acceptors_;
+  Alarm refresher_{workers_.front().context()};
 };
 
 Server::Server(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
-    : listener_(std::make_unique<Listener>(options, std::move(on_datagram), std::move(send_udp))) {}
+    : parts_(std::make_unique<Parts>(options, std::move(on_datagram), std::move(send_udp))) {}
 
 Server::~Server() = default;
 
-void Server::send(const Address& page, ByteView datagram) { listener_->send(page, datagram); }
+void Server::send(const Address& page, ByteView datagram) {
+  parts_->gateway.pages.send(page, datagram);
+}
 
-const Address& Server::address() const { return listener_->address(); }
+const Address& Server::address() const { return parts_->address; }
 
-ServerCounters Server::counters() const { return listener_->counters(); }
+const std::optional<Address>& Server::https_address() const { return parts_->https_address; }
+
+ServerCounters Server::counters() const {
+  const Gateway& gateway = parts_->gateway;
+  const Pages::Counters& pages = gateway.pages.counters();
+  return {.pages = pages.connected,
+          .connections = gateway.connections,
+          .requests = gateway.requests,
+          .refused_full = gateway.refused_full,
+          .refused_origin = gateway.refused_origin,
+          .messages = pages.messages,
+          .bytes_received = pages.bytes_received,
+          .bytes_sent = pages.bytes_sent,
+          .signals = pages.signals,
+          .dropped = pages.dropped,
+          .malformed = pages.malformed};
+}
 
 }  // namespace lanternhall::web

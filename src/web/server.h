@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "core/base/wire.h"
 #include "core/gateway/protocol.h"
@@ -11,30 +12,48 @@
 namespace lanternhall::web {
 
 struct ServerOptions {
-  Address address;
+  Address address;  // for plain HTTP
+  std::optional<Address> https_address;
+  std::filesystem::path certificate;       // for that. See Certificate
+  std::filesystem::path challenge_folder;  // see challenges.h. It may be empty
+  std::filesystem::path socket;            // for a proxy on this machine. It may be empty
   std::filesystem::path page_folder;
   Greeting greeting;
   size_t max_connections = 0;
-  // What /healthz says is wrong, as a literal. It is asked on the server's thread.
-  std::function<std::string_view()> trouble = [] { return std::string_view(); };
+  size_t threads = 1;
+  // What /healthz says is wrong, as a literal. Any of the server's threads may ask.
+  std::function<std::string_view()> trouble;
+  // For the operator.
+  std::function<void(const std::string& words)> tell;
 };
+
+// As many as fit into half of this machine's memory.
+size_t default_max_connections();
 
 // Totals since the server started, but for `pages`.
 struct ServerCounters {
   uint64_t pages = 0;
+  uint64_t connections = 0;
   uint64_t requests = 0;
   uint64_t refused_full = 0;
   uint64_t refused_origin = 0;
+  uint64_t messages = 0;
+  uint64_t bytes_received = 0;
+  uint64_t bytes_sent = 0;
   uint64_t signals = 0;
   uint64_t dropped = 0;
   uint64_t malformed = 0;
 };
 
-// Serves the page and its WebSocket. It has a thread of its own, so that downloads hold up no
-// datagram. Any thread may use it.
+// The gateway, which serves the page and its WebSocket. Any thread may use it.
+//
+// It has workers of its own, so that downloads and TLS handshakes hold up no datagram of the
+// keeper's. New connections go to the workers in turn. A worker accepts one only after it has
+// served the sockets that were ready, so a crowd of newcomers waits in the kernel's queue and does
+// not starve the pages that are already connected.
 class Server {
  public:
-  // Both run on its thread, and give false if they drop the datagram. `source` is the page's real
+  // Both run on its threads, and give false if they drop the datagram. `source` is the page's real
   // IP address.
   using OnDatagram =
       std::function<bool(const Address& page, const Address& source, ByteView datagram)>;
@@ -49,11 +68,12 @@ class Server {
   // member's signal with its sender filled in.
   void send(const Address& page, ByteView datagram);
   const Address& address() const;
+  const std::optional<Address>& https_address() const;
   ServerCounters counters() const;
 
  private:
-  class Listener;
-  std::unique_ptr<Listener> listener_;
+  class Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace lanternhall::web

@@ -43,13 +43,35 @@ std::string gzip(const std::string& plain) {
   return packed;
 }
 
-Site::File load(const fs::path& path, std::string_view type) {
-  std::string plain(fs::file_size(path), '\0');
-  if (!std::ifstream(path, std::ios::binary).read(plain.data(), std::ssize(plain)))
+std::string read(const fs::path& path) {
+  std::string text(fs::file_size(path), '\0');
+  if (!std::ifstream(path, std::ios::binary).read(text.data(), std::ssize(text)))
     throw std::runtime_error("cannot read " + path.string());
-  // The tag is weak because it stands for both encodings.
-  return {type, fmt::format("W/\"{:016x}\"", real_suite().short_hash({}, bytes_of(plain))), plain,
-          gzip(plain)};
+  return text;
+}
+
+// A host that is serving the folder never shows half a file.
+void write(const fs::path& path, const std::string& text) {
+  const fs::path draft = path.string() + ".new";
+  fs::create_directories(path.parent_path());
+  if (!std::ofstream(draft, std::ios::binary).write(text.data(), std::ssize(text)).flush())
+    throw std::runtime_error("cannot write " + path.string());
+  fs::rename(draft, path);
+}
+
+std::string hash_of(const std::string& text) {
+  return fmt::format("{:016x}", real_suite().short_hash({}, bytes_of(text)));
+}
+
+// The tag is weak because it stands for every encoding.
+Site::File file_of(const std::string& plain, std::string_view type) {
+  return {type, fmt::format("W/\"{}\"", hash_of(plain)), plain, gzip(plain)};
+}
+
+// Mail and chat programs add queries to links.
+std::string path_in(std::string_view target) {
+  std::string path(target.substr(0, target.find('?')));
+  return path.ends_with('/') ? path + "index.html" : path;
 }
 
 }  // namespace
@@ -63,17 +85,51 @@ Site::Site(const fs::path& folder) {
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
     const auto type = kTypes.find(entry.path().extension());
     if (type == kTypes.end() || !entry.is_regular_file()) continue;
-    files_.emplace("/" + entry.path().lexically_relative(folder).generic_string(),
-                   load(entry.path(), type->second));
+    File file = file_of(read(entry.path()), type->second);
+    if (const fs::path packed = entry.path().string() + ".br"; fs::is_regular_file(packed))
+      file.brotli = read(packed);
+    files_.emplace("/" + entry.path().lexically_relative(folder).generic_string(), std::move(file));
+  }
+  std::string contents;
+  for (const auto& [path, file] : files_) contents += path + file.tag;
+  base_ = fmt::format("/r/{}/", hash_of(contents));
+  for (const auto& [path, file] : files_) {
+    if (!path.ends_with(".html")) continue;
+    constexpr std::string_view kHead = "<head>";
+    std::string text = file.plain;
+    if (const size_t head = text.find(kHead); head != std::string::npos) {
+      const std::string base = base_ + path.substr(1, path.rfind('/'));
+      text.insert(head + kHead.size(), fmt::format("\n  <base href=\"{}\">", base));
+    }
+    documents_.emplace(path, file_of(text, file.type));
   }
 }
 
+// No document is served under a release's name, since a link made from it would not last.
 const Site::File* Site::find(std::string_view target) const {
-  // Mail and chat programs add queries to links.
-  std::string path(target.substr(0, target.find('?')));
-  if (path.ends_with('/')) path += "index.html";
-  const auto found = files_.find(path);
+  const bool names_release = is_immutable(target);
+  if (names_release) target.remove_prefix(base_.size() - 1);
+  const auto document = documents_.find(path_in(target));
+  if (document == documents_.end()) return find_original(target);
+  return names_release ? nullptr : &document->second;
+}
+
+const Site::File* Site::find_original(std::string_view target) const {
+  const auto found = files_.find(path_in(target));
   return found == files_.end() ? nullptr : &found->second;
+}
+
+// The documents come last, so that none names a file that is not there yet.
+void Site::write_to(const fs::path& folder) const {
+  const auto write_each_form = [&](const std::string& path, const File& file) {
+    write(folder / path, file.plain);
+    write(folder / (path + ".gz"), file.gzipped);
+    if (!file.brotli.empty()) write(folder / (path + ".br"), file.brotli);
+  };
+  for (const auto& [path, file] : files_) {
+    if (!documents_.contains(path)) write_each_form(base_.substr(1) + path.substr(1), file);
+  }
+  for (const auto& [path, file] : documents_) write_each_form(path.substr(1), file);
 }
 
 fs::path default_page_folder() {

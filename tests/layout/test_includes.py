@@ -50,6 +50,8 @@ ORDER = """
     src/webrtc
     src/runtime
     src/api
+    src/runtime/server
+    src/runtime/keeper
     src/web
     src/console
     src/demo
@@ -101,7 +103,7 @@ def test_the_meeting_client_uses_only_the_public_library_the_room_and_the_pages_
     headers = set(re.findall(r'^#include "(.*)"', "".join(texts), re.MULTILINE))
     own_or_shared = "meet/", "room/", "arguments/"
     assert {each for each in headers if not each.startswith(own_or_shared)} == {
-        "web/site.h", "web/request_server.h"}
+        "web/site.h", "web/simple_server.h"}
 
 
 def test_no_folders_include_each_other_in_a_cycle() -> None:

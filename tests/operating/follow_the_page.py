@@ -9,6 +9,7 @@ from pathlib import Path
 
 from harness import BUILD, ROOT, broken_promises
 from harness.tabs import TabCall
+from tests.operating.authority import SETTINGS, start_authority
 from tests.operating.machines import DOMAIN, Machine, Site
 
 STEPS = {
@@ -32,12 +33,10 @@ class Operator:
         (package,) = BUILD.glob("lanternhall_*.deb")
         machine.run(f"cat >{package.name}", package.read_bytes())
         self.follow(machine, "Install")
+        machine.run("cat >>/etc/letsencrypt/cli.ini", f"\n{SETTINGS}".encode())
 
 
-def assert_serves_the_page(site: Site, machine: Machine) -> None:
-    authority = site.folder / "authority.pem"
-    authority.write_text(
-        machine.run("cat /var/lib/caddy/.local/share/caddy/pki/authorities/local/root.crt"))
+def assert_serves_the_page(site: Site, authority: Path) -> None:
     page = site.run("curl", "--fail", "--noproxy", "*", "--cacert", authority,
                     f"https://{DOMAIN}/")
     assert b"Start a meeting" in page.stdout, page.stderr
@@ -46,7 +45,7 @@ def assert_serves_the_page(site: Site, machine: Machine) -> None:
 def assert_confined(machine: Machine) -> None:
     pid = machine.run(f"systemctl show --property MainPID --value {SERVICE}").strip()
     status = machine.run(f"cat /proc/{pid}/status")
-    for line in "NoNewPrivs:\t1", "Seccomp:\t2", "CapBnd:\t0000000000000000":
+    for line in "NoNewPrivs:\t1", "Seccomp:\t2", "CapBnd:\t0000000000000400":  # low ports
         assert line in status
     assert "Uid:\t0" not in status
     machine.run("install -d -o lanternhall /srv/own")
@@ -66,12 +65,13 @@ def assert_goes_on(call: TabCall) -> None:
 def test_from_an_empty_machine_to_three_servers(tmp_path: Path) -> None:
     operator = Operator()
     with Site(tmp_path) as site, TabCall(tmp_path, site) as call:
+        authority = start_authority(site)
         a, b, c = servers = [Machine(site, name) for name in "abc"]
         with ThreadPoolExecutor() as pool:
             list(pool.map(operator.install, servers))
-        operator.follow(a, "Start", "Add TURN")
+        operator.follow(a, "Start", "Get a certificate", "Add TURN")
         assert a.run("systemctl is-active coturn") == "active\n"
-        assert_serves_the_page(site, a)
+        assert_serves_the_page(site, authority)
         call.add_native("organiser", servers=f"{a.host_name}:7100")
         assert call.invite.startswith(f"https://{DOMAIN}/#")
         call.meet("chromium")
@@ -85,6 +85,8 @@ def test_from_an_empty_machine_to_three_servers(tmp_path: Path) -> None:
         for server in b, c:
             operator.follow(server, "Copy the key", "Name the servers")
         operator.follow(a, "Name the servers")
+        for server in b, c:
+            operator.follow(server, "Get a certificate")
         for server in servers:
             operator.follow(server, "Wait for a server")
         assert_goes_on(call)
@@ -93,7 +95,8 @@ def test_from_an_empty_machine_to_three_servers(tmp_path: Path) -> None:
         assert_goes_on(call)
         b = Machine(site, "b")
         operator.install(b)
-        operator.follow(b, "Copy the key", "Name the servers", "Wait for a server")
+        operator.follow(b, "Copy the key", "Name the servers", "Get a certificate",
+                        "Wait for a server")
 
         for server in a, b, c:
             lines = [peer.chat() for peer in call.live()]

@@ -7,7 +7,6 @@ from pathlib import Path
 from harness import ROOT, Network, wait_until
 
 IMAGE = ROOT / "build-machine"
-# Caddy signs its own certificates for such names, and asks no authority.
 DOMAIN = "meet.local"
 ADDRESSES = {"a": "192.0.2.201", "b": "192.0.2.202", "c": "192.0.2.203"}
 HOSTS = "127.0.0.1 localhost\n" + "".join(

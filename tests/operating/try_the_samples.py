@@ -1,4 +1,4 @@
-"""Runs Debian's Caddy and coturn with the package's samples. `make operating-test` runs it."""
+"""Runs Debian's certbot, Caddy and coturn with the package's samples, in `make operating-test`."""
 
 import os
 import re
@@ -8,6 +8,9 @@ import subprocess
 from pathlib import Path
 
 from harness import PROGRAM, ROOT, ImpairedNetwork, wait_until
+from tests.operating.authority import SETTINGS, start_authority
+from tests.operating.follow_the_page import STEPS
+from tests.operating.machines import ADDRESSES, DOMAIN, Site
 
 SAMPLES = ROOT / "packaging/samples"
 
@@ -15,6 +18,41 @@ SAMPLES = ROOT / "packaging/samples"
 def listens(network: ImpairedNetwork, port: int) -> bool:
     with network.open_socket(socket.SOCK_STREAM) as probe:
         return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+def test_each_of_three_servers_gets_a_certificate_for_the_name_that_they_share(
+        tmp_path: Path) -> None:
+    (tmp_path / "index.html").write_text("the page")
+    (tmp_path / "key").touch(0o600)
+    (tmp_path / "key").write_text(f"lanternhall-keeper-1 {'5a' * 32}\n")
+    with Site(tmp_path) as site:
+        root = start_authority(site)
+        for ip in ADDRESSES.values():
+            site.run("/usr/sbin/ip", "address", "add", f"{ip}/24", "dev", "lan")
+        for name, ip in ADDRESSES.items():
+            (own := tmp_path / name).mkdir()
+            site.spawn([PROGRAM, "rendezvous", "--listen", f"{ip}:7100", "--http", f"{ip}:80",
+                        "--https", f"{ip}:443", "--certificate", own / "certificate.pem",
+                        "--challenge-dir", own, "--page-dir", tmp_path, "--state-dir", own / "db",
+                        "--key-file", tmp_path / "key", "--page-url", f"https://{DOMAIN}",
+                        "--servers", ",".join(f"{each}.{DOMAIN}:7100" for each in ADDRESSES),
+                        "--urls", ",".join(f"https://{each}.{DOMAIN}" for each in ADDRESSES)])
+        for name, ip in ADDRESSES.items():
+            own, hook = tmp_path / name, tmp_path / name / "hook"
+            hook.write_text((SAMPLES / "install-certificate").read_text()
+                            .replace("/etc/lanternhall", str(own)).replace("lanternhall:", "root:"))
+            hook.chmod(0o700)
+            (own / "cli.ini").write_text(SETTINGS + "".join(
+                f"{kind}-dir = {own}/{kind}\n" for kind in ("config", "work", "logs")))
+            step = (STEPS["Get a certificate"].replace("$(hostname --fqdn)", f"{name}.{DOMAIN}")
+                    .replace("/var/www/lanternhall", str(own))
+                    .replace("/usr/share/lanternhall/samples/install-certificate", str(hook)))
+            done = site.run("env", "-i", "PATH=/usr/bin", "sh", "-c",
+                            f"{step.strip()} --config {own}/cli.ini")
+            assert done.returncode == 0, done.stdout + done.stderr
+            wait_until(lambda: site.run("curl", "--noproxy", "*", "--cacert", root, "--resolve",
+                                        f"{DOMAIN}:443:{ip}", f"https://{DOMAIN}/"
+                                        ).stdout == b"the page", f"the page from {name}")
 
 
 def test_the_page_comes_from_a_partner_while_the_rendezvous_hangs(

@@ -1,1 +1,1 @@
-lanternhall_test(runtime_tests REAL_TIME lanternhall_runtime)
+lanternhall_test(runtime_tests REAL_TIME lanternhall_server)

@@ -21,8 +21,8 @@ from websockets.exceptions import ConnectionClosed, InvalidStatusCode
 
 from harness.programs import PROGRAM
 
-HELLO, WELCOME, DATAGRAM, SIGNAL = (bytes([kind]) for kind in range(4))
-VERSION = b"\2"
+HELLO, WELCOME, DATAGRAM, SIGNAL, PING = (bytes([kind]) for kind in range(5))
+VERSION = b"\3"
 PATIENCE = 30
 MODULE = b"\0asm" + bytes(range(256)) * 4000
 Server = dict[str, str]
@@ -34,7 +34,8 @@ def command(folder: Path, *options: str) -> list[str | Path]:
 
 @contextmanager
 def serving(folder: Path, *options: str, ip: str = "127.0.0.1") -> Iterator[Server]:
-    places = ["--listen", f"{ip}:0", "--http", f"{ip}:0", "--metrics", "127.0.0.1:0"]
+    places = ["--listen", f"{ip}:0", "--http", f"{ip}:0", "--metrics", "127.0.0.1:0",
+              "--threads", "3"]
     with subprocess.Popen(command(folder, *places, *options), stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout
@@ -83,7 +84,8 @@ def address_of(token: bytes) -> bytes:
 
 
 async def page(server: Server, token: bytes, **options: Any) -> WebSocketClientProtocol:
-    connection = await connect(f"ws://{server['http']}/ws", **options)
+    url = f"wss://{server['https']}/ws" if "ssl" in options else f"ws://{server['http']}/ws"
+    connection = await connect(url, **options)
     await connection.send(HELLO + VERSION + token * 32)
     udp_port = int(server["address"].rpartition(":")[2])
     welcome = WELCOME + VERSION + udp_port.to_bytes(2, "little") + b"\0\0\0\0"
@@ -114,7 +116,9 @@ def test_the_page_has_one_origin_whichever_name_is_asked(folder: Path) -> None:
         assert fetch(server, "/healthz", Host="a.meet.example").status == 200
 
 
-def test_only_the_members_worker_may_reach_a_lone_servers_future_partners(folder: Path) -> None:
+def test_only_the_members_worker_may_reach_other_servers(folder: Path) -> None:
+    (folder / "peer/worker").mkdir()
+    (folder / "peer/worker/worker.js").touch()
     with serving(folder, "--page-url", "https://meet.example") as server:
         policy = fetch(server, "/", Host="meet.example").headers["Content-Security-Policy"]
         assert "connect-src 'self';" in policy
@@ -177,6 +181,16 @@ def test_a_signal_names_its_true_sender(server: Server) -> None:
         await ada.send(SIGNAL + address_of(b"b") + b"x" * 4000)
         assert await bo.recv() == SIGNAL + address_of(b"a") + b"x" * 4000
         await asyncio.gather(ada.close(), bo.close())
+
+    run(story)
+
+
+def test_a_pages_ping_comes_back(server: Server) -> None:
+    async def story() -> None:
+        ada = await page(server, b"a")
+        await ada.send(PING)
+        assert await ada.recv() == PING
+        await ada.close()
 
     run(story)
 

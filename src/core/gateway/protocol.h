@@ -2,6 +2,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/datagram.h"
+#include "core/base/time.h"
 #include "core/crypto/cipher_suite.h"
 
 // A page has no UDP socket, so it reaches a rendezvous through the server's WebSocket gateway. Each
@@ -18,6 +19,11 @@ inline constexpr size_t kMaxSignalBytes = 1130;
 inline constexpr size_t kMaxUrlBytes = 280;
 inline constexpr size_t kMostServers = 3;
 inline constexpr size_t kMostTurnUrls = 4;
+// A page gets a new password for TURN with each Welcome, long before the last runs out.
+inline constexpr Duration kTurnPasswordLasts = 1h;
+inline constexpr Duration kRenewTurnEvery = 20min;
+// On average, while a page hears nothing else from that server.
+inline constexpr Duration kPingEvery = 30s;
 
 // A page goes by an address that is made up from a secret of its own. So the address is the same at
 // every server and after every reconnection, and nobody else can take it.
@@ -105,7 +111,13 @@ struct Signal {
   static constexpr DatagramKind kKind = DatagramKind::kSignal;
 };
 
-using Message = std::variant<Hello, Welcome, Datagram, Signal>;
+// The server sends it back. A browser hides the WebSocket's own pings from the page, and takes
+// minutes to notice a dead connection.
+struct Ping {
+  static void fields(auto& /*self*/, auto& /*codec*/) {}
+};
+
+using Message = std::variant<Hello, Welcome, Datagram, Signal, Ping>;
 
 // Payloads must be within kMaxPayloadBytes.
 Bytes encode(const Message& message);

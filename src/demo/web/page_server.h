@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string>
 
-#include "console/http_server.h"
+#include "web/simple_server.h"
 
 namespace lanternhall::demo {
 
@@ -22,11 +22,11 @@ class PageServer {
   std::string url() const;
 
  private:
-  void add_routes(httplib::Server& server, const OnPress& on_press);
+  void answer(const OnPress& on_press, web::SimpleServer::Exchange& exchange);
 
   std::mutex mutex_;
   std::string state_json_ = "{}";
-  HttpServer http_;
+  web::SimpleServer http_;
 };
 
 }  // namespace lanternhall::demo

@@ -247,8 +247,10 @@ class PageLoad final : public Connection {
   void get_next() {
     while (next_ < cache_.files.size()) {
       const std::string target = cache_.base + cache_.files[next_++];
-      if (const auto* entry = cached(target); entry == nullptr || !entry->is_immutable)
-        return get(target);
+      if (const auto* entry = cached(target); entry != nullptr && entry->is_immutable) continue;
+      if (++fetched_ % (cache_.files.size() / world_.page_connections + 1) != 0) return get(target);
+      socket_->next_layer().close();
+      return dial([this, target] { get(target); });
     }
     abandon();
     on_done_(true);
@@ -258,6 +260,7 @@ class PageLoad final : public Connection {
   bool is_first_visit_;
   std::function<void(bool)> on_done_;
   size_t next_ = 0;
+  size_t fetched_ = 0;
 };
 
 class Handle final : public Transfer {

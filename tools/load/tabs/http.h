@@ -47,7 +47,8 @@ struct PageCache {
   std::map<std::string, Entry> entries;  // by target
 };
 
-// Loads the page over one connection, with an empty cache or with `cache`. Tells whether it came.
+// Loads the page, one file after another, with an empty cache or with `cache`. Tells whether it
+// came.
 std::unique_ptr<Transfer> load_page(World& world, const Route& route, PageCache& cache,
                                     bool is_first_visit, std::function<void(bool)> on_done);
 

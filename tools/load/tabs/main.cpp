@@ -40,6 +40,7 @@ struct Options {
   double line_every_s = 10;
   int stay_s = 1800;
   double first_visits = 0.2;
+  size_t page_connections = 1;
   int round_trip_ms = 40;
   int outage_at_s = 0;
   std::string first_home;
@@ -55,6 +56,7 @@ class Load {
     world_.page_url = options.page_url;
     for (const std::string& each : options.page_addresses)
       world_.page_addresses.push_back(parse_address(each));
+    world_.page_connections = options.page_connections;
     world_.round_trip = options.round_trip_ms * 1ms;
     if (!options.first_home.empty()) crowd_.first_home = parse_address(options.first_home + ":0");
     crowd_.homes = options.homes;
@@ -168,6 +170,9 @@ int run(int count, char** words) {
       ->check(CLI::Range(0.01, 1e6));
   app.add_option("--stay-s", options.stay_s, "Of an average member")->check(CLI::PositiveNumber);
   app.add_option("--first-visits", options.first_visits, "The share with an empty cache");
+  app.add_option("--page-connections", options.page_connections,
+                 "That a download takes: 1 with HTTP/2, and 6 without")
+      ->check(CLI::PositiveNumber);
   app.add_option("--round-trip-ms", options.round_trip_ms, "Added between a tab and anyone else");
   app.add_option("--outage-at-s", options.outage_at_s,
                  "When each call loses its host and a third of the others");

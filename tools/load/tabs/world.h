@@ -70,6 +70,7 @@ struct Tally {
 struct World {
   std::string page_url;
   std::vector<Address> page_addresses;  // where its name leads
+  size_t page_connections = 1;          // over which a browser spreads the page's files
   Duration round_trip{};                // that is added between a tab and anyone else
 
   web::asio::io_context io{1};

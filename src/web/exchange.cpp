@@ -1,0 +1,144 @@
+#include "web/exchange.h"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+
+#include "runtime/net/addresses.h"
+#include "web/challenges.h"
+
+namespace lanternhall::web {
+namespace {
+
+namespace beast = boost::beast;
+
+constexpr Duration kRequestWithin = 10s;
+// For each part of a response, so a thin link may take as long as it needs over the whole.
+constexpr Duration kProgressWithin = 30s;
+// Cookies that other programs on the same host name have set come with every request.
+constexpr uint32_t kMostHeaderBytes = 32 * 1024;
+constexpr std::string_view kFull = "This server is full. Try again in a moment.\n";
+
+class Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(Gateway& gateway, Worker& worker, Stream stream, const Address& peer, Entrance entrance)
+      : gateway_(gateway),
+        worker_(worker),
+        stream_(std::move(stream)),
+        peer_(peer),
+        entrance_(entrance) {}
+
+  void start() {
+    ++gateway_.connections;
+    // A proxy on this machine speaks for many, who are counted once it has named them.
+    places_[0] = gateway_.quota.take();
+    places_[1] = may_be_proxy() ? places_[0] : gateway_.quota.take_for(peer_);
+    if (places_[0] && places_[1]) return read();
+    // To say why over HTTPS would take a handshake, during which it would hold no place.
+    entrance_ == Entrance::kSecure ? void(++gateway_.refused_full) : refuse_as_full();
+  }
+
+ private:
+  bool may_be_proxy() const { return entrance_ == Entrance::kPlain && is_loopback(peer_); }
+
+  void close_after(Duration wait) {
+    deadline_.expires_after(wait);
+    deadline_.async_wait([weak = weak_from_this()](error_code error) {
+      if (const auto self = weak.lock(); self && !error) self->stream_.close();
+    });
+  }
+
+  void read() {
+    parser_.emplace().header_limit(kMostHeaderBytes);
+    close_after(kRequestWithin);
+    http::async_read(stream_, buffer_, *parser_,
+                     [self = shared_from_this()](error_code error, size_t) {
+                       error ? self->on_unreadable(error) : self->answer(self->parser_->get());
+                     });
+  }
+
+  void on_unreadable(error_code error) {
+    const bool is_malformed = error.category() == error_code(http::error::bad_target).category();
+    if (is_malformed && error != http::error::end_of_stream)
+      write(plain_response(http::status::bad_request, "That request cannot be read.\n"), false);
+  }
+
+  void answer(const Request& request) {
+    ++gateway_.requests;
+    const ServerOptions& options = gateway_.options;
+    const Greeting& greeting = options.greeting;
+    const bool keeps_alive = request.keep_alive() && request.version() >= 11;
+    if (!options.challenge_folder.empty() && is_challenge(request))
+      return write(answer_challenge(request, options.challenge_folder, greeting, text_), false);
+    if (entrance_ == Entrance::kBesideHttps && request.target() != "/healthz")
+      return write(redirect_to_https(request, gateway_.https_port), false);
+    if (auto redirect = redirect_to(greeting.page_url, request, greeting.urls))
+      return write(std::move(*redirect), keeps_alive);
+    if (request.target() == "/ws" && beast::websocket::is_upgrade(request)) return upgrade(request);
+    write(respond(request, gateway_.site, options.trouble), keeps_alive);
+  }
+
+  void upgrade(const Request& request) {
+    const Greeting& greeting = gateway_.options.greeting;
+    if (!is_own_origin(request, greeting.page_url, greeting.urls)) {
+      ++gateway_.refused_origin;
+      return write(
+          plain_response(http::status::forbidden,
+                         "The Origin header matches neither the Host header nor --page-url.\n"),
+          false);
+    }
+    const auto client = may_be_proxy() ? forwarded_for(request) : std::nullopt;
+    if (client) places_[1] = gateway_.quota.take_for(*client);
+    if (!places_[1]) return refuse_as_full();
+    gateway_.pages.accept(worker_, std::move(stream_), request, client.value_or(peer_),
+                          std::move(places_));
+  }
+
+  void refuse_as_full() {
+    ++gateway_.refused_full;
+    write(plain_response(http::status::service_unavailable, kFull), false);
+  }
+
+  void write(Response response, bool keeps_alive) {
+    response_ = std::move(response);
+    response_.keep_alive(keeps_alive);
+    serializer_.emplace(response_);
+    write_some();
+  }
+
+  void write_some() {
+    close_after(kProgressWithin);
+    http::async_write_some(stream_, *serializer_,
+                           [self = shared_from_this()](error_code error, size_t) {
+                             if (!error) self->on_written();
+                           });
+  }
+
+  void on_written() {
+    if (!serializer_->is_done()) return write_some();
+    response_.keep_alive() ? read() : stream_.finish_sending();
+  }
+
+  Gateway& gateway_;
+  Worker& worker_;
+  Stream stream_;
+  Alarm deadline_{stream_.get_executor()};
+  Address peer_;
+  Entrance entrance_;
+  std::array<Quota::Place, 2> places_;
+  beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::empty_body>> parser_;
+  Response response_;
+  std::string text_;  // its body, if that is neither in the site nor a literal
+  std::optional<http::response_serializer<Response::body_type>> serializer_;
+};
+
+}  // namespace
+
+void serve(Gateway& gateway, Worker& worker, Stream stream, const Address& peer,
+           Entrance entrance) {
+  std::make_shared<Exchange>(gateway, worker, std::move(stream), peer, entrance)->start();
+}
+
+}  // namespace lanternhall::web

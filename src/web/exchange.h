@@ -1,0 +1,32 @@
+#pragma once
+
+#include "web/pages.h"
+#include "web/server.h"
+
+namespace lanternhall::web {
+
+// How a connection came in.
+enum class Entrance : uint8_t {
+  kPlain,        // by HTTP, perhaps through a proxy on this machine
+  kSecure,       // by HTTPS, straight from the browser
+  kBesideHttps,  // by HTTP at a server that has HTTPS, to which it is sent on
+};
+
+// What all of a gateway's connections share. Any thread may use it.
+struct Gateway {
+  ServerOptions options;
+  Site site;
+  Quota quota;
+  Pages pages;
+  uint16_t https_port = 0;
+  std::atomic<uint64_t> connections = 0;
+  std::atomic<uint64_t> requests = 0;
+  std::atomic<uint64_t> refused_full = 0;
+  std::atomic<uint64_t> refused_origin = 0;
+};
+
+// Answers one connection's HTTP requests, until it ends or becomes a WebSocket. Call it on the
+// stream's worker.
+void serve(Gateway& gateway, Worker& worker, Stream stream, const Address& peer, Entrance entrance);
+
+}  // namespace lanternhall::web

@@ -1,0 +1,147 @@
+"""The ways into the gateway beside plain HTTP: TLS, a Unix socket, and an authority's challenge."""
+
+import asyncio
+import socket
+import ssl
+import subprocess
+from http.client import HTTPSConnection
+from pathlib import Path
+
+import pytest
+from websockets.client import unix_connect
+
+from harness import wait_until
+from tests.web.test_gateway import (HELLO, MODULE, PATIENCE, SIGNAL, VERSION, WELCOME, Server,
+                                    address_of, command, fetch, metric, page, run, serving)
+
+CHALLENGES = "/.well-known/acme-challenge"
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> Path:
+    (tmp_path / "page").mkdir()
+    (tmp_path / "page/index.html").write_text("<!doctype html>")
+    (tmp_path / "page/core.wasm").write_bytes(MODULE * 8)
+    return tmp_path / "page"
+
+
+def issue(file: Path) -> ssl.SSLContext:
+    """Returns a client that trusts only the new certificate."""
+    words = ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - "
+             "-subj /CN=test -addext subjectAltName=IP:127.0.0.1")
+    draft = file.with_suffix(".new")
+    draft.write_bytes(subprocess.run(words.split(), capture_output=True, check=True).stdout)
+    return ssl.create_default_context(cafile=draft.rename(file))
+
+
+def secure(file: Path) -> list[str]:
+    return ["--https", "127.0.0.1:0", "--certificate", str(file)]
+
+
+def download(server: Server, client: ssl.SSLContext, target: str = "/") -> bytes:
+    connection = HTTPSConnection(server["https"], timeout=PATIENCE, context=client)
+    try:
+        connection.request("GET", target)
+        return connection.getresponse().read()
+    except (ssl.SSLError, ConnectionError):
+        return b""
+    finally:
+        connection.close()
+
+
+def test_https_serves_files_and_plain_http_only_leads_there(folder: Path, tmp_path: Path) -> None:
+    client = issue(tmp_path / "pem")
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        assert download(server, client, "/core.wasm") == MODULE * 8
+        response = fetch(server, "/check.html?a")
+        assert response.status == 308
+        assert response.headers["Location"] == f"https://{server['https']}/check.html?a"
+        assert fetch(server, "/healthz").read() == b"ok\n"
+
+
+def test_a_renewed_certificate_is_used_at_once_and_closes_no_page(folder: Path,
+                                                                  tmp_path: Path) -> None:
+    first = issue(tmp_path / "pem")
+
+    async def story(server: Server) -> None:
+        ada = await page(server, b"a", ssl=first)
+        second = issue(tmp_path / "pem")
+        wait_until(lambda: download(server, second), "the new certificate")
+        bo = await page(server, b"b", ssl=second)
+        await bo.send(SIGNAL + address_of(b"a") + b"x" * 4000)
+        assert await ada.recv() == SIGNAL + address_of(b"b") + b"x" * 4000
+        await asyncio.gather(ada.close(), bo.close())
+
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        run(lambda: story(server))
+
+
+def test_a_missing_or_spoilt_certificate_is_reported_and_stops_nothing(
+        folder: Path, tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        assert "is missing" in capfd.readouterr().err
+        assert not download(server, issue(tmp_path / "other"))
+        client = issue(tmp_path / "pem")
+        wait_until(lambda: download(server, client), "the first certificate")
+        (tmp_path / "pem").write_text((tmp_path / "other").read_text()[:-200])
+        wait_until(lambda: "goes on with the last" in capfd.readouterr().err, "the report")
+        assert download(server, client)
+
+
+def test_plain_text_at_the_https_port_harms_no_other_connection(folder: Path,
+                                                                tmp_path: Path) -> None:
+    client = issue(tmp_path / "pem")
+
+    async def story(server: Server) -> None:
+        ada = await page(server, b"a", ssl=client)
+        for _ in range(6):
+            with pytest.raises(Exception, match="reset|closed|^\x15"):
+                fetch({"http": server["https"]}, "/")
+        await ada.send(SIGNAL + address_of(b"a") + b"echo")
+        assert await ada.recv() == SIGNAL + address_of(b"a") + b"echo"
+        await ada.close()
+
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        run(lambda: story(server))
+
+
+def test_a_unix_socket_takes_pages_and_replaces_only_a_dead_one(folder: Path,
+                                                                tmp_path: Path) -> None:
+    path = str(tmp_path / "socket")
+    with socket.socket(socket.AF_UNIX) as left_behind:
+        left_behind.bind(path)
+
+    async def story(server: Server) -> None:
+        async with unix_connect(path, "ws://meet.example/ws") as ada:
+            await ada.send(HELLO + VERSION + bytes(32))
+            assert (await ada.recv())[:1] == WELCOME
+            assert metric(server, "pages") == 1
+
+    with serving(folder, "--http-socket", path) as server:
+        places = "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0", "--http-socket", path
+        second = subprocess.run(command(folder, *places), capture_output=True, timeout=PATIENCE)
+        assert second.returncode == 1 and b"Address already in use" in second.stderr
+        run(lambda: story(server))
+
+
+def test_a_challenge_is_answered_or_passed_to_each_other_server_once(folder: Path,
+                                                                     tmp_path: Path) -> None:
+    (tmp_path / CHALLENGES[1:]).mkdir(parents=True)
+    (tmp_path / CHALLENGES[1:] / "To-ken_1").write_text("proof")
+    (tmp_path / "secret").write_text("secret")
+    (tmp_path / "key").touch(0o600)
+    (tmp_path / "key").write_text(f"lanternhall-keeper-1 {'5a' * 32}\n")
+    three = ("--servers", "127.0.0.1:1,127.0.0.1:2,127.0.0.1:3", "--position", "1",
+             "--urls", "https://a.example,https://b.example,https://c.example:8443",
+             "--page-url", "https://example", "--key-file", str(tmp_path / "key"))
+    with serving(folder, *three, *secure(tmp_path / "pem"),
+                 "--challenge-dir", str(tmp_path)) as server:
+        def next_for(query: str) -> str:
+            return str(fetch(server, f"{CHALLENGES}/other{query}").headers["Location"])
+
+        assert fetch(server, f"{CHALLENGES}/To-ken_1").read() == b"proof"
+        assert fetch(server, f"{CHALLENGES}/../../secret").status == 404
+        assert {next_for("") for _ in range(40)} == {
+            f"http://{name}.example{CHALLENGES}/other?asked=0" for name in "bc"}
+        assert next_for("?asked=1") == f"http://c.example{CHALLENGES}/other?asked=01"
+        assert fetch(server, f"{CHALLENGES}/other?asked=21").status == 404
