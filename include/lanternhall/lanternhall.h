@@ -140,7 +140,7 @@ typedef struct {
   size_t packet_size;
 } lh_event;
 
-enum { LH_NAME_SIZE = 65 }; /* the longest name, and its NUL */
+enum { LH_NAME_SIZE = 97 }; /* the longest name, and its NUL */
 
 typedef struct {
   char name[LH_NAME_SIZE];

@@ -23,6 +23,12 @@ std::string as_sentence(std::string_view why) {
   return sentence.ends_with('.') ? sentence : sentence + '.';
 }
 
+// How many whole characters of that longer UTF-8 text fit into so many bytes.
+size_t characters_within(std::string_view text, size_t bytes) {
+  const auto begins_one = [](char byte) { return (byte & 0xc0) != 0x80; };
+  return std::ranges::count_if(text.substr(1, bytes), begins_one);
+}
+
 }  // namespace
 
 Tab::Tab(const Browser& browser, Visit visit, Time now)
@@ -67,8 +73,10 @@ void Tab::save_kept_minutes(size_t number, int utc_offset_minutes) {
 
 void Tab::join(Time now, std::string_view given_name, std::string_view link, std::string_view token,
                bool is_someone_else) {
-  if (trimmed(given_name).size() > kMaxNameBytes)
-    return fail("that name is too long, so shorten it");
+  if (const std::string_view whole = trimmed(given_name); whole.size() > kMaxNameBytes) {
+    return fail(fmt::format("that name is too long, and only its first {} characters would fit",
+                            characters_within(whole, kMaxNameBytes)));
+  }
   const Result<std::string> name = checked_label("name", given_name);
   const Result<Invite> invite = link.empty() ? Invite{} : read_invite(link);
   const Result<std::optional<Secret>> identity = identity_in(link);

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "core/crypto/cipher_suite.h"
+
 namespace lanternhall {
 namespace {
 
@@ -83,7 +85,12 @@ std::string file_name_for(std::string_view name) {
       result += fmt::format("%{:02X}", byte);
     }
   }
-  return result;
+  // A file's whole name has at most 255 bytes. Only escapes can make one that long.
+  constexpr size_t kMostBytes = 192;
+  if (result.size() <= kMostBytes) return result;
+  const Secret digest = real_suite().derive({}, name);
+  result.resize(result.rfind('%', kMostBytes / 2));
+  return fmt::format("{}~{:02x}", result, fmt::join(digest, ""));
 }
 
 std::string log_line(std::string_view message) {

@@ -34,7 +34,7 @@ def assert_refused(folder: Path, words: list[object], code: int, cause: str) -> 
         (["--listen", "7000"], USAGE, "--listen: '7000' is not an address"),
         (["--uplink-kbps", "-5"], USAGE, "--uplink-kbps: '-5' is not a whole number"),
         (["--max-children", "1e3"], USAGE, "--max-children: '1e3' is not a whole number"),
-        (["--name", "x" * 65], FAILED, "longer than 64 bytes"),
+        (["--name", "x" * 97], FAILED, "longer than 96 bytes"),
         (["--name", "\x1b[2J"], FAILED, "control character"),
         (["--video-out", "127.0.0.1:0"], FAILED, "port 0"),
         (["--state-dir", "/dev/null/state"], FAILED, "Not a directory"),

@@ -63,17 +63,37 @@ class Membership : public testing::Test {
   Call call;
 };
 
-TEST_F(Membership, ANameIsKeptHoweverLongItsHolderIsAway) {
-  EXPECT_THAT(refusal_of("m6"), HasSubstr("taken"));
+TEST_F(Membership, AModeratorsNameIsKeptHoweverLongSheIsAway) {
+  EXPECT_THAT(refusal_of("m0"), HasSubstr("taken"));
+  call[0].pause_for(2min);
+  call.run_for(6s);
+  EXPECT_THAT(refusal_of("m0"), HasSubstr("taken"));
+  call.run_for(1min);
+  EXPECT_THAT(refusal_of("m0"), HasSubstr("kept for a moderator who is away"));
+  call.run_for(1min);
+
+  EXPECT_TRUE(call[0].running());
+  EXPECT_TRUE(call.converges());
+}
+
+TEST_F(Membership, AGuestsNameIsFreeOnceItHasBeenDroppedAndNeverHasTwoHolders) {
   call[6].pause_for(2min);
   call.run_for(6s);
   EXPECT_THAT(refusal_of("m6"), HasSubstr("taken"));
   call.run_for(1min);
-  EXPECT_THAT(refusal_of("m6"), HasSubstr("kept for a member who is away"));
+  EXPECT_EQ(refusal_of("M6"), "");
   call.run_for(1min);
 
-  EXPECT_TRUE(call[6].running());
+  EXPECT_THAT(call[6].told.join_refusal, HasSubstr("taken"));
   EXPECT_TRUE(call.converges());
+}
+
+TEST_F(Membership, NamesThatDifferOnlyInCapitalsAreOne) {
+  EXPECT_THAT(refusal_of("M3"), HasSubstr("taken"));
+  const Node& one = call.add("\u00c9mile Roy");
+  const Node& other = call.add("\u00e9mile roy");
+  call.run_for(2s);
+  EXPECT_NE(one.running(), other.running());
 }
 
 TEST_F(Membership, AGuestWhoLeavesGivesItsNameUpAndAModeratorDoesNot) {

@@ -31,6 +31,9 @@ TEST(Text, ANameCannotLeaveItsFolderOrPassForAnother) {
   EXPECT_EQ(file_name_for("../x"), "%2E%2E%2Fx");
   EXPECT_NE(file_name_for("a b"), file_name_for("a%20b"));
   EXPECT_EQ(file_name_for("Zoë"), "Zoë");
+  const std::string dots(95, '.');
+  EXPECT_LE(file_name_for(dots + "a").size(), 192);
+  EXPECT_NE(file_name_for(dots + "a"), file_name_for(dots + "b"));
 }
 
 TEST(Text, WhatIsTrimmedHasNothingMoreToTrim) {

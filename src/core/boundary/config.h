@@ -13,7 +13,7 @@ namespace lanternhall {
 
 class CipherSuite;
 
-inline constexpr size_t kMaxNameBytes = 64;
+inline constexpr size_t kMaxNameBytes = 96;  // 32 letters of Thai or Devanagari
 
 // What an earlier run last gave to Driver::keep_mappings, and how long ago.
 struct EarlierMappings {

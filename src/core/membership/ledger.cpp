@@ -46,12 +46,13 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kTurnedAway:
       return "a moderator did not let you in";
     case Verdict::kBadName:
-      return "a name must be visible, and 1 to 64 bytes long";
+      return "a name must be visible, and 1 to 96 bytes long";
     case Verdict::kNameTaken:
       return "the name is taken by another member";
     case Verdict::kNameKept:
-      return "the name is kept for a member who is away. Choose another, or use that member's "
-             "state folder";
+      return "the name is kept for a moderator who is away. Choose another, or use that "
+             "moderator's "
+             "link or state folder";
     case Verdict::kMustWait:
       return "a moderator must let you in. Try again when the meeting has begun";
     case Verdict::kReplacedInvite:

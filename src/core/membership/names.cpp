@@ -120,6 +120,15 @@ struct Looks {
   Drawing spaced;
 };
 
+char ascii_lower(char letter) {
+  return letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
+}
+
+std::string without_capitals(std::string_view name) {
+  std::string result;
+  return visible_part(name, false).foldCase().toUTF8String(result);
+}
+
 std::optional<bool> plainly_alike(std::string_view one, std::string_view other) {
   if (std::max(one.size(), other.size()) > kMostComparedBytes) return false;
   if (is_one_ascii_word(one) && is_one_ascii_word(other)) return one == other;
@@ -135,11 +144,7 @@ bool look_alike(std::string_view one, std::string_view other) {
 }
 
 bool alike_but_for_case(std::string_view one, std::string_view other) {
-  const auto folded = [](std::string_view name) {
-    std::string result;
-    return visible_part(name, false).foldCase().toUTF8String(result);
-  };
-  return look_alike(one, other) || look_alike(folded(one), folded(other));
+  return Likenesses()(one, other);
 }
 
 struct Likenesses::Known {
@@ -148,21 +153,32 @@ struct Likenesses::Known {
     using is_transparent = void;
   };
 
-  Looks& operator[](std::string_view name) {
+  struct Forms {
+    explicit Forms(std::string_view name) : as_written(name), folded(without_capitals(name)) {}
+
+    Looks as_written;
+    Looks folded;
+  };
+
+  Forms& operator[](std::string_view name) {
     const auto found = looks.find(name);
     return (found != looks.end() ? found : looks.emplace(name, name).first)->second;
   }
 
-  std::unordered_map<std::string, Looks, Hash, std::equal_to<>> looks;
+  std::unordered_map<std::string, Forms, Hash, std::equal_to<>> looks;
 };
 
 Likenesses::Likenesses() : known_(std::make_unique<Known>()) {}
 Likenesses::~Likenesses() = default;
 
 bool Likenesses::operator()(std::string_view one, std::string_view other) const {
-  if (const std::optional<bool> answer = plainly_alike(one, other)) return *answer;
+  if (std::max(one.size(), other.size()) > kMostComparedBytes) return false;
+  if (is_one_ascii_word(one) && is_one_ascii_word(other))
+    return std::ranges::equal(one, other, {}, ascii_lower, ascii_lower);
   if (known_->looks.size() > Known::kMost) known_->looks.clear();
-  return (*known_)[one].are_like((*known_)[other]);
+  Known::Forms& first = (*known_)[one];
+  Known::Forms& second = (*known_)[other];
+  return first.as_written.are_like(second.as_written) || first.folded.are_like(second.folded);
 }
 
 }  // namespace lanternhall::control

@@ -18,7 +18,7 @@ WRONG_COMMANDS = (
     (2, "--name", (*START, "--name", "")),
     (2, "--max-children", (*START, "--max-children=many")),
     (2, "--uplink-kbps", (*START, "--uplink-kbps=-1")),
-    (1, "name", (*START, "--name=" + "n" * 65)),
+    (1, "name", (*START, "--name=" + "n" * 97)),
     (1, "name", (*START, "--name=" + os.fsdecode(b"\xff"))),
     (1, "in use", (*START, f"--listen={RENDEZVOUS}")),
     (1, "in use", (*START, f"--video-in={RENDEZVOUS}")),

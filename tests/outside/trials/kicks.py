@@ -63,6 +63,6 @@ def kept_names(stage: Stage) -> None:
     """A newcomer gets neither a dead member's name, nor one that only looks like a member's."""
     ada, bo, cy, di = stage.call("ada", "bo", "cy", "di")
     di.kill()
-    for number, name in enumerate(("di", "\u0430da", "b\u200bo")):
+    for number, name in enumerate(("di", "\u0430da", "b\u200bo", "Ada")):
         _assert_refused(stage.join(name, state_dir=stage.folder / f"namesake{number}"), "name")
-    assert_whole([ada, bo, cy, stage.join("di"), stage.join("Ada")])
+    assert_whole([ada, bo, cy, stage.join("di")])

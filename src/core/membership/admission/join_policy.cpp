@@ -101,7 +101,7 @@ std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
 // An entry that is on its way may change the verdict.
 bool JoinPolicy::must_wait(const Entry& join) const {
   const Account* account = replica_.ledger().account(join.author.member);
-  const bool has_its_name = account && account->keeps_name() && account->member.name == join.name;
+  const bool has_its_name = account && holds_name(*account) && account->member.name == join.name;
   const auto bears_on_it = [&](const Entry& entry) {
     if (entry.begins_meeting || entry.kind == EntryKind::kNextMeeting) return true;
     if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kDoor)
@@ -153,9 +153,17 @@ Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
   return verdict == Verdict::kAccepted ? judge_name(join) : verdict;
 }
 
+// A guest's name is free once it is off the roster, since it may come back from another browser. A
+// voter that was refused on its return would cost the council a seat.
+bool JoinPolicy::holds_name(const Account& account) const {
+  if (account.presence == Presence::kKicked) return false;
+  return account.presence == Presence::kPresent || account.member.appointed() ||
+         (account.presence == Presence::kExpired && replica_.has_seat(account.member.id));
+}
+
 Verdict JoinPolicy::judge_name(const Entry& join) const {
   const Account* own = replica_.ledger().account(join.author.member);
-  if (own && own->keeps_name() && own->member.name == join.name) return Verdict::kAccepted;
+  if (own && holds_name(*own) && own->member.name == join.name) return Verdict::kAccepted;
   if (look_alike_(join.name, "")) return Verdict::kBadName;
   const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
   for (const Member& member : replica_.ledger().roster().members()) {
@@ -163,8 +171,9 @@ Verdict JoinPolicy::judge_name(const Entry& join) const {
   }
   // In a stored log, a name may have passed on from a member that was only away.
   const Account* last = replica_.ledger().last_holder(is_alike).account;
-  const bool kept = last && last != own && last->keeps_name() && is_alike(last->member.name);
-  return kept ? Verdict::kNameKept : Verdict::kAccepted;
+  if (!last || last == own || !holds_name(*last) || !is_alike(last->member.name))
+    return Verdict::kAccepted;
+  return last->member.appointed() ? Verdict::kNameKept : Verdict::kNameTaken;
 }
 
 // Only the host can say whose name this was, since no verdict may rest on which names look alike.
