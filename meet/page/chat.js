@@ -8,10 +8,12 @@ import { act } from "./requests.js";
 
 const MOST_LINES = 1000;
 const END_SLACK = 4;
+const DATE = new Intl.DateTimeFormat([], { dateStyle: "full" });
 const CLOCK = new Intl.DateTimeFormat([], { timeStyle: "short" });
 /** @type {Record<string, string>} */
 const WORDS = {
   forgotten: "Some earlier messages are no longer kept.",
+  late_start: "The meeting began earlier, and its messages before this point are not shown.",
   unmuted: "A moderator has unmuted you, and you can switch on whatever you want the others to get.",
   get invite_changed() {
     return `The ${backend.invitation} has changed, so copy the new one to invite people.`;
@@ -107,6 +109,7 @@ function detailsOf(why) {
 export function addLine({ kind, from = "", words, text = "", why = "", time_ms = 0 }) {
   if (kind === "invite_changed") for (const dead of pane.querySelectorAll(".invite")) dead.remove();
   if (kind === "chat_deleted") for (const dead of pane.querySelectorAll(".chat, .never_saved")) dead.remove();
+  if (kind === "meeting") return append(kind, time_ms ? `Meeting of ${DATE.format(time_ms)}` : "A new meeting");
   const body = isolated("text", text);
   if (kind === "chat") body.replaceChildren(...withLinks(text));
   if (kind === "chat" && byId("side").ariaExpanded === "false") byId("side").title = "There are new messages";
@@ -140,11 +143,13 @@ let waitingShown = "";
  * @param {string[]} texts the user's own, which nobody else sees yet
  * @param {import("./types.js").View["unsaved"]} unsaved
  * @param {string[]} orders
+ * @param {string[]} doubts
  */
-export function showWaiting(texts, unsaved, orders) {
-  if (waitingShown === (waitingShown = JSON.stringify([unsaved, texts, orders]))) return;
+export function showWaiting(texts, unsaved, orders, doubts) {
+  if (waitingShown === (waitingShown = JSON.stringify([unsaved, texts, orders, doubts]))) return;
   if (texts.length + unsaved.length + orders.length === 0) putWaitingLast();
   byId("waiting").replaceChildren(
+    ...doubts.map((text) => lineOf("waiting", isolated("text", text), isolated("note", "Finding out whether this was sent…"))),
     ...unsaved.map(({ from, text }) =>
       lineOf("unsaved", isolated("from", from), " ", isolated("text", text), " ", isolated("note", "Not yet saved"))),
     ...texts.map((text) => lineOf("waiting", isolated("text", text), isolated("note", "Waiting to be sent…"))),

@@ -18,9 +18,13 @@ let taken = [];
 let unsaved = [];
 /** @type {string[]} */
 let orders = [];
+/** @type {import("./types.js").View["doubts"]} */
+let doubts = [];
 let ownUnsaved = 0; // the first so many of `taken` are among those
 
-const draw = () => showWaiting([...taken.slice(ownUnsaved), ...untaken.map(({ text }) => text)], unsaved, orders);
+/** @param {{ text: string }[]} messages */
+const textsOf = (messages) => messages.map(({ text }) => text);
+const draw = () => showWaiting([...taken.slice(ownUnsaved), ...textsOf(untaken)], unsaved, orders, textsOf(doubts));
 
 /** @param {string} text */
 function edit(text) {
@@ -72,9 +76,9 @@ export function post(text) {
 export function followComposer(view) {
   untaken = untaken.filter(({ number }) => number > view.taken);
   taken = view.waiting;
-  ({ unsaved, orders } = view);
+  ({ unsaved, orders, doubts } = view);
   ownUnsaved = unsaved.filter(({ from }) => from === view.name).length;
-  noteWaiting(taken, orders);
+  noteWaiting([...textsOf(doubts), ...taken], orders, doubts[0]?.after ?? view.index);
   Object.assign(box, { readOnly: !view.may.chat, placeholder: view.may.chat ? "Message everyone" : "Only moderators may write" });
   draw();
 }
@@ -98,8 +102,9 @@ export function resumeDraft(name) {
 
 // What is in the box can still be copied.
 export function closeComposer() {
-  for (const text of [...taken, ...untaken.map((message) => message.text)]) giveBackDoubtful(text);
+  for (const text of [...textsOf(doubts), ...taken, ...textsOf(untaken)]) giveBackDoubtful(text);
   orders.forEach(tellOfDoubtful);
+  doubts = [];
   taken = [];
   untaken = [];
   unsaved = [];

@@ -18,6 +18,7 @@ import { act } from "./requests.js";
  * @property {string} [trouble] why it is off, unless the user or a moderator did that
  * @property {MediaStreamTrack} [track]
  * @property {MediaStreamTrack} [sound] of a shared tab
+ * @property {boolean} [byUser]
  * @property {boolean} [told] the room knows
  * @property {boolean} [live] the track is in the preview or the call
  */
@@ -85,7 +86,9 @@ export class Devices {
     for (const device of DEVICES) {
       byId(device).onclick = () => {
         this.#chosen.add(device);
-        if (!this.#muted) this.#set(device, !this.#latest[device].on);
+        if (this.#muted) return;
+        this.#set(device, !this.#latest[device].on);
+        this.#latest[device].byUser = true;
       };
     }
     for (const device of /** @type {const} */ (["microphone", "camera"])) {
@@ -221,8 +224,8 @@ export class Devices {
   /** For when the room has gone. */
   warnOfUntoldSwitches() {
     for (const device of REMEMBERED) {
-      const { on, told, trouble } = this.#latest[device];
-      if (on !== false || told || trouble) continue;
+      const { on, told, byUser } = this.#latest[device];
+      if (on || told || !byUser) continue;
       const who = notes.has(this.#name, device, "off") ? "Only this browser remembers" : "Nothing remembers";
       addLine({ kind: "notice", text: `${who} that you switched the ${device} off.` });
     }

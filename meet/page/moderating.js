@@ -1,16 +1,16 @@
 // What a moderator can do to the meeting as a whole.
 import { backend } from "./backend.js";
-import { addLine, request } from "./chat.js";
+import { addLine, complain, request } from "./chat.js";
 import { askFirst } from "./dialogs.js";
 import { byId, find } from "./elements.js";
+import { act } from "./requests.js";
 
 const KEEP_IT = "Keep it to yourself: whoever opens it joins as you, with your rights.";
 
 /** @param {string} selector */
 const box = (selector) => find(document, selector, HTMLInputElement);
 let link = "";
-let rulesShown = "";
-let showRules = () => {};
+let lastChoice = 0; // the number of its request
 
 /** @param {import("./types.js").View} view */
 export function drawModerating(view) {
@@ -27,22 +27,25 @@ export function drawModerating(view) {
   // It is in an alert, which a screen reader would repeat at each change.
   if (byId("awaited-names").textContent !== waiting) byId("awaited-names").textContent = waiting;
   byId("orders").textContent = view.orders.length > 0 ? "Your latest order is not yet saved." : "";
-  const { door, only_moderators_chat, only_moderators_share } = view.meeting;
-  showRules = () => {
-    box(`#door [value=${door}]`).checked = true;
-    box("#limit-chat").checked = only_moderators_chat;
-    box("#limit-share").checked = only_moderators_share;
-  };
-  // A choice that is on its way stays as the user made it, unless it is refused.
-  const changed = rulesShown !== (rulesShown = String([door, only_moderators_chat, only_moderators_share]));
-  if (changed || view.lines.some(({ kind }) => kind === "refused")) showRules();
+  // A choice stays as the user made it until the call has answered.
+  if (view.taken < lastChoice) return;
+  const { door, only_moderators_chat, only_moderators_share } = { ...view.meeting, ...view.asked };
+  box(`#door [value=${door}]`).checked = true;
+  box("#limit-chat").checked = only_moderators_chat;
+  box("#limit-share").checked = only_moderators_share;
 }
 
-byId("open-moderating").onclick = () => showRules();
-byId("door").onchange = () => request({ do: "door", to: box("#door :checked").value });
+/** @param {import("./types.js").RoomRequest} order */
+function choose(order) {
+  const asking = act(order);
+  lastChoice = asking.number;
+  asking.catch(complain);
+}
+
+byId("door").onchange = () => choose({ do: "door", to: box("#door :checked").value });
 for (const what of ["chat", "share"]) {
   const limit = box(`#limit-${what}`);
-  limit.onchange = () => request({ do: `who_may_${what}`, to: limit.checked ? "moderators" : "everyone" });
+  limit.onchange = () => choose({ do: `who_may_${what}`, to: limit.checked ? "moderators" : "everyone" });
 }
 // Enter on a choice would press the form's first button, which mutes everyone.
 byId("moderating").onkeydown = ({ key, target }) => !(key === "Enter" && target instanceof HTMLInputElement);

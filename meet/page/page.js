@@ -83,8 +83,9 @@ function resume(first) {
   resumeDraft(first.name);
   const { leftovers, orders } = takeLeftovers(first.name);
   orders.forEach(tellOfDoubtful);
-  for (const { request: body, doubtful } of leftovers) {
-    if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
+  for (const { request: body, doubtful, after } of leftovers) {
+    if (body.do === "chat" && doubtful && after !== undefined) request({ do: "doubt", text: body.text, after });
+    else if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
     else if (doubtful) tellOfDoubtful(body.do.replace("_", " "));
     else request(body);
   }

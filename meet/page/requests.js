@@ -5,7 +5,7 @@ import { Gone } from "./errors.js";
 import { keep, recall } from "./storage.js";
 
 /** @import { RoomRequest } from "./types.js" */
-/** @typedef {{ meeting: string, run: string, page: string, author?: string, number: number, request: RoomRequest }} Entry */
+/** @typedef {{ meeting: string, run: string, page: string, author?: string, number: number, request: RoomRequest, after?: number }} Entry */
 
 // Requests that the user would miss are written down until they are answered, for a reload to take up.
 const LASTING = ["chat", "mute", "unmute", "kick", "unban", "promote", "mute_microphone", "mute_all", "door"];
@@ -15,6 +15,8 @@ let last = Promise.resolve();
 let requests = 0;
 /** @type {string | undefined} */
 let author;
+/** @type {number | undefined} The room can tell from the events after this index whether a message was stored. */
+let lastIndex;
 let unanswered = recall("sessionStorage", "unanswered", /** @type {Entry[]} */ ([]));
 
 /** @param {Entry[]} entries */
@@ -36,7 +38,7 @@ export function act(request) {
   };
   const answered = (last = last.then(send, send));
   if (LASTING.includes(request.do)) {
-    const entry = { ...backend.identity(), author, number, request };
+    const entry = { ...backend.identity(), author, number, request, after: lastIndex };
     writeDown([...unanswered, entry]);
     const strikeOut = () => writeDown(unanswered.filter((other) => other !== entry));
     last.then(strikeOut, (error) => error instanceof Gone || strikeOut());
@@ -48,9 +50,11 @@ export function act(request) {
  * Messages and orders that the room has taken, and the call has not. They end with the room.
  * @param {string[]} texts
  * @param {string[]} orders in words
+ * @param {number} [after] none of the messages is among the events up to this index
  */
-export function noteWaiting(texts, orders = []) {
-  keep("sessionStorage", "waiting", { ...backend.identity(), author, texts, orders });
+export function noteWaiting(texts, orders = [], after = lastIndex) {
+  lastIndex = after;
+  keep("sessionStorage", "waiting", { ...backend.identity(), author, texts, orders, after });
 }
 
 /**
@@ -62,16 +66,16 @@ export function takeLeftovers(name) {
   const { meeting, run, page } = backend.identity();
   /** @param {{ meeting: string, author?: string }} note */
   const isOwn = (note) => note.meeting === meeting && (note.author ?? name) === name;
-  /** @type {{ meeting: string, run: string, texts?: string[], orders?: string[] }} */
+  /** @type {{ meeting: string, run: string, texts?: string[], orders?: string[], after?: number }} */
   const waiting = recall("sessionStorage", "waiting", { meeting, run });
-  const { texts = [], orders = [] } = waiting.run === run || !isOwn(waiting) ? {} : waiting;
-  /** @type {{ request: RoomRequest, doubtful: boolean }[]} */
-  const leftovers = texts.map((text) => ({ request: { do: "chat", text }, doubtful: true }));
+  const { texts = [], orders = [], after } = waiting.run === run || !isOwn(waiting) ? {} : waiting;
+  /** @type {{ request: RoomRequest, doubtful: boolean, after?: number }[]} */
+  const leftovers = texts.map((text) => ({ request: { do: "chat", text }, doubtful: true, after }));
   const earlier = unanswered.filter((entry) => entry.run !== run || entry.page !== page);
   writeDown(unanswered.filter((entry) => !earlier.includes(entry)));
   for (const entry of earlier.filter(isOwn)) {
     const taken = entry.run === run ? backend.takenFrom(entry.page) : undefined;
-    if (entry.number > (taken ?? 0)) leftovers.push({ request: entry.request, doubtful: taken === undefined });
+    if (entry.number > (taken ?? 0)) leftovers.push({ request: entry.request, doubtful: taken === undefined, after: entry.after });
   }
   return { leftovers, orders };
 }

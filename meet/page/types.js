@@ -66,6 +66,7 @@
  * @property {boolean} poor the connection is
  * @property {Quality | null} quality while the page asks for it
  * @property {Member[]} members
+ * @property {string[]} clashes names in the lobby that a member has already
  * @property {string[]} banned
  * @property {string[]} speakers
  * @property {{ name: string, screen: boolean }[]} showing
@@ -80,6 +81,9 @@
  * @property {Line[]} lines those since the last view
  * @property {number} next_line
  * @property {string[]} waiting the user's messages that the call has not answered yet
+ * @property {number} index of the call's last event
+ * @property {{ text: string, after: number }[]} doubts an earlier page's unanswered messages, until the log shows their fate
+ * @property {Partial<Meeting & { hand: boolean }>} asked what the user's unanswered orders would set
  * @property {{ from: string, text: string }[]} unsaved lines that everyone sees, but that are not stored yet
  * @property {string[]} orders the user's, in words, that the call has not answered yet
  */

@@ -65,9 +65,10 @@ std::string EarlierVisits::moderator() const {
 json EarlierVisits::summary() {
   json members = json::array();
   for (const auto& [name, kept] : members_) {
-    const Recollection past(kept, name, SIZE_MAX);
+    Recollection past(kept, name, SIZE_MAX);
     json meetings = json::array();
-    const auto offer = [&](const Recollection& log, bool set_aside) {
+    const auto offer = [&](Recollection& log, bool set_aside) {
+      log.minutes.note_departure(0);
       for (const room::Minutes* minutes : log.minutes.attended()) {
         meetings.push_back({{"number", numbered_.size()},
                             {"began_ms", minutes->began_ms()},

@@ -22,12 +22,66 @@ bool tells_of_a_switch(const CallEvent& warning) {
          warning.text.starts_with("your camera is");
 }
 
+// What a control shows until the call has answered its order.
+void note_setting(Action action, const std::string& argument, json& asked) {
+  if (action == Action::kDoor) asked["door"] = argument;
+  if (action == Action::kWhoMayChat) asked["only_moderators_chat"] = argument == "moderators";
+  if (action == Action::kWhoMayShare) asked["only_moderators_share"] = argument == "moderators";
+  if (action == Action::kRaiseHand) asked["hand"] = true;
+  if (action == Action::kLowerHand && argument.empty()) asked["hand"] = false;
+}
+
 }  // namespace
 
 bool ChatBook::is_full() const { return waiting_.size() >= kMaxWaiting; }
 
+void ChatBook::await_order(uint64_t request, Action action, const std::string& argument) {
+  std::string words = words_for_order(action, argument);
+  if (!words.empty()) orders_.emplace(request, WaitingOrder{action, argument, std::move(words)});
+}
+
+void ChatBook::doubt(const std::string& author, const std::string& text, uint64_t after) {
+  doubts_.push_back({author, text, after});
+  settle_doubts();
+}
+
+// A connected member has every line of its earlier runs that the call has stored so far.
+bool ChatBook::settle_doubts() {
+  if (doubts_.empty() || !is_connected_) return false;
+  for (const Doubt& doubt : std::exchange(doubts_, {})) {
+    const auto is_it = [&](const json& line) {
+      return line["kind"] == "chat" && line["from"] == doubt.author && line["text"] == doubt.text &&
+             line["index"] > doubt.after && found_.insert(line["index"].get<uint64_t>()).second;
+    };
+    if (std::ranges::none_of(lines_, is_it)) add("doubtful", {{"text", doubt.text}});
+  }
+  return true;
+}
+
+// Marks where each meeting begins, and says so if the events begin in the middle of one.
+bool ChatBook::follow_log(const CallEvent& event) {
+  if (!event.is_logged() && event.type != Type::kForgotten) return false;
+  const bool is_first = std::exchange(index_, event.index) == 0;
+  if (event.begins_meeting) {
+    add("meeting", {{"text", ""}, {"time_ms", event.time_ms}});
+  } else if (is_first && event.is_logged() && event.index > 1) {
+    add("late_start");
+  } else {
+    return false;
+  }
+  return true;
+}
+
 bool ChatBook::on_event(const CallEvent& event) {
+  const bool is_marked = follow_log(event);
+  return take(event) || is_marked;
+}
+
+bool ChatBook::take(const CallEvent& event) {
   switch (event.type) {
+    case Type::kState:
+      is_connected_ = event.state == CallState::kConnected;
+      return settle_doubts();
     case Type::kAcked:
       return waiting_.erase(event.request) + orders_.erase(event.request) > 0;
     case Type::kRefused:
@@ -61,7 +115,8 @@ void ChatBook::on_failure(const CallEvent& answer) {
   const std::string why = plain_sentence(answer.text, kRefused);
   if (answer.type == Type::kUnknown) {
     if (line) add("doubtful", {{"text", line.mapped()}});
-    if (order) add("refused", {{"text", "This order may not have been saved: " + order.mapped()}});
+    if (order)
+      add("refused", {{"text", "This order may not have been saved: " + order.mapped().words}});
   } else if (line) {
     add("unsent", {{"text", line.mapped()}, {"why", why}});
   } else {
@@ -88,6 +143,7 @@ bool ChatBook::narrate(const CallEvent& event) {
   add(what->kind, {{"from", event.name},
                    {"words", what->words},
                    {"text", what->object},
+                   {"index", event.index},
                    {"time_ms", event.time_ms}});
   return true;
 }
@@ -105,11 +161,19 @@ void ChatBook::write(uint64_t from, json& view) const {
   const auto skipped =
       static_cast<ptrdiff_t>(std::clamp(from, lines_dropped_, end) - lines_dropped_);
   view["next_line"] = end;
+  view["index"] = index_;
   view["lines"] = std::vector<json>(lines_.begin() + skipped, lines_.end());
   json& waiting = view["waiting"] = json::array();
   for (const auto& [request, text] : waiting_) waiting.push_back(text);
   json& orders = view["orders"] = json::array();
-  for (const auto& [request, words] : orders_) orders.push_back(words);
+  json& asked = view["asked"] = json::object();
+  for (const auto& [request, order] : orders_) {
+    orders.push_back(order.words);
+    note_setting(order.action, order.argument, asked);
+  }
+  json& doubts = view["doubts"] = json::array();
+  for (const Doubt& doubt : doubts_)
+    doubts.push_back({{"text", doubt.text}, {"after", doubt.after}});
   json& unsaved = view["unsaved"] = json::array();
   for (const auto& [id, line] : unsaved_) unsaved.push_back(line);
 }

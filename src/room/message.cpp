@@ -98,6 +98,7 @@ std::optional<PageRequest> request_in(Fields& fields) {
   if (verb == "reopen")
     return ByName{Action::kReopen, fields.has("force") && fields.flag("force") ? "force" : ""};
   if (verb == "chat") return Chat{fields.text("text")};
+  if (verb == "doubt") return DoubtedChat{fields.text("text"), fields.number("after")};
   if (verb == "react") return React{fields.text("with")};
   if (verb == "record") return Record{fields.flag("on")};
   if (verb == "quality") return ShowQuality{fields.flag("on")};

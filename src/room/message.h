@@ -13,6 +13,11 @@ namespace lanternhall::room {
 struct Chat {
   std::string text;
 };
+// A line that an earlier page sent and got no answer to, and the last index that that page had.
+struct DoubtedChat {
+  std::string text;
+  uint64_t after = 0;
+};
 // For the very member that the page showed, if it gives the id.
 struct Order {
   Action action = Action::kMute;
@@ -52,8 +57,8 @@ struct Save {
   std::string what;
 };
 
-using PageRequest = std::variant<Chat, Order, ByName, Watch, Switch, Leave, React, Record,
-                                 ShowQuality, SetClock, Save>;
+using PageRequest = std::variant<Chat, DoubtedChat, Order, ByName, Watch, Switch, Leave, React,
+                                 Record, ShowQuality, SetClock, Save>;
 
 struct PageMessage {
   uint64_t number = 0;                 // 0 if it has none that can be read

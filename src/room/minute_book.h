@@ -34,6 +34,8 @@ class MinuteBook {
   void delete_chat();
   // Of its member, who need not get that event.
   void note_removal();
+  // Its member's run has ended, at a time that may be 0 for unknown.
+  void note_departure(uint64_t time_ms) { current_.note_departure(own_name_, time_ms); }
   // Those that have come since the last call, for a later run.
   UnloggedLines take_unlogged() { return std::exchange(unlogged_, {}); }
   // Of the meeting that the log has come to, whether or not the member is in it.

@@ -139,6 +139,11 @@ void Minutes::note_removal(const std::string& name) {
   }
 }
 
+void Minutes::note_departure(const std::string& name, uint64_t time_ms) {
+  if (Stay* stay = open_stay(name)) stay->until_ms = time_ms;
+  has_departed_ = true;
+}
+
 std::deque<Minutes::Line>::iterator Minutes::find_note(const std::string& name,
                                                        std::string_view words) {
   return std::ranges::find_if(lines_, [&](const Line& line) {
@@ -216,8 +221,9 @@ std::string Minutes::text(const WallClock& clock) const {
   for (const Stay& stay : stays_) {
     file += fmt::format(
         "  {}: from {}{}\n", printable(stay.name), time_or(clock, stay.from_ms, "earlier"),
-        stay.until_ms ? " until " + time_or(clock, *stay.until_ms, "an unknown time")
-                      : ", still there");
+        stay.until_ms   ? " until " + time_or(clock, *stay.until_ms, "an unknown time")
+        : has_departed_ ? ", and stayed on"
+                        : ", still there");
   }
   file += "\nChat and events\n";
   if (lacks_start_) file += fmt::format("{}\n", kLacksStart);

@@ -26,6 +26,8 @@ class Minutes {
   void recall(const std::string& name, const std::string& text, bool is_lost);
   bool drop_recalled(const std::string& name, const std::string& text);
   void note_removal(const std::string& name);
+  // Of the member whose minutes these are, whether or not its leave was stored.
+  void note_departure(const std::string& name, uint64_t time_ms);
   // By a mute or kick that is not saved. False if the minutes say so already.
   bool note_held(const std::string& name);
   void delete_chat();
@@ -77,6 +79,7 @@ class Minutes {
   size_t recalled_ = 0;  // at most so many of the lines
   bool doubts_next_ = false;
   bool lacks_start_ = false;
+  bool has_departed_ = false;
 };
 
 }  // namespace lanternhall::room

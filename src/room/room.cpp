@@ -87,6 +87,7 @@ void Room::on_event(const CallEvent& event) {
   take_minutes(event);
   quality_.on_event(now_, event);
   recording_.on_event(event);
+  follow_own_mute(event);
   // A member that returns is first told how the last meeting ended.
   if (event.type == Type::kEnd || event.type == Type::kJoin)
     show("closed", event.type == Type::kEnd && view_["state"] != "joining");
@@ -107,6 +108,7 @@ void Room::on_event(const CallEvent& event) {
       // The page can ask for nothing more.
       if (own_.name.empty()) break;
       note_who_is_present();
+      minutes_.note_departure(clock_.unix_ms(now_));
       show("has_earlier_minutes", minutes_.attended().size() > 1);
       for (const char* what : {"minutes", "earlier_minutes", "quality"})
         view_["files"][what] = files(what);
@@ -158,7 +160,7 @@ void Room::on_event(const CallEvent& event) {
 // is being let in again, and that is no unmute.
 void Room::follow_members(bool mute_since_switched_on) {
   const std::vector<CallMember> members = participant_.members();
-  show("members", json_of(members));
+  if (show("members", json_of(members))) follow_lobby();
   show("moderator_link", participant_.moderator_link());
   const auto own = std::ranges::find(members, participant_.name(), &CallMember::name);
   // After an outage or a restart, a mute may come together with its unmute.
@@ -169,12 +171,30 @@ void Room::follow_members(bool mute_since_switched_on) {
   const bool may_be_removed = view_["state"] == "kicked" || view_["state"] == "disconnected";
   saw_mute_ |= mute_since_switched_on;
   if (was_muted && !is_muted && view_["closed"] == false && (saw_mute_ || !may_be_removed))
-    chat_.add("unmuted");
+    is_unmute_untold_ = true;
   saw_mute_ &= is_muted;
   if (was_muted != is_muted) ++version_;
   muted_ = is_muted;
   if (own != members.end()) own_ = *own;
+  tell_of_unmute();
   follow_rights();
+}
+
+// A mute that ends with its meeting has its subject for an author.
+void Room::follow_own_mute(const CallEvent& event) {
+  const bool is_unmute = event.type == Type::kUnmute;
+  if ((!is_unmute && event.type != Type::kMute) || event.target != participant_.name()) return;
+  unmuter_ = !is_unmute                   ? Unmuter::kNotYetKnown
+             : event.name == event.target ? Unmuter::kNobody
+                                          : Unmuter::kModerator;
+  tell_of_unmute();
+}
+
+void Room::tell_of_unmute() {
+  if (unmuter_ == Unmuter::kNotYetKnown || !std::exchange(is_unmute_untold_, false)) return;
+  if (std::exchange(unmuter_, Unmuter::kModerator) == Unmuter::kNobody || muted_) return;
+  chat_.add("unmuted");
+  ++version_;
 }
 
 void Room::take_minutes(const CallEvent& event) {
@@ -203,6 +223,7 @@ void Room::note_who_is_present() {
 
 void Room::follow_meeting() {
   meeting_ = participant_.meeting();
+  follow_lobby();
   show("meeting",
        {{"door", std::array{"open", "lobby", "locked"}.at(static_cast<size_t>(meeting_.door))},
         {"lobby", json_of(meeting_.waiting)},
@@ -212,6 +233,19 @@ void Room::follow_meeting() {
         {"only_moderators_share", meeting_.only_moderators_share}});
   follow_rights();
   follow_recording();
+}
+
+// Whoever waits under a member's name is refused once admitted. Only those inside are told so
+// sooner, or a stranger could find out who is there by knocking.
+void Room::follow_lobby() {
+  json clashes = json::array();
+  for (const CallMember& visitor : meeting_.waiting) {
+    const auto is_namesake = [&](const json& member) {
+      return alike_(member["name"].get_ref<const std::string&>(), visitor.name);
+    };
+    if (std::ranges::any_of(view_["members"], is_namesake)) clashes.push_back(visitor.name);
+  }
+  show("clashes", std::move(clashes));
 }
 
 // The call enforces these. The page only offers nothing that would be refused.
@@ -320,15 +354,21 @@ std::string Room::perform(const Chat& chat) {
   return {};
 }
 
+std::string Room::perform(const DoubtedChat& chat) {
+  chat_.doubt(participant_.name(), chat.text, chat.after);
+  return {};
+}
+
 std::string Room::perform(const Order& order) {
-  chat_.await_order(participant_.order(order.action, order.target),
-                    words_for_order(order.action, order.target.name));
+  chat_.await_order(participant_.order(order.action, order.target), order.action,
+                    order.target.name);
   return {};
 }
 
 std::string Room::perform(const ByName& request) {
-  chat_.await_order(participant_.request(request.action, request.target),
-                    words_for_order(request.action, request.target));
+  const bool is_own_hand = request.action == Action::kLowerHand && request.target == own_.name;
+  chat_.await_order(participant_.request(request.action, request.target), request.action,
+                    is_own_hand ? "" : request.target);
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/membership/names.h"
 #include "room/attendance.h"
 #include "room/chat_book.h"
 #include "room/message.h"
@@ -45,6 +46,7 @@ class Room {
  private:
   // Each returns why not, or nothing.
   std::string perform(const Chat& chat);
+  std::string perform(const DoubtedChat& chat);
   std::string perform(const Order& order);
   std::string perform(const ByName& request);
   std::string perform(const Watch& watch);
@@ -57,7 +59,10 @@ class Room {
   std::string perform(const Save& save);
 
   void follow_members(bool mute_since_switched_on);
+  void follow_own_mute(const CallEvent& event);
+  void tell_of_unmute();
   void follow_meeting();
+  void follow_lobby();
   void follow_rights();
   void follow_recording();
   void switch_off();
@@ -76,6 +81,7 @@ class Room {
   RecordingNotice recording_;
   WallClock clock_;
   CallMeeting meeting_;
+  control::Likenesses alike_;
   CallMember own_;  // as it was last listed
   nlohmann::json view_;
   uint64_t version_ = 1;
@@ -84,7 +90,11 @@ class Room {
   uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;
   bool saw_mute_ = false;  // the order for that
-  Time now_{};             // of the last tick
+  // The list of members may show an unmute before or after the log has said whose doing it was.
+  enum class Unmuter : uint8_t { kModerator, kNotYetKnown, kNobody };
+  Unmuter unmuter_ = Unmuter::kModerator;
+  bool is_unmute_untold_ = false;
+  Time now_{};  // of the last tick
   Time look_at_ = kLongAgo;
   uint64_t version_sent_ = 0;
   uint64_t lines_sent_ = 0;

@@ -20,6 +20,10 @@ struct Sentence {
 };
 
 constexpr auto kSentences = std::to_array<Sentence>({
+    {"the name is kept",
+     "That name is kept for one of this meeting's moderators, so choose another, or open the "
+     "moderator's link.",
+     Topic::kName},
     {"the name is ", "Someone else in this meeting has that name, so choose another.",
      Topic::kName},
     {"under another name",
@@ -165,7 +169,10 @@ std::string words_for_order(Action action, std::string_view argument) {
       {Action::kDoor, "The door: {}"},
       {Action::kAdmit, "Admit {}"},
       {Action::kTurnAway, "Refuse {}"},
+      {Action::kRaiseHand, "Raise your hand"},
+      {Action::kLowerHand, "Lower the hand of {}"},
   });
+  if (action == Action::kLowerHand && argument.empty()) return "Lower your hand";
   for (const auto& [known, words] : kWords) {
     if (known == action) return fmt::format(fmt::runtime(words), argument);
   }

@@ -1,12 +1,15 @@
 """What the page has to say is true, and is where its user can see it."""
 
+import re
+
 from harness.tabs import Tab, TabCall
 from tests.pages.chaired_meeting import all_list, all_see, named, say, until
 from tests.pages.hand import middle_of, press
 from tests.pages.test_devices import onlooker, talker
+from tests.pages.test_record import minutes
 
-LEAVE_A_LINE_IN_DOUBT = """import("./requests.js").then(
-  (all) => addEventListener("pagehide", () => all.noteWaiting(["in doubt"])))"""
+LEAVE_LINES_UNANSWERED = """import("./requests.js").then(
+  (all) => addEventListener("pagehide", () => all.noteWaiting(["sent", "in doubt"], [], 1)))"""
 
 
 def wait_for_focus(tab: Tab, element: str) -> None:
@@ -27,6 +30,21 @@ def test_a_refusal_stays_in_view_and_orders_are_marked_while_lines_wait(call: Ta
     press(ada, "#open-moderating", "#door [value=locked]")
     all_see([ada], "#orders", "not yet saved")
     all_see([ada], "#waiting", "The door: locked")
+    press(ada, "#moderating .close", "#hand")
+    all_see([ada], "#waiting", "Raise your hand")
+    press(ada, "#hand")
+    all_see([ada], "#waiting", "Lower your hand")
+    press(ada, "#open-moderating")
+    assert ada.evaluate("document.querySelector('#door :checked').value") == "locked"
+
+    press(ada, "#moderating .close", "#leave")
+    all_see([ada], "#ending", "You have left")
+    assert re.search("ada: from .* until 2", minutes(ada, "#ending [data-saves=minutes]"))
+    ada.visit("about:blank")
+    ada.resize(1280, 760)
+    call.server.launch()
+    ada.visit(call.invite)
+    assert "still there" not in minutes(ada, "#save-kept")
 
 
 def test_a_reload_tells_of_the_orders_that_were_waiting(call: TabCall) -> None:
@@ -47,16 +65,19 @@ def test_a_reload_keeps_the_draft_and_shows_what_may_not_have_been_sent(call: Ta
     for number in range(60):
         bo.request("chat", text=f"line {number}")
     all_see([ada], "#log .chat", "line 59")
+    say(ada, "sent")
+    all_see([ada], "#log .chat", "sent")
+    ada.evaluate(LEAVE_LINES_UNANSWERED)
     ada.evaluate("document.querySelector('#text').value = 'half typed'")
-    ada.evaluate(LEAVE_A_LINE_IN_DOUBT)
     ada.visit(call.invite)
     wait_for_focus(ada, "join")
     call.enter(ada)
     all_see([ada], "#log .chat", "line 59")
     assert ada.evaluate("document.querySelector('#text').value") == "half typed"
     middle_of(ada, "#log .unsent")
+    assert ada.texts("#log .unsent .text") == ["in doubt"]
 
-    ada.evaluate(LEAVE_A_LINE_IN_DOUBT)
+    ada.evaluate(LEAVE_LINES_UNANSWERED)
     ada.visit(call.invite)
     ada.wait_for_screen("preview")
     ada.press("#name", "m")
@@ -74,9 +95,13 @@ def test_a_busy_floor_leaves_a_phone_its_talker_and_the_keyboard_its_focus(call:
     press(ada, "#open-moderating", "#door [value=lobby]", "#moderating .close")
     all_see([ada], "#log .door", "lobby")
     bo.join(call.invite)
-    call.add("di", True, listen="0.0.0.0:0")
+    call.add("Wolfeschlegelsteinhausen", True, listen="0.0.0.0:0")
+    call.add("Cy", True, listen="0.0.0.0:0")
     ada.resize(360, 640)
-    all_see([ada], "#admit-all", "Admit all 2")
+    all_see([ada], "#admit-all", "Admit all 3")
+    assert ada.evaluate("""[...document.querySelectorAll("#knocking .name")]
+        .every((name) => name.scrollWidth <= name.clientWidth)""")
+    assert [row.split()[0] for row in ada.texts("#knocking li") if "is taken" in row] == ["Cy"]
     ada.resize(740, 360)
     height = "document.querySelector('.tile.large').getBoundingClientRect().height"
     until(lambda: ada.evaluate(height) > 120, "a tile in which a face can be seen")
@@ -104,11 +129,13 @@ def test_the_grid_tells_of_a_screen_and_a_lifted_limit_takes_its_notice(call: Ta
 
 
 def test_a_removed_guest_may_try_again_and_a_housemate_may_join(call: TabCall) -> None:
-    chair = call.add_native("bo")
-    ada = call.enter(call.open_browser("chromium"))
+    chair = onlooker(call, "bo")
+    ada = call.enter(talker(call, "chromium"))
+    all_list([ada], "#microphone", ["Mic on"])
     chair.request("kick", target="ada").acked()
     chair.request("door", to="open").acked()
     middle_of(ada, "#again")
+    assert not ada.texts("#log .notice")
     ada.visit(call.invite)
     ada.wait_for_screen("preview")
     ada.evaluate("document.querySelector('#name').value = ''")

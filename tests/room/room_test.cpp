@@ -198,6 +198,38 @@ TEST_F(RoomTest, AMuteThatComesWithItsUnmuteSwitchesOffToo) {
   EXPECT_EQ(view()["muted"], false);
 }
 
+TEST_F(RoomTest, OnlyAModeratorsUnmuteIsCalledOneWhicheverShowsFirst) {
+  const auto count = [this] { return std::ranges::count(kinds_of_lines(), "unmuted"); };
+  for (const char* author : {"ada", "bo"}) {
+    for (const bool list_is_first : {true, false}) {
+      const auto before = count();
+      room.on_event({.type = Type::kMute, .name = "bo", .target = "ada"});
+      list({{.name = "ada", .muted = true}});
+      if (list_is_first) list({{.name = "ada"}});
+      room.on_event({.type = Type::kUnmute, .name = author, .target = "ada"});
+      list({{.name = "ada"}});
+      EXPECT_EQ(count() - before, author == std::string("bo") ? 1 : 0) << author;
+    }
+  }
+}
+
+TEST_F(RoomTest, AnEarlierPagesLineIsInDoubtOnlyIfTheLogLacksIt) {
+  for (const uint64_t index : {1, 2})
+    room.on_event({.type = Type::kChat, .name = "ada", .text = "yes", .index = index});
+  room.on_event({.type = Type::kChat, .name = "bo", .text = "no", .index = 3});
+  for (const char* text : {"yes", "yes", "no", "later"})
+    ask({{"do", "doubt"}, {"text", text}, {"after", 1}});
+  room.on_event({.type = Type::kChat, .name = "ada", .text = "later", .index = 4});
+  EXPECT_EQ(view()["doubts"].size(), 4);
+
+  room.on_event({.type = Type::kState, .state = CallState::kConnected});
+  EXPECT_THAT(view()["doubts"], IsEmpty());
+  EXPECT_THAT(kinds_of_lines(),
+              ElementsAre("chat", "chat", "chat", "chat", "doubtful", "doubtful"));
+  EXPECT_EQ(view()["lines"][4]["text"], "yes");
+  EXPECT_EQ(view()["lines"][5]["text"], "no");
+}
+
 TEST_F(RoomTest, BeingOffTheRosterIsNoUnmute) {
   list({{.name = "ada", .muted = true}, {.name = "bo"}});
   list({{.name = "bo"}});
