@@ -2,14 +2,13 @@
 
 import itertools
 import json
-import shutil
 
 import pytest
 
 from harness import Peer
 from harness.browser import Browser
 from harness.sitting import wait_for_entry
-from harness.tabs import PAGE, Tab, TabCall
+from harness.tabs import Tab, TabCall
 from tests.pages.chaired_meeting import all_list, all_see, come_without, named, until
 from tests.pages.hand import middle_of, press
 
@@ -164,18 +163,17 @@ def test_whoever_joins_while_the_server_restarts_hears_and_is_heard(call: TabCal
 
 
 def test_sound_that_did_not_load_is_not_called_on_and_comes_later(call: TabCall) -> None:
-    call.server.page = shutil.copytree(PAGE, call.folder / "page")
-    missing = call.server.page / "media" / "media.wasm"
-    put_aside = missing.rename(missing.with_suffix(".aside"))
-    call.server.kill()
-    call.server.launch()
+    def refuse_the_module(change: str) -> None:
+        rule = (f"/usr/sbin/iptables {change} INPUT --protocol tcp --dport 8080 --match string "
+                "--algo bm --string media.wasm --jump REJECT --reject-with tcp-reset")
+        assert call.network.spawn(rule.split()).wait() == 0
+
+    refuse_the_module("--insert")
     ada = talker(call, "chromium")
     call.enter(ada)
     all_see([ada], "#no-room", "Sound and picture")
     switches_say(ada, "Mic starting…", "Camera off")
-    put_aside.rename(missing)
-    call.server.kill()
-    call.server.launch()
+    refuse_the_module("--delete")
     switches_say(ada, "Mic on", "Camera off")
     wait_until_it_sends_sound(ada)
     all_list([ada], "#no-room", [])
