@@ -49,4 +49,4 @@ With `--pages`, 18 of 400 calls [left a device on](bugs/sleepers-who-talk-on-are
 Three findings of the first family were the checker's mistakes. It kept an admission after `turn_away`. It blamed a stranger for applying the log that opened the door. And it bound a newcomer by a mute whose end, with its
 meeting, nobody had been shown.
 
-In 99104:1003, the receiver had been unbanned and had joined again 23 ms before. Its parent had applied the kick, and not yet the join. `tests/sim/test_known_calls.py` expects that call and two others here to fail.
+In 99104:1003, the receiver had been unbanned and had joined again 23 ms before. Its parent had applied the kick, and not yet the join. That call, 99108:922 and 99102:1243 fail on 0.5.1.

@@ -12,6 +12,7 @@ struct ScenarioOptions {
   double scale = 1;
   std::optional<uint64_t> seed;
   bool untold = false;
+  std::optional<uint32_t> turn_regions;  // only `sim` has pages, and so this option
   CouncilOption council;
 
   void declare(CLI::App& command) {
@@ -28,6 +29,7 @@ struct ScenarioOptions {
     scenario::scale(scenario, scale);
     scenario.seed = seed.value_or(scenario.seed);
     if (untold) scenario::leave_untold(scenario);
+    if (turn_regions) scenario::set_turn_regions(scenario, *turn_regions);
     if (council.given) scenario::set_council(scenario, *council.given);
     return scenario;
   }

@@ -62,6 +62,12 @@ CallPlan::CallPlan(const Scenario& scenario, CallId id)
   cameras_ = draw_some(everyone, group().cameras.draw_whole(draws), random(Purpose::kCameras));
 }
 
+bool CallPlan::has_camera(Seat seat) const {
+  if (seat < founders()) return std::ranges::binary_search(cameras_, seat);
+  return seat != kNoSeat && group().newcomers_have_cameras &&
+         random(Purpose::kCameras, seat, 3).below(founders()) < cameras_.size();
+}
+
 std::vector<Seat> CallPlan::pins_of(Seat seat) const {
   std::vector<Seat> others = cameras_;
   std::erase(others, seat);

@@ -82,8 +82,9 @@ struct CallGroup {
   double keyframe_s = 3;
   uint32_t packet_bytes = 1100;
   double keyframe_ratio = 5;
-  Range cameras;                    // 0: only floors send
-  std::vector<double> layers_kbps;  // if any, in place of video_kbps
+  Range cameras;                       // 0: only floors send
+  bool newcomers_have_cameras = true;  // no file says otherwise
+  std::vector<double> layers_kbps;     // if any, in place of video_kbps
   uint32_t tiles = 9;
   uint32_t pins = 0;
   double pages = 0;
@@ -117,6 +118,7 @@ enum class Action : uint8_t {
   kChat,
   kRendezvousDown,
   kBulk,
+  kTurnDown,
 };
 enum class Direction : uint8_t { kUp, kDown };
 enum class Who : uint8_t { kHost, kRelay, kLeaf, kSpeaker, kVoter, kAny, kAll };
@@ -171,6 +173,8 @@ struct Told {
   friend bool operator==(const Told&, const Told&) = default;
 };
 
+inline constexpr uint32_t kMostTurnServers = 64;
+
 struct Scenario {
   std::string name;
   uint64_t seed = 0;
@@ -188,6 +192,7 @@ struct Scenario {
   uint32_t servers = 3;
   bool shares_servers = false;  // all calls do, as in a swarm. No file says so
   bool turn = false;
+  uint32_t turn_regions = 1;
   std::vector<Region> regions;
   std::vector<LinkKind> links;
   std::vector<CallGroup> groups;

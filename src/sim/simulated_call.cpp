@@ -70,7 +70,10 @@ bool SimulatedCall::step(Time limit) {
       const scenario::Load& load = world_.network.link(seat).load(scenario::Direction::kUp);
       observer_.on_uplink_load(world_.now, seat, load.bytes, load.held_up);
     }
-    if (next_tick_.time_since_epoch() % 1s == 0s) count_connections();
+    if (next_tick_.time_since_epoch() % 1s == 0s) {
+      count_connections();
+      count_bytes();
+    }
     observer_.tick(world_.now);
     next_tick_ += check::CallObserver::kTickInterval;
   }
@@ -80,6 +83,9 @@ bool SimulatedCall::step(Time limit) {
 void SimulatedCall::happen(const Happening& happening) {
   Datagram* const datagram = happening.datagram;
   switch (happening.kind) {
+    case Happening::Kind::kDeparture:
+      world_.depart(datagram->route, datagram->bytes(), datagram->cargo);
+      return world_.pool.release(datagram);
     case Happening::Kind::kArrival: {
       const auto through = world_.network.arrive(datagram->route, datagram->size, world_.now);
       if (!through) return world_.pool.release(datagram);
@@ -88,6 +94,8 @@ void SimulatedCall::happen(const Happening& happening) {
     }
     case Happening::Kind::kDelivery:
       return deliver(datagram);
+    case Happening::Kind::kHandling:
+      return machines_[datagram->route.receiver]->receive(datagram);
     case Happening::Kind::kTimer:
       return machines_[happening.seat]->on_timer();
     case Happening::Kind::kWriteDone:
@@ -109,7 +117,7 @@ void SimulatedCall::arm_servers() {
 
 void SimulatedCall::deliver(Datagram* datagram) {
   const scenario::Station receiver = datagram->route.receiver;
-  if (!scenario::is_rendezvous(receiver)) return machines_[receiver]->receive(datagram);
+  if (!scenario::is_rendezvous(receiver)) return hand_to_member(datagram);
   const scenario::Route& route = datagram->route;
   if (route.way == scenario::Way::kUdp) {
     if (plan_.group().pages > 0) served_at_[{receiver, route.sender}] = world_.now;
@@ -119,6 +127,17 @@ void SimulatedCall::deliver(Datagram* datagram) {
   }
   world_.pool.release(datagram);
   arm_servers();
+}
+
+void SimulatedCall::hand_to_member(Datagram* datagram) {
+  const Seat seat = datagram->route.receiver;
+  Device& device = world_.devices[seat];
+  device.bytes += datagram->size + scenario::kIpAndUdpHeaderBytes;
+  if (device.processor.backlog(world_.now) > Processor::kLongestBacklog)
+    return world_.pool.release(datagram);
+  const Duration wait = device.processor.take(world_.now);
+  if (wait == Duration{}) return machines_[seat]->receive(datagram);
+  world_.queue.push(world_.now + wait, {Happening::Kind::kHandling, 0, datagram});
 }
 
 bool SimulatedCall::is_measuring() const {
@@ -141,6 +160,8 @@ void SimulatedCall::serve_connection(Datagram& datagram) {
     return serve(datagram.route, envelope.from.address(), in.rest());
   const scenario::Station server = datagram.route.receiver;
   const Seat to = envelope.to.seat;
+  if (envelope.kind == Envelope::Kind::kAllocate)
+    return world_.send(server, to, scenario::Way::kConnection, envelope, in.rest());
   const auto served = served_at_.find({server, to});
   const bool in_reach =
       machines_[to]->page() != nullptr ||
@@ -158,9 +179,32 @@ void SimulatedCall::count_connections() {
   }
 }
 
+// For the second that has just ended.
+void SimulatedCall::count_bytes() {
+  const bool measured = world_.now > truth_.measured_from && world_.now <= truth_.measured_until;
+  const uint64_t before = std::exchange(turn_bytes_counted_, world_.turn_bytes);
+  if (measured) results_.turn_bytes += world_.turn_bytes - before;
+  for (Seat seat = 0; seat < machines_.size(); ++seat) {
+    if (!machines_[seat]->is_phone()) continue;
+    DataUse& use = check::grown(data_use_, seat);
+    const uint64_t earlier = std::exchange(use.counted, world_.devices[seat].bytes);
+    if (!measured || machines_[seat]->page() == nullptr) continue;
+    use.bytes += use.counted - earlier;
+    ++use.seconds;
+  }
+}
+
+void SimulatedCall::finish() {
+  observer_.finish(world_.now);
+  for (const DataUse& use : std::exchange(data_use_, {})) {
+    if (use.seconds > 0) results_.phone_kb_per_hour.add(use.bytes * (1h / 1s) / use.seconds / 1000);
+  }
+}
+
 void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
                                const check::Access& access) {
   observer_.add_member(seat, plan_.truth(seat, member, access));
+  world_.devices.push_back({Processor(member.client)});
   Machine::Listener& listener = *this;
   machines_.push_back(std::make_unique<Machine>(seat, member, plan_, world_, observer_, listener));
 }

@@ -30,7 +30,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   }
   // Runs on past the measured time until the checker has seen the last gaps end.
   void run_out();
-  void finish() { observer_.finish(world_.now); }
+  void finish();
 
   Time now() const { return world_.now; }
   const scenario::CallPlan& plan() const { return plan_; }
@@ -86,11 +86,13 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
 
   void happen(const Happening& happening);
   void deliver(Datagram* datagram);
+  void hand_to_member(Datagram* datagram);
   void arm_servers();
   bool is_measuring() const;
   void serve(const scenario::Route& route, const Address& from, ByteView datagram);
   void serve_connection(Datagram& datagram);
   void count_connections();
+  void count_bytes();
 
   const scenario::CallPlan& plan_;
   check::CallTruth truth_;
@@ -106,6 +108,13 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   Time servers_wake_ = kLongAgo;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time next_tick_;
+  struct DataUse {
+    uint64_t counted = 0;  // of Device::bytes, a second ago
+    uint64_t bytes = 0;    // in those of the measured seconds in which the phone ran
+    uint64_t seconds = 0;
+  };
+  std::vector<DataUse> data_use_;  // by seat
+  uint64_t turn_bytes_counted_ = 0;
   std::map<std::pair<scenario::Station, Seat>, Time> served_at_;  // by UDP
   std::array<uint64_t, check::kViolationNames.size()> narrated_{};
   std::vector<std::string> faults_;

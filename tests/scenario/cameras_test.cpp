@@ -85,6 +85,19 @@ TEST(Cameras, FollowAdviceAfterAFifthOfASecondAndNoLowerThanHalf) {
   EXPECT_EQ(frames_of(resumed, 4, 1).at(0).since_keyframe, 0);
 }
 
+TEST(Cameras, ANewcomerIsAsLikelyToHaveOneAsAFounder) {
+  Rehearsal call(gallery("cameras = 4", "[[events]]\nat_s = 1\ndo = 'join'\ncount = 60"));
+  const Seat founders = call.plan().founders();
+  call.run_to(2);
+  const Packets sent = play(call, 3);
+  int cameras = 0;
+  for (Seat seat = founders; seat < founders + 60; ++seat) {
+    EXPECT_EQ(frames_of(sent, seat, 0).size(), call.plan().has_camera(seat) ? 30U : 0U) << seat;
+    cameras += call.plan().has_camera(seat) ? 1 : 0;
+  }
+  EXPECT_NEAR(cameras, 60. * 4 / founders, 10);
+}
+
 TEST(Cameras, EachLayerHasItsOwnKeyframes) {
   Rehearsal call(gallery("cameras = 8"));
   call.run_to(1).notify(4, KeyframeWanted{.layer = 2});

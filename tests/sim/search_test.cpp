@@ -18,8 +18,9 @@ TEST(Search, DrawsValidFilesWithEveryKindOfFault) {
   std::set<scenario::Action> actions;
   std::set<scenario::NatKind> nats;
   std::set<scenario::DiskFate> disks;
-  for (uint64_t seed = 0; seed < 1000; ++seed) {
-    const scenario::Scenario drawn = scenario::parse(random_scenario(seed), "drawn");
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    const Clients clients = seed < 1000 ? Clients::kPrograms : Clients::kWithPages;
+    const scenario::Scenario drawn = scenario::parse(random_scenario(seed, {}, clients), "drawn");
     for (const scenario::LinkKind& link : drawn.links) nats.insert(link.nat);
     for (const scenario::Incident& incident : drawn.incidents) {
       actions.insert(incident.action);

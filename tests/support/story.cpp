@@ -24,6 +24,9 @@ CouncilPolicy council_of(const Setting& setting) {
 }
 
 scenario::Scenario scenario_of(const Setting& setting) {
+  std::vector<scenario::Region> regions;
+  for (const std::string& name : setting.turn ? setting.turn_regions : Names{})
+    regions.push_back({name});
   return {.name = "story",
           .seed = setting.seed,
           .warm_up_s = 0,
@@ -39,6 +42,8 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .council = council_of(setting),
           .servers = setting.servers,
           .turn = setting.turn,
+          .turn_regions = static_cast<uint32_t>(regions.size()),
+          .regions = regions,
           .groups = {{.size = {1. * setting.cameras, 1. * setting.cameras},
                       .speakers = setting.floors,
                       .audio_kbps = setting.audio_kbps,
@@ -47,6 +52,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
                       .packet_bytes = setting.packet_bytes,
                       .keyframe_ratio = setting.keyframe_ratio,
                       .cameras = {1. * setting.cameras, 1. * setting.cameras},
+                      .newcomers_have_cameras = false,
                       .layers_kbps = setting.layers_kbps,
                       .pages = setting.has_pages ? 1. : 0.,
                       .max_children = kMaxMembers,

@@ -49,6 +49,7 @@ struct Setting {
   uint32_t servers = 3;
   bool has_pages = false;
   bool turn = false;
+  Names turn_regions{"home"};  // that then have a server
   bool first_invite = false;  // newcomers have the link that was published, whoever is kicked since
 };
 
@@ -123,6 +124,7 @@ class Story final : private sim::Tap {
   keeper::ServerConfig& keeper_config(size_t server = 0) {
     return call_.servers().keeper_config(server);
   }
+  void stop_busiest_turn() { cast().stop_turn(kForever); }
   // Ends every partition, impairment and rule.
   void heal();
 

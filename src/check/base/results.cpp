@@ -106,7 +106,8 @@ void Results::merge(const Results& other) {
        {&Results::calls, &Results::peers, &Results::media_packets, &Results::events_requested,
         &Results::events_acked, &Results::handoffs, &Results::bytes_sent,
         &Results::media_bytes_delivered, &Results::parent_changes, &Results::host_changes,
-        &Results::root_changes, &Results::flaps, &Results::disconnected, &Results::cut_off}) {
+        &Results::root_changes, &Results::flaps, &Results::disconnected, &Results::cut_off,
+        &Results::turn_bytes}) {
     this->*total += other.*total;
   }
   for (size_t i = 0; i < violations.size(); ++i) violations[i].merge(other.violations[i]);
@@ -117,6 +118,7 @@ void Results::merge(const Results& other) {
   join_us.merge(other.join_us);
   page_links.merge(other.page_links);
   leaf_page_links.merge(other.leaf_page_links);
+  phone_kb_per_hour.merge(other.phone_kb_per_hour);
   rendezvous_requests.merge(other.rendezvous_requests);
   for (const auto& [kind, tally] : other.failures) failures[kind].merge(tally);
   for (const auto& [reason, count] : other.excused) excused[reason] += count;

@@ -193,6 +193,8 @@ struct Results {
   std::vector<MachineHealth> machines;
   Histogram page_links;  // each page's connections, in each second
   Histogram leaf_page_links;
+  Histogram phone_kb_per_hour;  // what each phone sent and received
+  uint64_t turn_bytes = 0;      // of bytes_sent
 
   void merge(const Results& other);
   uint64_t violation_count() const;

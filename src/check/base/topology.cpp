@@ -86,6 +86,8 @@ void Topology::on_arrival(Seat from, Seat to, Time now) {
   if (from >= seats() ||
       now - std::max(sites_[from].renewed_at, sites_[to].renewed_at) < kTimeToMeet)
     return;
+  // A page hunts no ports. What it exchanges with a symmetric NAT goes by TURN, and ends with it.
+  if (sites_[from].access.is_page || sites_[to].access.is_page) return;
   const auto [kinder, harsher] = std::minmax(sites_[from].access.nat, sites_[to].access.nat);
   if (kinder != Nat::kCone || harsher != Nat::kSymmetric) return;
   if (found_ports_.insert_or_assign({from, to}, now).second) parts_.reset();

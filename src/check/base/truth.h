@@ -57,7 +57,8 @@ struct Access {
   Waits waits;
   bool keeps_servers = false;  // each partition that holds it lets it reach the rendezvous
   uint8_t lost_servers = 0;    // but for these, with a bit for each
-  bool has_turn = false;       // it is a page, and the servers offer TURN
+  bool is_page = false;
+  bool has_turn = false;  // it is a page, and a TURN server is up
 };
 
 struct MemberTruth {

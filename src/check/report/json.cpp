@@ -124,6 +124,10 @@ std::string report_json(const Run& run) {
   if (results.page_links.count() > 0) {
     report["page_links"] = spread(results.page_links, 1);
     report["leaf_page_links"] = spread(results.leaf_page_links, 1);
+    report["turn_share"] = json_of(ratio(results.turn_bytes, results.bytes_sent));
+  }
+  if (results.phone_kb_per_hour.count() > 0) {
+    report["phone_mb_per_hour"]["all"] = spread(results.phone_kb_per_hour, 1000);
   }
   report["wire_ratio"] = json_of(wire_ratio(results));
   report["parent_changes_per_peer_hour"] = json_of(parent_changes_per_peer_hour(results));

@@ -37,7 +37,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, calls, peers, violation
                                                 media_bytes_delivered, parent_changes, host_changes,
                                                 flaps, disconnected, cut_off, rendezvous_requests,
                                                 paths, machines, root_changes, excused, failures,
-                                                page_links, leaf_page_links)
+                                                page_links, leaf_page_links, phone_kb_per_hour,
+                                                turn_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, mode, scenario, seed, scale, duration_s, groups, events,
                                    replay, shares, release, inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCost, wall_s, cpu_s, peak_rss_mb)

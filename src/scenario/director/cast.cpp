@@ -206,6 +206,18 @@ void Cast::block(Seat seat, TroubleId id, Seat receiver, Duration length) {
   trouble_began(seat, id, fmt::format("is not heard by {}", name(receiver)), length);
 }
 
+void Cast::stop_turn(Duration length) {
+  const std::optional<size_t> server = network_.busiest_turn();
+  if (!server) return;
+  const auto set_up = [this, server = *server](bool up) {
+    stage_.narrate(fmt::format("TURN server {} {}", server, up ? "comes back" : "stops"));
+    network_.set_turn_up(server, up);
+    for (Seat seat = 0; seat < size(); ++seat) report_access(seat);
+  };
+  set_up(false);
+  agenda_.after(length, [set_up] { set_up(true); });
+}
+
 void Cast::roam(Seat seat, TroubleId id, Duration length) {
   const auto left =
       pick(0, size(), [&](Seat other) { return network_.are_housemates(seat, other); });

@@ -81,6 +81,8 @@ class Cast {
   void partition(Seat seat, TroubleId id, bool one_way, Duration length, bool keeps_servers = false,
                  uint8_t lost_servers = 0);
   void block(Seat seat, TroubleId id, Seat receiver, Duration length);
+  // The busiest TURN server stops for so long.
+  void stop_turn(Duration length);
   void roam(Seat seat, TroubleId id, Duration length);
   void start_bulk(Seat seat, TroubleId id, Direction direction, Duration length, Occasion occasion);
   void end_trouble(Seat seat, TroubleId id);

@@ -117,6 +117,8 @@ void Incidents::begin_round(const std::shared_ptr<Round>& round) {
   };
   if (incident.action == Action::kRendezvousDown) {
     spread(0, [this, round] { take_rendezvous_down(*round); });
+  } else if (incident.action == Action::kTurnDown) {
+    spread(0, [this, round] { take_turn_down(*round); });
   } else if (incident.action == Action::kJoin) {
     for (uint32_t n = 0; n < incident.count; ++n) {
       spread(n, [this, round] { bring_newcomer(*round); });
@@ -159,6 +161,12 @@ void Incidents::take_rendezvous_down(const Round& round) {
       stage_.set_server_up(server, true, DiskFate::kIntact);
     }
   });
+}
+
+void Incidents::take_turn_down(const Round& round) {
+  stage_.struck(round.occasion, kNoSeat, check::Blow::kDisturbs);
+  Random draws(derive(round.seed, {kVictim}));
+  cast_.stop_turn(from_seconds(round.incident.for_s.draw(draws)));
 }
 
 void Incidents::put_to_sleep(Seat seat, Duration length) {
@@ -314,6 +322,7 @@ void Incidents::hit(const Round& round, Seat victim) {
       return;
     case Action::kJoin:
     case Action::kRendezvousDown:
+    case Action::kTurnDown:
       return;
   }
 }

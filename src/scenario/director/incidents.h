@@ -52,6 +52,7 @@ class Incidents {
   void strike(Round& round, size_t count, Seat only);
   void bring_newcomer(const Round& round);
   void take_rendezvous_down(const Round& round);
+  void take_turn_down(const Round& round);
   void put_to_sleep(Seat seat, Duration length);
   void tell_of_new_network(Seat seat, Duration after);
   void note_voters(Time now, std::span<const MemberId> voters);

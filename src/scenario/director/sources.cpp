@@ -13,17 +13,24 @@ Sources::Sources(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& 
       agenda_(agenda),
       cast_(cast),
       stage_(stage),
-      audio_bytes_(bytes_in(plan.group().audio_kbps, to_seconds(check::kAudioInterval))) {
+      audio_bytes_(bytes_in(plan.group().audio_kbps, to_seconds(check::kAudioInterval))),
+      seats_equipped_(plan.founders()) {
   for (uint32_t floor = 0; floor < plan.group().speakers; ++floor) {
     Random random = plan.random(Purpose::kFloors, floor);
     const double phase = draw_phase(random);
     floors_.push_back({Time{scaled(check::kAudioInterval, phase)}, Encoder(plan.group(), phase)});
   }
-  for (const Seat seat : plan.cameras()) {
-    Random random = plan.random(Purpose::kCameras, seat, 1);
-    cameras_.push_back({seat, Time{random.between(0s, kSilenceInterval)},
-                        Encoder(plan.group(), draw_phase(random))});
-  }
+  for (const Seat seat : plan.cameras()) add_camera(seat, Time{});
+}
+
+// A newcomer's camera keeps the beat that it would have had from the start of the call.
+void Sources::add_camera(Seat seat, Time now) {
+  Random random = plan_.random(Purpose::kCameras, seat, 1);
+  Camera camera{seat, Time{random.between(0s, kSilenceInterval)},
+                Encoder(plan_.group(), draw_phase(random))};
+  while (camera.next_silence < now) camera.next_silence += kSilenceInterval;
+  camera.encoder.capture(now, kNoSeat, check::kNoFloor, {}, stage_);
+  cameras_.push_back(std::move(camera));
 }
 
 void Sources::on_event(Time now, Seat seat, const Event& event) {
@@ -86,6 +93,9 @@ void Sources::capture_camera(Time now, Camera& camera) {
 }
 
 void Sources::capture(Time now) {
+  for (; seats_equipped_ < cast_.size(); ++seats_equipped_) {
+    if (plan_.has_camera(seats_equipped_)) add_camera(seats_equipped_, now);
+  }
   next_capture_ = kNever;
   for (size_t number = 0; number < floors_.size(); ++number) {
     capture_floor(now, static_cast<uint8_t>(number));

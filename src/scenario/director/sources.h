@@ -38,6 +38,7 @@ class Sources {
     Ceilings ceilings;
   };
 
+  void add_camera(Seat seat, Time now);
   uint8_t floor_of(Seat seat) const;
   const Ceilings& ceilings_of(Seat seat) const;
   void capture_floor(Time now, uint8_t number);
@@ -50,6 +51,7 @@ class Sources {
   size_t audio_bytes_;
   std::vector<Floor> floors_;
   std::vector<Camera> cameras_;
+  Seat seats_equipped_;         // each seat before this one has its camera, if it is to have one
   std::vector<Advice> advice_;  // by seat
   Time next_capture_;
 };

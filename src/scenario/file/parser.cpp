@@ -232,7 +232,8 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
 
 bool lasts(Action action) {
   return action == Action::kPause || action == Action::kImpair || action == Action::kPartition ||
-         action == Action::kRoam || action == Action::kRendezvousDown || action == Action::kBulk;
+         action == Action::kRoam || action == Action::kRendezvousDown || action == Action::kBulk ||
+         action == Action::kTurnDown;
 }
 
 void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
@@ -307,6 +308,7 @@ Incident read_incident(Table& table, const Scenario& scenario) {
   table.finish(fmt::format(" with do = {:?}", word(kActionWords, incident.action)));
   table.require({"at_s"});
   if (lasts(incident.action)) table.require({"for_s"});
+  if (incident.action == Action::kTurnDown && !scenario.turn) table.fail("do", "needs turn = true");
   if (incident.action == Action::kBulk) table.require({"direction"});
   return incident;
 }
@@ -326,6 +328,8 @@ Scenario read_scenario(Table& top) {
   top.read("council", scenario.council, kCouncilPolicyWords);
   top.read("servers", scenario.servers, {1, 3});
   top.read("turn", scenario.turn);
+  top.read("turn_regions", scenario.turn_regions, {1, kMostTurnServers});
+  if (top.has("turn_regions") && !scenario.turn) top.fail("turn_regions", "needs turn = true");
   std::vector<Table> regions = top.tables("regions");
   std::vector<Table> links = top.tables("links");
   std::vector<Table> groups = top.tables("calls");
@@ -413,6 +417,12 @@ void leave_untold(Scenario& scenario) {
 void set_council(Scenario& scenario, CouncilPolicy council) {
   if (std::exchange(scenario.council, council) != council)
     scenario.name += fmt::format(" (council {})", word_for(council));
+}
+
+void set_turn_regions(Scenario& scenario, uint32_t regions) {
+  if (!scenario.turn) throw std::runtime_error("--turn-regions needs a scenario with turn = true");
+  if (std::exchange(scenario.turn_regions, regions) != regions)
+    scenario.name += fmt::format(" (TURN in {} regions)", regions);
 }
 
 void scale(Scenario& scenario, double factor) {

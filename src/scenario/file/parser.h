@@ -16,6 +16,8 @@ Scenario parse(std::string_view toml, const std::string& file_name);
 void leave_untold(Scenario& scenario);
 // As the `council` key, and likewise marked in the name.
 void set_council(Scenario& scenario, CouncilPolicy council);
+// As the `turn_regions` key, and likewise. Throws std::runtime_error if the scenario has no TURN.
+void set_turn_regions(Scenario& scenario, uint32_t regions);
 // Multiplies every group's count. A group that had calls keeps at least one.
 void scale(Scenario& scenario, double factor);
 

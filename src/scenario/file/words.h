@@ -12,9 +12,9 @@ using Words = std::array<std::string_view, N>;
 inline constexpr Words<2> kToldWords{"region", "uplink"};
 inline constexpr Words<3> kNatWords{"none", "cone", "symmetric"};
 inline constexpr Words<3> kNatPortsWords{"random", "sequential", "scarce"};
-inline constexpr Words<13> kActionWords{
+inline constexpr Words<14> kActionWords{
     "kill",          "pause", "leave",    "join", "impair",          "partition", "roam",
-    "transfer_host", "move",  "sabotage", "chat", "rendezvous_down", "bulk"};
+    "transfer_host", "move",  "sabotage", "chat", "rendezvous_down", "bulk",      "turn_down"};
 inline constexpr Words<2> kDirectionWords{"up", "down"};
 inline constexpr Words<7> kWhoWords{"host", "relay", "leaf", "speaker", "voter", "any", "all"};
 inline constexpr Words<3> kDiskWords{"intact", "old", "empty"};

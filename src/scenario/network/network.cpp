@@ -36,7 +36,21 @@ Network::Network(const CallPlan& plan)
       placed_servers_(plan.scenario().regions.size() > 1 ? plan.scenario().regions.size() : 0),
       backbone_seed_(plan.random(Purpose::kBackbone).next()),
       rendezvous_random_(plan.random(Purpose::kBackbone, 1)),
-      addresses_(plan.random(Purpose::kBackbone, 2).next()) {}
+      addresses_(plan.random(Purpose::kBackbone, 2).next()) {
+  const Scenario& scenario = plan.scenario();
+  if (!scenario.turn) return;
+  for (size_t region = 0; region < scenario.regions.size(); ++region) turns_.push_back({region});
+  std::ranges::stable_sort(turns_, std::greater{},
+                           [&](const Turn& turn) { return scenario.regions[turn.region].weight; });
+  turns_.resize(std::min<size_t>(turns_.size(), scenario.turn_regions));
+}
+
+std::optional<size_t> Network::busiest_turn() const {
+  const auto busiest = std::ranges::max_element(
+      turns_, {}, [](const Turn& turn) { return std::pair(turn.up, turn.bytes); });
+  if (busiest == turns_.end() || !busiest->up) return std::nullopt;
+  return busiest - turns_.begin();
+}
 
 uint32_t Network::found_home(const LinkKind& kind, Seat seat, uint8_t roams, size_t rooms,
                              Time now) {
@@ -151,7 +165,8 @@ check::Access Network::access(Seat seat) const {
                        .delay = from_ms(kind.delay_ms + kind.jitter_ms + longest_rtt_ms / 4),
                        .burst_kb = static_cast<uint32_t>(kind.burst_kb),
                        .down_kbps = static_cast<uint32_t>(down_kbps),
-                       .has_turn = site.is_page && scenario.turn};
+                       .is_page = site.is_page,
+                       .has_turn = site.is_page && busiest_turn().has_value()};
   for (const Impaired& impaired : site.impairments) {
     access.offline |= impaired.how.loss.share >= 1;
     access.delay += impaired.delay;
@@ -169,8 +184,13 @@ check::Access Network::access(Seat seat) const {
   return access;
 }
 
+// A TURN server stands where its region's rendezvous server does, or would.
+Station Network::located(Station station) const {
+  return station < kFirstTurn ? station : kFirstRendezvous + turns_[station - kFirstTurn].region;
+}
+
 Duration Network::backbone_delay(Station a, Station b) const {
-  const auto [low, high] = std::minmax(a, b);
+  const auto [low, high] = std::minmax({located(a), located(b)});
   const bool is_placed =
       is_rendezvous(high) && std::cmp_less(high - kFirstRendezvous, placed_servers_);
   const bool near = is_rendezvous(high)
@@ -187,7 +207,7 @@ Duration Network::backbone_delay(Station a, Station b) const {
 bool Network::has_lost_server(Station a, Station b) const {
   const Station member = std::min(a, b);
   const Station server = std::max(a, b);
-  if (is_rendezvous(member) || !is_rendezvous(server)) return false;
+  if (is_rendezvous(member) || !is_rendezvous(server) || server >= kFirstTurn) return false;
   return std::ranges::any_of(sites_[member].barriers, [&](const Barrier& barrier) {
     return (barrier.lost_servers >> (server - kFirstRendezvous) & 1U) != 0;
   });
@@ -260,12 +280,14 @@ Passage Network::depart(Station sender, const Address& to, size_t bytes, Time no
   return travel(route, to.socket, bytes, now);
 }
 
-Passage Network::depart(Station sender, Station receiver, Way way, size_t bytes, Time now) {
+Passage Network::depart(Station sender, Station receiver, Way way, size_t bytes, Time now,
+                        uint8_t turn) {
   return travel({.sender = sender,
                  .receiver = receiver,
                  .from = {public_ip(sender), kSocketPort},
                  .to = {public_ip(receiver), kSocketPort},
-                 .way = way},
+                 .way = way,
+                 .turn = turn},
                 0, bytes, now);
 }
 
@@ -281,6 +303,11 @@ Passage Network::travel(const Route& begun, uint16_t socket, size_t bytes, Time 
   const bool by_turn = route.way == Way::kThroughTurn;
   if (by_turn && (barred(near, nullptr, kFirstRendezvous) || barred(nullptr, far, route.receiver)))
     return passage;
+  const Station turn = by_turn ? kFirstTurn + route.turn : route.receiver;
+  if (turn >= kFirstTurn) {
+    if (!turns_[turn - kFirstTurn].up) return passage;
+    turns_[turn - kFirstTurn].bytes += bytes;
+  }
 
   Time time = *out;
   Random& random = near ? near->random : rendezvous_random_;
@@ -290,8 +317,7 @@ Passage Network::travel(const Route& begun, uint16_t socket, size_t bytes, Time 
     return passage;
   }
   if (near && !bottlenecks_.empty() && !pass_bottlenecks(*near, bytes, now, time)) return passage;
-  time += by_turn ? backbone_delay(sender, kFirstRendezvous) +
-                        backbone_delay(kFirstRendezvous, route.receiver)
+  time += by_turn ? backbone_delay(sender, turn) + backbone_delay(turn, route.receiver)
                   : backbone_delay(sender, route.receiver);
   // Charged ahead, so that a datagram which finds the downlink idle needs no second wait.
   if (far) time += link_of(*far).transmission_time(Direction::kDown, bytes);

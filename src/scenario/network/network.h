@@ -19,6 +19,9 @@ namespace lanternhall::scenario {
 using Station = uint16_t;
 inline constexpr Station kFirstRendezvous = 0xff00;
 inline constexpr size_t kRendezvousServers = 3;
+// TURN servers follow them, in the order in which the operator lists them.
+inline constexpr Station kFirstTurn = 0xff80;
+// True of a TURN server too.
 constexpr bool is_rendezvous(Station station) { return station >= kFirstRendezvous; }
 
 // A connection is a browser's, by WebRTC or WebSocket. It has its own way through the NATs.
@@ -31,6 +34,7 @@ struct Route {
   Endpoint to;
   uint16_t socket = 0;  // of the receiver's, once it has arrived
   Way way = Way::kUdp;
+  uint8_t turn = 0;  // the server that kThroughTurn passes
 
   Address source() const { return {Address::v4(from.ip, 0).ip, from.port, socket}; }
 };
@@ -55,13 +59,15 @@ class Network {
   // But for its waits, which are the link's to tell.
   check::Access access(Seat seat) const;
   const AccessLink& link(Seat seat) const { return homes_[sites_[seat].home].link; }
+  bool is_page(Seat seat) const { return sites_[seat].is_page; }
   bool are_housemates(Station a, Station b) const;
   // How WebRTC joins the two, if it can. It hunts no ports.
   std::optional<Way> way_between(Seat a, Seat b) const;
   uint32_t public_ip(Station station) const;
 
   Passage depart(Station sender, const Address& to, size_t bytes, Time now);
-  Passage depart(Station sender, Station receiver, Way way, size_t bytes, Time now);
+  Passage depart(Station sender, Station receiver, Way way, size_t bytes, Time now,
+                 uint8_t turn = 0);
   // When the datagram is to be handed to the receiver, which is usually `now`.
   std::optional<Time> arrive(Route& route, size_t bytes, Time now);
 
@@ -81,6 +87,11 @@ class Network {
   void begin_bulk(Seat seat, TroubleId id, Direction direction, Time now);
   BulkUse bulk_use(Seat seat, TroubleId id, Time now);
   void end_trouble(Seat seat, TroubleId id, Time now);
+
+  size_t turn_servers() const { return turns_.size(); }
+  // Of those that are up, the one that has carried the most for this call.
+  std::optional<size_t> busiest_turn() const;
+  void set_turn_up(size_t server, bool up) { turns_[server].up = up; }
 
  private:
   static constexpr double kLanKbps = 500'000;
@@ -119,6 +130,12 @@ class Network {
     std::vector<Barrier> barriers;
   };
 
+  struct Turn {
+    size_t region;
+    bool up = true;
+    uint64_t bytes = 0;
+  };
+
   uint32_t found_home(const LinkKind& kind, Seat seat, uint8_t roams, size_t rooms, Time now);
   Endpoint socket_of(Seat seat) const;
   Station station_at(Endpoint endpoint, Station sender) const;
@@ -128,6 +145,7 @@ class Network {
   AccessLink& link_of(const Site& site) { return homes_[site.home].link; }
   Site* site(Station station) { return is_rendezvous(station) ? nullptr : &sites_[station]; }
   Duration backbone_delay(Station a, Station b) const;
+  Station located(Station station) const;
   bool has_lost_server(Station a, Station b) const;
   static bool barred(const Site* sender, const Site* receiver, Station receiver_station);
   double uplink_limit(const Home& home) const;
@@ -144,6 +162,7 @@ class Network {
   PublicAddresses addresses_;
   std::vector<Site> sites_;
   std::vector<Home> homes_;
+  std::vector<Turn> turns_;
   std::map<TroubleId, Shaper> bottlenecks_;
 };
 

@@ -37,8 +37,9 @@ struct Envelope {
     kCheck,    // one step of ICE and DTLS, or a later check of consent
     kChecked,  // its answer
     kClosed,
-    kSocket,  // a datagram to or from a server, by the WebSocket
-    kSignal,  // a ticket that a server passes on
+    kSocket,    // a datagram to or from a server, by the WebSocket
+    kSignal,    // a ticket that a server passes on
+    kAllocate,  // to a TURN server, which answers with the same
   };
 
   Kind kind = Kind::kFrame;

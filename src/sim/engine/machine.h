@@ -50,6 +50,7 @@ class Machine final : private Driver, private check::Wiretap::Listener {
   const ModelCarrier* page() const {
     return peer_ && !paused_ && client_ != scenario::Client::kProgram ? carrier_ : nullptr;
   }
+  bool is_phone() const { return client_ == scenario::Client::kPhone; }
   ModelDisk& disk() { return disk_; }
 
  private:

@@ -20,8 +20,7 @@ constexpr Duration kPrepare = 130ms;
 constexpr Duration kFirstCheckAfter = 10ms;
 constexpr uint8_t kSteps = 4;
 constexpr Duration kStepRepeat = 100ms;
-// No phone has been measured. A hidden tab's main thread may run only once a second.
-constexpr int kPhoneIsSlower = 3;
+// A hidden tab's main thread may run only once a second.
 constexpr Duration kHiddenTabWakes = 1s;
 // TCP, TLS, the upgrade and the welcome each take a round trip.
 constexpr Duration kOpenSocket = 320ms;
@@ -48,7 +47,8 @@ struct Ticket {
   uint32_t number = 0;
   uint32_t answers = 0;
   uint32_t ip = 0;
-  std::array<uint8_t, 148> credentials_and_candidates{};
+  uint8_t turn = 0;
+  std::array<uint8_t, 147> credentials_and_candidates{};
 };
 
 }  // namespace
@@ -64,6 +64,9 @@ ModelCarrier::ModelCarrier(const link::CarrierParts& parts, World& world,
       socket_opens_at_(now() + kOpenSocket) {
   if (client == Client::kProgram) udp_ = std::make_unique<link::UdpCarrier>(parts);
   world.seats[self_.boot] = seat;
+  if (udp_) return;
+  turns_.set_servers(world.network.turn_servers());
+  if (world.network.link(seat).kind().nat == check::Nat::kSymmetric) turns_.prepare();
 }
 
 void ModelCarrier::describe(link::Details& ours) const {
@@ -73,10 +76,10 @@ void ModelCarrier::describe(link::Details& ours) const {
   // It takes two servers to see that a NAT is symmetric, and a TURN server hides that.
   const check::Access access = world_.network.access(self_.seat);
   const bool is_symmetric = access.nat == check::Nat::kSymmetric;
-  const bool shows =
-      is_symmetric && !access.has_turn && parts_.context.config.rendezvous.size() > 1;
+  const bool has_turn = world_.network.turn_servers() > 0;
+  const bool shows = is_symmetric && !has_turn && parts_.context.config.rendezvous.size() > 1;
   ours.profile.nat = shows ? Nat::kSymmetric : Nat::kCone;
-  ours.profile.last_resort |= is_symmetric && access.has_turn;
+  ours.profile.last_resort |= is_symmetric && has_turn;
 }
 
 bool ModelCarrier::is_leaf() const {
@@ -106,6 +109,7 @@ link::Carrier::Addresses ModelCarrier::connect(link::Link& link) {
   if (goes_by_udp(link)) return udp_->connect(link);
   if (!has_room_for(link)) return {};
   Pair& pair = enter(link);
+  if (pair.live && pair.doubted_since == kNever && allocates(pair)) turns_.doubt();
   pair.doubted_since = std::min(pair.doubted_since, now());
   if (!pair.attempt && (!pair.live || now() - pair.doubted_since >= kReplaceAfterDoubt))
     begin_attempt(pair);
@@ -128,7 +132,7 @@ Duration ModelCarrier::time_to_prepare() {
     case Client::kHiddenTab:
       return kPrepare + random_.between({}, kHiddenTabWakes);
     case Client::kPhone:
-      return kPrepare * kPhoneIsSlower;
+      return kPrepare * Processor::kPhoneIsSlower;
     case Client::kProgram:
       break;
   }
@@ -139,6 +143,7 @@ ModelCarrier::Connection& ModelCarrier::begin_attempt(Pair& pair) {
   const Time prepared = now() + time_to_prepare();
   alarm_.no_later_than(prepared);
   pair.way = world_.network.way_between(self_.seat, pair.other.seat);
+  if (allocates(pair)) turns_.prepare();
   return pair.attempt.emplace(Connection{.number = ++last_number_,
                                          .own_ip = world_.network.public_ip(self_.seat),
                                          .prepared_at = prepared,
@@ -146,11 +151,35 @@ ModelCarrier::Connection& ModelCarrier::begin_attempt(Pair& pair) {
                                          .ends = now() + kAwaitTicketFor});
 }
 
+// A connection passes the TURN server of the page that needs one. If both do, it is the first's.
+bool ModelCarrier::allocates(const Pair& pair) const {
+  if (udp_ || pair.way != Way::kThroughTurn) return false;
+  const auto need = [this](Seat seat) {
+    const scenario::Network& network = world_.network;
+    return std::tuple(network.is_page(seat), network.link(seat).kind().nat, -seat);
+  };
+  return need(self_.seat) > need(pair.other.seat);
+}
+
+// An allocation takes two round trips, since the first brings only a challenge.
+void ModelCarrier::ask_turn(size_t server, uint8_t step) {
+  send_to_server(scenario::kFirstTurn + server, {Kind::kAllocate, self_, self_, 0, step},
+                 kCheckBody);
+}
+
+void ModelCarrier::on_allocated(const scenario::Route& route, const Envelope& envelope) {
+  const size_t server = route.sender - scenario::kFirstTurn;
+  if (envelope.step == 0) return ask_turn(server, 1);
+  turns_.on_answer(server, now() - turns_asked_at_);
+}
+
 void ModelCarrier::send_ticket(const Pair& pair, Connection& attempt) {
+  if (allocates(pair) && !attempt.turn)
+    attempt.turn = static_cast<uint8_t>(turns_.best().value_or(0));
   attempt.ticket_due =
       now() + kTicketRepeat * (1 << std::min(attempt.tickets_sent++, kTicketDoublings));
   const auto ticket = std::bit_cast<std::array<uint8_t, sizeof(Ticket)>>(
-      Ticket{attempt.number, attempt.theirs, attempt.own_ip});
+      Ticket{attempt.number, attempt.theirs, attempt.own_ip, attempt.turn.value_or(0)});
   const size_t server = signals_++ % parts_.context.config.rendezvous.size();
   if (now() >= socket_opens_at_ || udp_) {
     send_to_server(scenario::kFirstRendezvous + server, {Kind::kSignal, self_, pair.other}, ticket);
@@ -170,6 +199,7 @@ void ModelCarrier::on_ticket(link::Link& link, ByteView bytes) {
   if (ticket.answers != 0 && ticket.answers != attempt.number) return;
   attempt.theirs = ticket.number;
   attempt.their_ip = ticket.ip;
+  if (!allocates(pair)) attempt.turn = ticket.turn;
   attempt.ends = now() + kConnectWithin;
   attempt.tickets_sent = 0;
   const Time ready = std::max(now(), attempt.prepared_at);
@@ -186,7 +216,8 @@ void ModelCarrier::send_on(const Pair& pair, const Connection& connection, Kind 
     return;
   }
   world_.send(self_.seat, pair.other.seat, *pair.way,
-              {kind, self_, pair.other, connection.theirs, step}, body, cargo);
+              {kind, self_, pair.other, connection.theirs, step}, body, cargo,
+              connection.turn.value_or(0));
 }
 
 void ModelCarrier::send_to_server(scenario::Station server, const Envelope& envelope,
@@ -257,6 +288,10 @@ std::optional<Address> ModelCarrier::on_arrival(const scenario::Route& route,
                                                 const Envelope& envelope, ByteView body) {
   if (envelope.to.boot != self_.boot) return std::nullopt;
   if (envelope.kind == Kind::kSocket) return route.source();
+  if (envelope.kind == Kind::kAllocate) {
+    on_allocated(route, envelope);
+    return std::nullopt;
+  }
   if (envelope.kind == Kind::kSignal) {
     if (link::Link* link = link_of(envelope.from.boot)) on_ticket(*link, body);
     return std::nullopt;
@@ -289,7 +324,10 @@ bool ModelCarrier::on_connection(Pair& pair, const Envelope& envelope) {
 }
 
 void ModelCarrier::tend(Pair& pair) {
-  if (pair.attempt && pair.attempt->ends <= now()) pair.attempt.reset();
+  if (pair.attempt && pair.attempt->ends <= now()) {
+    if (pair.attempt->theirs != 0 && allocates(pair)) turns_.doubt();
+    pair.attempt.reset();
+  }
   if (pair.live && std::min(pair.live->ends, pair.last_used + kForgetAfter) <= now()) go_down(pair);
   const auto run = [&](Connection& connection, Duration check_every) {
     if (connection.ticket_due <= now()) send_ticket(pair, connection);
@@ -302,6 +340,10 @@ void ModelCarrier::tend(Pair& pair) {
 
 void ModelCarrier::on_timer() {
   if (udp_ && udp_->deadline() <= now()) udp_->on_timer();
+  if (turns_.begins_round(now())) {
+    turns_asked_at_ = now();
+    for (size_t server = 0; server < world_.network.turn_servers(); ++server) ask_turn(server, 0);
+  }
   if (alarm_.due() > now()) return;
   alarm_.clear();
   if (now() < socket_opens_at_) {

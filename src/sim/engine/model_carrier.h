@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/link/carrier.h"
+#include "core/link/turn_choice.h"
 #include "sim/engine/world.h"
 
 namespace lanternhall::check {
@@ -40,7 +41,7 @@ class ModelCarrier final : public link::Carrier {
   News review(const Needs& needs) override { return udp_ ? udp_->review(needs) : News{}; }
   void on_timer() override;
   Time deadline() const override {
-    return std::min(alarm_.due(), udp_ ? udp_->deadline() : kNever);
+    return std::min({alarm_.due(), turns_.deadline(), udp_ ? udp_->deadline() : kNever});
   }
 
   bool on_sighting(const link::Sighting& sighting) override;
@@ -58,6 +59,7 @@ class ModelCarrier final : public link::Carrier {
     uint32_t theirs = 0;  // the number of the other end's, once their tickets have met
     uint8_t steps = 0;    // that have been answered
     uint8_t tickets_sent = 0;
+    std::optional<uint8_t> turn;  // the server, once the end that needs TURN has chosen it
     Time prepared_at;
     Time ticket_due;
     Time check_due = kNever;
@@ -88,6 +90,9 @@ class ModelCarrier final : public link::Carrier {
   void come_up(Pair& pair, const Connection& attempt);
   void go_down(Pair& pair);
   void tend(Pair& pair);
+  bool allocates(const Pair& pair) const;
+  void ask_turn(size_t server, uint8_t step);
+  void on_allocated(const scenario::Route& route, const Envelope& envelope);
   bool on_connection(Pair& pair, const Envelope& envelope);
 
   link::CarrierParts parts_;
@@ -103,6 +108,8 @@ class ModelCarrier final : public link::Carrier {
   size_t signals_ = 0;
   Time socket_opens_at_;
   std::vector<std::pair<scenario::Station, Bytes>> for_socket_;  // until it is open
+  link::TurnChoice turns_;
+  Time turns_asked_at_;
   Alarm alarm_;
 };
 

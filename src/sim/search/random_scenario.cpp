@@ -35,7 +35,8 @@ class Author {
         lean_(scenario::derive(seed, {1})),
         chair_(scenario::derive(seed, {4})),
         council_(council),
-        has_pages_(clients == Clients::kWithPages) {}
+        has_pages_(clients == Clients::kWithPages),
+        has_turn_(has_pages_ && lean_.chance(0.5)) {}
 
   std::string write() {
     if (is_kept()) servers_ = one_of({1, 3, 3});
@@ -87,7 +88,8 @@ class Author {
     text("council", word_for(council_));
     key("servers", servers_);
     key("seed", random_.next() >> 1);
-    if (has_pages_) key("turn", lean_.chance(0.5));
+    if (has_pages_) key("turn", has_turn_);
+    if (has_turn_) key("turn_regions", 1 + random_.below(3));
     key("warm_up_s", one_of({2, 4, 4, 8}));
     key("duration_s", std::ceil(healed_at_s_ + one_of({0.5, 2.0, 7.0})));
     range("rtt_same_region_ms", 1, one_of({4, 16, 40}));
@@ -297,6 +299,8 @@ class Author {
         return to_seconds(scenario::Incidents::kNoticeOfSleep) + write_length("for_s");
       case Action::kRendezvousDown:
         return write_server_outage();
+      case Action::kTurnDown:
+        return write_length("for_s");
       case Action::kBulk:
         text("direction", one_of({"up", "down"}));
         return write_length("for_s");
@@ -322,6 +326,7 @@ class Author {
                             Action::kMove,         Action::kSabotage,       Action::kSabotage,
                             Action::kChat,         Action::kRendezvousDown, Action::kBulk});
     if (is_kept() && random_.chance(0.1)) action = Action::kRendezvousDown;
+    if (has_turn_ && random_.chance(0.05)) action = Action::kTurnDown;
     std::string_view who = one_of({"host", "host", "host", "relay", "relay", "leaf", "speaker",
                                    "voter", "voter", "any", "any", "all"});
     if (action == Action::kImpair && random_.chance(0.5)) who = "all";
@@ -347,6 +352,7 @@ class Author {
   Random chair_;
   CouncilPolicy council_;
   bool has_pages_;
+  bool has_turn_;
   std::string out_;
   int regions_ = 1;
   int servers_ = 3;
