@@ -175,6 +175,21 @@ TEST(Knocks, OneWhoMissedItsAdmissionAndGetsNoAnswerDoesNotSayThatItWaits) {
   EXPECT_TRUE(says_that_it_is_unanswered(numbered(28), 10s));
 }
 
+// It cannot tell how long ago it was admitted, so the late news does not give it five more seconds.
+TEST(Knocks, OneWhoLearnsLateOfItsAdmissionAndCannotJoinSaysSoInTime) {
+  play_unchecked({.video_kbps = 0, .first_invite = true}, [](Story& call) {
+    fill_lobby(call, {"flo"});
+    call.run_for(3s);
+    call.partition({"flo"}, 2500ms);
+    ASSERT_EQ(call.await(call.order("ada", kAdmit, "flo")), Answer::kAcked);
+    const Time admitted_at = call.now();
+    ASSERT_TRUE(call.run_until([&] { return call.state("flo") == PeerState::kJoining; }, 5s));
+    call.partition({"flo"}, 10s);
+    call.run_for(admitted_at + 6s - call.now());
+    EXPECT_EQ(call.state("flo"), PeerState::kDisconnected);
+  });
+}
+
 TEST(KnownIssue, OneWhoMissedItsAdmissionFromACrowdedLobbyDoesNotSayThatItWaits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(says_that_it_is_unanswered(numbered(50), 10s)), "says_that");
 }

@@ -66,7 +66,8 @@ void Knocker::on_answer(const LetterBody& letter) {
   if (must_wait) turn_ = std::clamp(letter.turn, 2 * kSoonestKnock, kSlowestKnock);
   rest_ = must_wait ? std::max(turn_, kBetweenKnocks) : kBetweenOffers;
   unanswered_.clear();
-  answered_at_ = context_.now;
+  // An offer says that the wait is over, but not since when.
+  if (must_wait) answered_at_ = context_.now;
 }
 
 // In a crowded lobby knocks are too far apart to tell a blip from the members' silence.
