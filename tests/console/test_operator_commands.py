@@ -210,7 +210,8 @@ def test_only_the_operators_word_lets_a_stop_that_the_date_claims_age_chat(
 
     advice = re.search("run: lanternhall (.*)", server.log.read_text())
     assert advice and run(*shlex.split(advice[1])).returncode == 0
-    wait_until(lambda: lines_of("records", server)[0]["bytes"] < before["bytes"] - 800, "erasure")
+    left = int(before["bytes"]) - 800
+    wait_until(lambda: int(lines_of("records", server)[0]["bytes"]) < left, "the line's erasure")
     server.kill()
     server.start()
     entries_at(server)
