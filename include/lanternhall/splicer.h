@@ -25,7 +25,8 @@ class Splicer {
 
   // Takes the events of whoever has the receiver now, and ignores those of other tracks. Calls
   // `play` for each packet that is due: none, this one, or also some that waited for their codec to
-  // be recognised. Other codecs and DTMF are left out. A kSenderReport comes out as RTCP.
+  // be recognised, or for the end of their H.264 unit. Other codecs and DTMF are left out. A
+  // kSenderReport comes out as RTCP.
   void splice(const CallEvent& event, const Play& play);
 
  private:

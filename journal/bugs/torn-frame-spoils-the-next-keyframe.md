@@ -12,9 +12,9 @@ within a unit spoiled 8 restarts in 8, with either player and with a kept or a n
 or an access unit delimiter mends neither.
 
 **Fix.** `UnitGate` holds a unit's fragments back from the player until another packet follows, and drops them if a new run begins. That costs no delay, since a decoder needs the whole unit.
-It is at the listener, so it also covers a sender's peer that is killed. At the sender it would have delayed every paced camera. It holds at most 64 packets, or their burst would overflow a player's socket.
+It is at the listener, so it also covers a sender's peer that is killed. At the sender it would have delayed every paced camera.
 
-**Not tried, for a longer unit.** Holding all of it needs a paced release, and the library's `Splicer` has no timer. Without one, every large keyframe could overflow a player's socket, which is worse than a wrong picture after a kill.
+**Longer units.** At first it held at most 64 packets, since a larger burst overflows a player's socket. It now holds 4,096, and a `Pacer` feeds each SDP player 64 at once and then two a millisecond. That delays the end of a unit of 100 packets by about 20 ms, and of one of 400 by 170 ms. Pacing by later packets alone would never finish a still slide, so it has a timer. The page has no socket there. The library's `Splicer` has no timer, and sleeping in it would stall the caller's sound, so it gives the whole unit at once.
 
-**Tests.** `TornUnit.IsNotPlayed`. Its twin for a longer unit is expected to fail. `test_a_restart_may_keep_its_ssrc` met this only by chance, and now stops
+**Tests.** `TornUnit.IsNotPlayed`. It has twins for longer units, and `Pacing.*` covers the release. `test_a_restart_may_keep_its_ssrc` met this only by chance, and now stops
 its first encoder between frames. It had a second fault, seen once in those 60: it counted the first encoder's frames, which a starved player still held, as the second's.

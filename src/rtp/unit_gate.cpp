@@ -7,8 +7,7 @@
 namespace lanternhall::rtp {
 namespace {
 
-// They go out at once, and a socket of the default size takes about 90.
-constexpr size_t kMostHeld = 64;
+constexpr size_t kMostHeld = 4096;  // about 5 MB
 
 bool leaves_unit_open(const Packet& packet) {
   bool is_open = false;

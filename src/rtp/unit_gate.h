@@ -9,6 +9,7 @@ namespace lanternhall::rtp {
 
 // Holds an H.264 unit's fragments back until something follows them. A decoder that has had a torn
 // unit also gets the next keyframe wrong, and can do nothing with a unit before its end anyway.
+// A whole unit then goes out at once, so a player behind a socket needs a Pacer too.
 class UnitGate {
  public:
   // For the player's own stream. What waits is dropped when `run` changes.

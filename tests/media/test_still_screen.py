@@ -21,6 +21,8 @@ pytestmark = pytest.mark.usefixtures("network")
 SCREEN_IN, SCREEN_OUT = 5020, 6020
 VP8_KEYFRAME = bytes.fromhex("10" "5042009d012a8002e001")
 VP8_DELTA = bytes.fromhex("10" "310200")
+H264_PARAMETERS = bytes.fromhex("6742c01eda0280bfe5c044000003000400000300f03c58ba80")
+SO_TIMESTAMP = 29
 BYE = struct.pack("!BBHIBBHI", 0x80, 201, 1, 77, 0x81, 203, 1, 77)
 
 
@@ -138,6 +140,26 @@ def test_the_largest_keyframe_waits_whole_in_a_stock_kernels_buffers(
     lecture.bo.resume()
     wait_until(lambda: int(lecture.ada.stats()["packetsDelivered"]) == 1 + parts,
                "the whole keyframe")
+
+
+def test_a_long_h264_unit_reaches_a_player_whole_and_in_no_single_burst(call: Call) -> None:
+    lecture = Lecture(call)
+    parts = 400
+    payloads = [H264_PARAMETERS, b"\x68\xce\x3c\x80"] + [
+        bytes([0x7c, 0x05 | 0x80 * (n == 0) | 0x40 * (n == parts - 1)]) + b"\x88" + bytes(1000)
+        for n in range(parts)]
+    for number, payload in enumerate(payloads):
+        marker = 0x80 * (number == len(payloads) - 1)
+        lecture.send(struct.pack("!BBHII", 0x80, 96 | marker, number, 9000, 77) + payload)
+        lecture.port.recv(1500)
+    time.sleep(3)  # so that the player gets the replay, and no rest of the first showing
+    with lecture.open_player() as player:
+        player.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
+        arrivals = [player.recvmsg(1500, 64)[:2] for _ in payloads]
+    assert [packet[12:] for packet, _ in arrivals] == payloads
+    times = [struct.unpack("qq", notes[0][2]) for _, notes in (arrivals[2], arrivals[-1])]
+    first, last = (seconds + micros / 1e6 for seconds, micros in times)
+    assert last - first > 0.1
 
 
 def test_a_player_gets_it_after_a_glance_away_just_after_a_slide(call: Call) -> None:

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -109,8 +108,17 @@ TEST_F(TornUnit, IsNotPlayed) { EXPECT_FALSE(is_played(2)); }
 
 TEST_F(TornUnit, IsNotPlayedThoughOneOfItsFragmentsCameLate) { EXPECT_FALSE(is_played(4, true)); }
 
-TEST_F(TornUnit, KnownIssueALongTornUnitIsNotPlayed) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_played(100)), "is_played");
+TEST_F(TornUnit, IsNotPlayedThoughItIsLong) { EXPECT_FALSE(is_played(100)); }
+
+TEST_F(TornUnit, IsNotPlayedThoughItIsASlideOfTwoMegabytes) { EXPECT_FALSE(is_played(1700)); }
+
+TEST_F(Restart, ALongUnitIsPlayedWholeWithItsLastFragment) {
+  Payloads key{kH264Parameters, kH264PictureParameters, {0x7c, 0x85, 0x88}};
+  key.resize(500, {0x7c, 0x05, 1});
+  key.push_back({0x7c, 0x45, 1});
+  film(long_h264_keyframe(), kH264Delta, 10);
+  arrive(frame(key));
+  expect_all_in_one_run();
 }
 
 TEST_F(Restart, ARunWhoseBeginningNeverComesIsPlayedAllTheSame) {

@@ -52,16 +52,30 @@ void SdpPlayers::play(std::string_view speaker, const rtp::Delivery& delivery) {
   const std::optional<rtp::Stream> before = track.stream();
   const size_t extensions = track.extensions().size();
   track.take(loop_.now(), delivery, [&, &whose = key, &to = player](ByteView datagram) {
-    if (!to.ports) return;
-    to.keepalives[index_of(kind)].on_packet(loop_.now());
-    const bool awaited = kind == MediaKind::kVideo && !to.ports->watched();
-    if (awaited && loop_.now() - to.reported >= kReportIntervalUntilPlayed) report(whose, to);
-    if (to.ports->send(kind, datagram))
-      loop_.post([this, name = whose.first] { ask_keyframe_(name); });
+    if (to.ports)
+      kind == MediaKind::kVideo ? to.video.add(datagram) : send(whose, to, kind, datagram);
   });
+  if (kind == MediaKind::kVideo) {
+    player.video.on_arrival();
+    release_video(key, player);
+  }
   player.outdated =
       player.outdated || track.stream() != before || track.extensions().size() != extensions;
   describe(key, player);
+}
+
+void SdpPlayers::release_video(const Key& key, Player& player) {
+  const Time next = player.video.release(
+      loop_.now(), [&](ByteView datagram) { send(key, player, MediaKind::kVideo, datagram); });
+  if (next < pace_timer_.due()) pace_timer_.set(next);
+}
+
+void SdpPlayers::send(const Key& key, Player& player, MediaKind kind, ByteView datagram) {
+  player.keepalives[index_of(kind)].on_packet(loop_.now());
+  const bool awaited = kind == MediaKind::kVideo && !player.ports->watched();
+  if (awaited && loop_.now() - player.reported >= kReportIntervalUntilPlayed) report(key, player);
+  if (player.ports->send(kind, datagram))
+    loop_.post([this, name = key.first] { ask_keyframe_(name); });
 }
 
 void SdpPlayers::report(const Key& key, Player& player) {

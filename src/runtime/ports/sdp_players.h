@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/boundary/gallery.h"
+#include "rtp/pacer.h"
 #include "rtp/played_track.h"
 #include "runtime/os/workers.h"
 #include "runtime/ports/bound_sockets.h"
@@ -41,6 +42,7 @@ class SdpPlayers {
   struct Player {
     std::array<rtp::PlayedTrack, 2> tracks{rtp::PlayedTrack(MediaKind::kAudio),
                                            rtp::PlayedTrack(MediaKind::kVideo)};
+    rtp::Pacer video;
     std::unique_ptr<PlayerPorts> ports;
     std::array<Keepalive, 2> keepalives;
     uint64_t descriptions = 0;
@@ -57,6 +59,8 @@ class SdpPlayers {
     uint64_t socket_served = 0;
   };
 
+  void send(const Key& key, Player& player, MediaKind kind, ByteView datagram);
+  void release_video(const Key& key, Player& player);
   void describe(const Key& key, Player& player);
   void open_ports(const Key& key, Player& player);
   void try_again_later(const Key& key, const std::string& failure);
@@ -80,6 +84,9 @@ class SdpPlayers {
   Time looked_ = kLongAgo;
   Timer report_timer_{loop_, [this] { report_to_all(); }};
   Timer look_timer_{loop_, [this] { look_for_players(); }};
+  Timer pace_timer_{loop_, [this] {
+                      for (auto& [key, player] : players_) release_video(key, player);
+                    }};
   Workers look_thread_{1};
   Workers file_thread_{1};
 };
