@@ -270,6 +270,15 @@ TEST_F(ProvenTime, AStopThatTheBootClockTimesCountsByItself) {
   EXPECT_THAT(stops(), IsEmpty());
 }
 
+TEST_F(ProvenTime, AStopIsTimedThoughTheServerIsSlowToStart) {
+  bed.server().stop();
+  bed.run_for(31 * kDay);
+  bed.server().config().wall_clock -= 5s;
+  bed.server().config().wall_clock_read_at = bed.now - 5s;
+  stop_for({});
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
 TEST_F(ProvenTime, TheBootClockOfAMachineThatHasBeenUpForLongerCountsForNothing) {
   bed.server().config().wall_clock -= 200 * kDay;
   stop_the_program_for(200 * kDay);

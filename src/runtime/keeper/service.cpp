@@ -44,6 +44,7 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
       patience_(loop, [this] { tell_of_wait(); }) {
   patience_.set(has_partners_ ? loop.now() + kTellOfWaitAfter : kNever);
   const ServerConfig common = config_for(options);
+  last_stop_id_ = common.stop_id();
   try {
     threads.for_each_shard([&](size_t shard) {
       ServerConfig config = common;
@@ -166,13 +167,12 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   // So that each thread spends the same share of its time on them, however many shards it has.
   Limits limits = options.limits;
   limits.between_welcomes = limits.between_welcomes * kShards / threads_.size();
-  const uint32_t run_step = Reader(random_secret()).fixed<uint32_t>() >> 8;
-  last_stop_id_ = run_step + 1;
   const std::filesystem::path former = former_key_file();
   return {.suite = &real_suite(),
           .secret = secret_,
           .wall_clock = unix_time(),
-          .run_step = run_step,
+          .wall_clock_read_at = boot_time(),
+          .run_step = Reader(random_secret()).fixed<uint32_t>() >> 8,
           .servers = options.servers,
           .server = options.server,
           .restore = restore,

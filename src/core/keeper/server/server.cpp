@@ -53,7 +53,8 @@ class Server::Parts {
     const RowId last_row = journal.meta().last;
     journal.begin_run(date, config.run_step);
     if (journal.meta().is_of_store_2) migrate_store_2(journal, context.records, now);
-    journal.edit_meta().calendar.start(date, now.time_since_epoch(), last_row, config.run_step + 1);
+    journal.edit_meta().calendar.start(date + (now - config.wall_clock_read_at.value_or(now)),
+                                       now.time_since_epoch(), last_row, config.stop_id());
     set_time(now);
     context.records.save_the_idle();
     context.runs.of[config.server] = journal.run();

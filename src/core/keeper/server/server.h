@@ -36,7 +36,9 @@ struct ServerConfig {
   Secret secret{};        // the keeper's. Its three servers share it, and two keepers never may
   Secret entropy{};       // fresh for each run
   Duration wall_clock{};  // Unix time at the start. See Calendar
-  uint32_t run_step = 0;  // random, and the same for all shards. See Journal::begin_run()
+  // When that was read, if not just now. A server's shards start one after another.
+  std::optional<Time> wall_clock_read_at;
+  uint32_t run_step = 0;         // random, and the same for all shards. See Journal::begin_run()
   std::vector<Address> servers;  // all three, in the same order at each; empty for a lone one
   size_t server = 0;             // this one, among those
   // The operator's word that this disk is the best that is left, though it may lack something.
@@ -57,6 +59,9 @@ struct ServerConfig {
   // constructed before any is used.
   std::optional<size_t> shard;
   std::shared_ptr<Commons> commons;
+
+  // Of the stop that this run ends.
+  uint32_t stop_id() const { return run_step + 1; }
 };
 
 // Totals since the server started, and what it holds now.
