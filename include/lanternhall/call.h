@@ -155,9 +155,10 @@ struct CallEvent {
   std::vector<std::string> names;
   std::vector<uint8_t> packet;
   // These two are for events of the log.
-  uint64_t time_ms = 0;         // Unix time by the host's clock, or 0 if that was before 0.5.0
-  bool begins_meeting = false;  // it is its meeting's first, or a kForgotten that covers that
-  bool after_meeting = false;   // a kLeave or kUnmute that was logged once its meeting was over
+  uint64_t time_ms = 0;             // Unix time by the host's clock, or 0 if that was before 0.5.0
+  bool begins_meeting = false;      // it is its meeting's first, or a kForgotten that covers that
+  bool after_meeting = false;       // a kLeave or kUnmute that was logged once its meeting was over
+  bool target_was_present = false;  // a kKick of someone who had not left
 };
 
 // A talker's picture, a screen or this member's own camera, which has stopped for want of room.

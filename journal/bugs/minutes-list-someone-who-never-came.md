@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Open.** A latecomer's `lanternhall-meet` that restarts has no list from before it came, so a member who said nothing and was removed is not in its attendance. A page reads that list from its snapshot. A kick cannot stand in for it, since its target may have left in an earlier meeting.
+**A restart.** A latecomer's `lanternhall-meet` that restarts has no list from before it came, so a member who said nothing and was removed was not in its attendance. A page reads that list from its snapshot. A kick alone cannot stand in for it, since its target may have left in an earlier meeting. So the event now says whether its target was present. Everyone else who was there is named by their own leave. Test: `RoomTest.ARestartedLatecomerListsASilentMemberWhoWasRemoved`.
 
 **A second fix.** The first took `joining` to mean catching up, but a join of over 5 s says `disconnected`. A flag for having been `connected` then failed for a member who slept. The room now notes who is present whenever it becomes `connected`, and no longer at a kick or an end: `RoomTest.ALatecomerWhoSleptListsThoseOfItsOwnMeeting`.

@@ -84,6 +84,7 @@ void Minutes::on_event(const CallEvent& event) {
 void Minutes::follow_attendance(const CallEvent& event) {
   const bool lapses = event.type == Type::kUnmute && event.name == event.target;
   if (event.type != Type::kJoin && !lapses) note_present(event.name);
+  if (event.target_was_present) note_present(event.target);
   if (event.type == Type::kKick || event.type == Type::kMute) take_back_notes(event);
   Stay* stay = open_stay(event.type == Type::kKick ? event.target : event.name);
   if (event.type == Type::kJoin) {

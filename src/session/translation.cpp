@@ -32,6 +32,7 @@ CallEvent translated(const Applied& event) {
   outer.time_ms = event.time_ms;
   outer.begins_meeting = event.begins_meeting;
   outer.after_meeting = event.after_meeting;
+  outer.target_was_present = event.target_was_present;
   return outer;
 }
 

@@ -1,7 +1,6 @@
 #include "room/room.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "room/recording_participant.h"
 
@@ -87,15 +86,21 @@ TEST_F(RoomTest, ALatecomerWhoSleptListsThoseOfItsOwnMeeting) {
 }
 
 // A program that restarts replays its events, and has no list of who was there before it came.
-TEST_F(RoomTest, KnownIssueARestartedLatecomerListsASilentMemberWhoWasRemoved) {
+TEST_F(RoomTest, ARestartedLatecomerListsASilentMemberWhoWasRemoved) {
   room.on_event({.type = Type::kJoin, .name = "ada", .index = 50});
-  room.on_event({.type = Type::kKick, .name = "bo", .target = "pest", .index = 51});
+  room.on_event({.type = Type::kKick,
+                 .name = "bo",
+                 .target = "pest",
+                 .index = 51,
+                 .target_was_present = true});
+  room.on_event({.type = Type::kKick, .name = "bo", .target = "absent", .index = 52});
   list({{"ada"}, {"bo"}});
   room.on_event({.type = Type::kState, .state = CallState::kConnected});
   const std::string answer =
       room.receive(json{{"number", 1}, {"request", {{"do", "save"}, {"what", "minutes"}}}}.dump());
   EXPECT_THAT(answer, testing::HasSubstr("bo: from earlier"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::HasSubstr("pest: from earlier")), "pest");
+  EXPECT_THAT(answer, testing::HasSubstr("pest: from earlier"));
+  EXPECT_THAT(answer, testing::Not(testing::HasSubstr("absent: from")));
 }
 
 TEST_F(RoomTest, APageThatConnectsAgainInTimeWasNeverAway) {

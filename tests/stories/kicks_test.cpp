@@ -17,6 +17,20 @@ auto is(link::Kind kind) {
   return [kind](Reader body) { return body.fixed<link::Kind>() == kind; };
 }
 
+TEST(Kicks, SayWhetherTheirTargetWasStillInTheMeeting) {
+  Story call;
+  call.join_all({"ada", "bo", "cy"});
+  call.leave("cy");
+  call.run_for(5s);
+  for (const char* target : {"bo", "cy"})
+    ASSERT_EQ(call.await(call.order("ada", RequestKind::kKick, target)), Answer::kAcked);
+  Names present;
+  for (const Applied& event : call.diary("ada").all<Applied>()) {
+    if (event.target_was_present) present.push_back(event.target);
+  }
+  EXPECT_EQ(present, Names{"bo"});
+}
+
 TEST(Kicks, ARelayThatComesBackFromASplitFeedsNobodyWhoWasKickedMeanwhile) {
   Story call;
   call.join("ada");

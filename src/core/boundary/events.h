@@ -100,6 +100,7 @@ struct Applied {
   bool begins_meeting = false;
   bool was_foretold = false;   // a mute of this peer, of which UnsavedMutes has told
   bool after_meeting = false;  // a leave or the end of a mute, logged once its meeting was over
+  bool target_was_present = false;  // a kick of someone who had not left
 };
 
 // A line of chat that cannot be stored just now. It is told of once as it arrives, and once more

@@ -469,8 +469,9 @@ Outcome Ledger::apply_request(const Entry& request) {
       outcome.event = next_event(EventKind::kLeave, author);
       break;
     case EntryKind::kKick:
-      remove(subject, Presence::kKicked);
       outcome.event = next_event(EventKind::kKick, author);
+      outcome.event->target_was_present = roster_.find(subject.member.id) != nullptr;
+      remove(subject, Presence::kKicked);
       break;
     case EntryKind::kPromote:
       subject.member.moderator = true;
