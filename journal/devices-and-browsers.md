@@ -40,3 +40,22 @@ as RGB under the last row's label, for 0.7 to 1.8 ms at 720 lines. Frames that a
 
 That then failed the script. Without a GPU, Chromium captures a tab as BT.601 (Y, U and V were 131, 81 and 69) and labels it BT.709; with one the label is true (149, 74 and 64). No API tells the two apart.
 `failIfMajorPerformanceCaveat` gave a context in both. The page now asks for WebGL's renderer and a canvas's byte order, and tests run both ways.
+
+## Echo
+
+A Chromium without its browser-wide canceller hears only WebRTC's own tracks as the far end, so sound from Web Audio came back whole. Playing through a connection within the page cures that, at the price of a second codec and jitter buffer.
+
+| when to do so | verdict |
+| --- | --- |
+| Always | Every desktop would pay delay for nothing, and the page is already 60 ms behind an SFU. |
+| On Android and ChromeOS, by the user agent | Most of those have a canceller in the device, and would pay too. |
+| When echo is heard | Chosen. `EchoWatch` correlates the played and the recorded loudness. It takes under 5 s, and a false alarm costs only delay. What came back fell from its full level to silence. |
+
+## Addresses
+
+A ticket had room for five addresses of the machine's own, and six container bridges came before the cable. Nothing in an offer says which one has the default route, unless there is a NAT. A ticket now takes 24, within the same
+1,100 bytes, and the guess that `.1` is a bridge decides only beyond that. The 49 pairs of two such laptops connected at the first attempt.
+
+## Safari
+
+None could be run. Chromium has no `MediaStreamTrackProcessor` in Workers, even with its test features, so that path has never run.

@@ -4,7 +4,7 @@
 import { Gone, Removed } from "./errors.js";
 import { media } from "./media/media.js";
 import { Peer, whyUnsupported } from "./peer/peer.js";
-import { keep, recall } from "./storage.js";
+import { askToPersist, keep, recall } from "./storage.js";
 import { closeSwitchNotes, loadSwitchNotes, switchNotes } from "./switch_notes.js";
 
 /** @import { Answer, Backend, SavedFile, View, Visits } from "./types.js" */
@@ -118,6 +118,7 @@ export const backend = {
     const { view, stopped } = news.shift() ?? {};
     if (!view) throw new Gone(stopped);
     rememberPlace(view);
+    if (view.may.chair) askToPersist(); // her identity is her rights
     return view;
   },
 

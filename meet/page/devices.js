@@ -216,6 +216,7 @@ export class Devices {
     for (const device of DEVICES) {
       stop(this.#latest[device]);
       this.#latest[device] = {};
+      if (device !== "microphone") media.send(device, null).catch(() => {}); // its Worker may hold a copy
       buttonById(device).disabled = true;
     }
     this.draw();

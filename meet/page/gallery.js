@@ -77,9 +77,11 @@ function size(tiles, smallHeight) {
 
 /**
  * Of the whole tile, since a video that fills the screen gets the browser's own controls, and a click pauses it.
+ * An iPhone has no full screen for that, so there the tile fills the window.
  * @param {HTMLElement} figure
  */
 function toggleFullScreen(figure) {
+  if (!document.fullscreenEnabled) return figure.classList.toggle("enlarged");
   return document.fullscreenElement ? document.exitFullscreen() : figure.requestFullscreen();
 }
 
@@ -101,6 +103,7 @@ function drawTile(figure, tile, view, togglePin) {
   }
   figure.classList.toggle("dark", !track && !canvas);
   figure.classList.toggle("large", Boolean(tile.large));
+  if (!tile.screen || !tile.large) figure.classList.remove("enlarged");
   figure.classList.toggle("warns", Boolean(tile.warns));
   figure.classList.toggle("mirrored", tile.key === "own");
   figure.classList.toggle("talking", !tile.screen && !tile.warns && view.speakers.includes(tile.name));

@@ -19,7 +19,7 @@ import { drawRecording, stopRecording } from "./recording/recording.js";
 import { forgetUnanswered, takeLeftovers } from "./requests.js";
 import { drawRoster } from "./roster.js";
 import { drawSaving } from "./saving.js";
-import { drawEnding, drawMuted, drawStatus } from "./status.js";
+import { drawEnding, drawMuted, drawStatus, followLocalNetwork } from "./status.js";
 
 /** @import { View } from "./types.js" */
 
@@ -163,6 +163,7 @@ byId("leave").onclick = leave;
 byId("copy").onclick = copyInvitation;
 byId("again").onclick = () => location.reload();
 followGallery(draw);
+followLocalNetwork(draw);
 document.addEventListener("visibilitychange", draw);
 addEventListener("pagehide", () => devices.release());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

@@ -22,6 +22,16 @@ const ENDINGS = {
   replaced: { title: "This meeting is now open in another tab" },
 };
 const MUTED = "A moderator has muted you, so your microphone, camera and screen stay off.";
+const NO_LOCAL_NETWORK = " This browser keeps the page from your local network, so allow that from the address bar if others are on it.";
+
+/** @type {PermissionStatus | undefined} Where that is refused, WebRTC drops local addresses and reports nothing. */
+let localNetwork;
+
+/** @param {() => void} onchange */
+export function followLocalNetwork(onchange) {
+  const asking = navigator.permissions?.query({ name: /** @type {PermissionName} */ ("local-network") });
+  asking?.then((status) => (localNetwork = Object.assign(status, { onchange })), () => {});
+}
 
 /** @type {(state: string, text: string) => void} */
 const showState = (state, text) => {
@@ -67,7 +77,8 @@ export function drawStatus(view, overdue) {
   }
   // The call's own account is for whoever helps the user.
   const cause = overdue ? "" : sentence(view.why);
-  say(byId("why"), overdue || (outside ? "" : view.notice));
+  const isKeptOut = view.reaches_nobody && localNetwork?.state === "denied" && !backend.fixedName;
+  say(byId("why"), overdue || (outside ? "" : view.notice + (isKeptOut ? NO_LOCAL_NETWORK : "")));
   say(byId("outside-news"), outside ? view.notice : "");
   say(byId("cause"), cause);
   drawMuted(view.muted);

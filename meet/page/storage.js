@@ -29,3 +29,13 @@ export function keep(area, key, value) {
     // The page works without.
   }
 }
+
+let hasAskedToPersist = false;
+/**
+ * Without this, a browser that is short of disk may delete all that the site has stored. Firefox asks its user, so
+ * call it only for what cannot be made again.
+ */
+export function askToPersist() {
+  if (!hasAskedToPersist) navigator.storage?.persist?.().catch(() => {});
+  hasAskedToPersist = true;
+}

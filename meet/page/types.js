@@ -53,6 +53,7 @@
  * @property {string} state
  * @property {string} why
  * @property {string} notice `why`, as one plain sentence
+ * @property {boolean} reaches_nobody because no connection gets through
  * @property {boolean} ended
  * @property {boolean} closed by a moderator, for all
  * @property {Record<string, SavedFile[]>} [files] all that could be saved, once the room has ended

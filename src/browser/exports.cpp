@@ -162,6 +162,7 @@ void LANTERNHALL_EXPORT(connected)(uint32_t id) { worker.tab->on_connected(worke
 void LANTERNHALL_EXPORT(direct)(uint32_t id) { worker.tab->on_direct(worker.now(), id); }
 void LANTERNHALL_EXPORT(failed)(uint32_t id) { worker.tab->on_failed(worker.now(), id); }
 void LANTERNHALL_EXPORT(blank)(uint32_t id, size_t track) { worker.tab->on_blank(id, track); }
+void LANTERNHALL_EXPORT(model)(uint32_t id) { worker.tab->on_model(worker.now(), id); }
 void LANTERNHALL_EXPORT(frame)(uint32_t id) {
   worker.tab->on_frame(worker.now(), id, worker.arguments[0]);
 }

@@ -379,6 +379,10 @@ void Tab::on_blank(ConnectionId id, size_t track) {
   if (stage_ == Stage::kRunning) carrier_->connections().on_blank(id, track);
 }
 
+void Tab::on_model(Time now, ConnectionId id) {
+  in_carrier(now, [&](Connections& connections) { connections.on_model(id); });
+}
+
 void Tab::on_frame(Time now, ConnectionId id, std::span<uint8_t> payload) {
   if (stage_ != Stage::kRunning) return;
   // The Worker may get a frame before the page has told it that the connection is up.

@@ -79,6 +79,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_direct(Time now, ConnectionId id);
   void on_failed(Time now, ConnectionId id);
   void on_blank(ConnectionId id, size_t track);
+  void on_model(Time now, ConnectionId id);
   void on_frame(Time now, ConnectionId id, std::span<uint8_t> payload);
 
   void handle_timeout(Time now);

@@ -115,8 +115,10 @@ void Endpoint::on_sound_card(Time now, Duration age, const Loudspeaker::Report& 
     for (auto& [name, one] : speakers_) one.mix(clock, block);
   });
   if (!sound.empty()) browser_.play(sound);
+  echo_.on_played(sound);
 
   if (!sending_[static_cast<size_t>(Track::kAudio)] || age > kOldestRecording) return;
+  if (echo_.on_recorded(recorded, card_hz_)) browser_.on_echo();
   for (const Bytes& packet : microphone_.take(card_heard_, recorded)) {
     queue({.kind = Kind::kRtp, .track = Track::kAudio, .bytes = packet});
   }

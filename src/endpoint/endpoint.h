@@ -1,5 +1,6 @@
 #pragma once
 
+#include "endpoint/audio/echo_watch.h"
 #include "endpoint/audio/loudspeaker.h"
 #include "endpoint/audio/microphone.h"
 #include "endpoint/speaker.h"
@@ -17,6 +18,8 @@ class Browser : public Encoders, public Decoders {
   virtual void play(SoundView sound) = 0;
   // The user should be told. An empty name stands for their own picture.
   virtual void on_unable(PictureId id) = 0;
+  // The others hear themselves from this page. It comes again every few seconds while that lasts.
+  virtual void on_echo() = 0;
 };
 
 // A page's sound and picture, between its devices and its member's room::MediaPort. It has no
@@ -81,6 +84,7 @@ class Endpoint {
   Time card_heard_ = kLongAgo;
   Duration output_latency_{};
   Loudspeaker loudspeaker_;
+  EchoWatch echo_;
   std::map<std::string, Speaker, std::less<>> speakers_;
 };
 

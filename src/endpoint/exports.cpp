@@ -8,6 +8,7 @@ double LANTERNHALL_IMPORT(steady_ms)();
 bool LANTERNHALL_IMPORT(send_to_member)(const void* message, size_t size);
 void LANTERNHALL_IMPORT(play)(const void* samples, size_t size);
 void LANTERNHALL_IMPORT(unable)(const void* name, size_t size, int track);
+void LANTERNHALL_IMPORT(echo)();
 void LANTERNHALL_IMPORT(configure_encoder)(int track, int size, uint32_t width, uint32_t height,
                                            uint32_t kbps, uint32_t frames_per_second, bool layers);
 bool LANTERNHALL_IMPORT(encode)(int track, int size, double captured_us, bool keyframe);
@@ -37,6 +38,7 @@ struct JsBrowser final : Browser {
   void on_unable(PictureId id) override {
     js_unable(id.name.data(), id.name.size(), number_of(id.track));
   }
+  void on_echo() override { js_echo(); }
   void configure_encoder(EncoderId id, const EncoderSettings& settings) override {
     js_configure_encoder(number_of(id.track), id.size, settings.width, settings.height,
                          settings.kbps, settings.frames_per_second, settings.temporal_layers);

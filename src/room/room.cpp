@@ -99,6 +99,7 @@ void Room::on_event(const CallEvent& event) {
       show("reopening_waits_for", event.names);
       show("why", event.text);
       show("notice", plain_sentence(event.text, kCutOff));
+      show("reaches_nobody", is_about_the_network(event.text));
       break;
     case Type::kEnded:
       show("ended", true);

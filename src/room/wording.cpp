@@ -11,7 +11,7 @@ namespace {
 
 using Type = CallEvent::Type;
 
-enum class Topic : uint8_t { kOther, kName, kServer };
+enum class Topic : uint8_t { kOther, kName, kServer, kNetwork };
 
 struct Sentence {
   std::string_view words;  // of the reason
@@ -49,9 +49,10 @@ constexpr auto kSentences = std::to_array<Sentence>({
     {"rendezvous is full", "The meeting's server is full, so nobody can join just now.",
      Topic::kServer},
     {"has no room for more", "The meeting's server has no room for more chat.", Topic::kServer},
-    {"no TURN relay", "Your network does not let the meeting through, so try another one."},
+    {"no TURN relay", "Your network does not let the meeting through, so try another one.",
+     Topic::kNetwork},
     {"no connection gets through",
-     "Your network does not let the meeting through, so try another one."},
+     "Your network does not let the meeting through, so try another one.", Topic::kNetwork},
     {"downlink loses", "Your internet connection is too poor for the meeting just now."},
     {"hears no other member", "Nobody else can be reached, so check your internet connection."},
     {"but is not heard", "The others cannot hear you just now."},
@@ -180,6 +181,8 @@ std::string words_for_order(Action action, std::string_view argument) {
 }
 
 bool is_about_the_name(std::string_view reason) { return topic_of(reason) == Topic::kName; }
+
+bool is_about_the_network(std::string_view reason) { return topic_of(reason) == Topic::kNetwork; }
 
 bool spares_sound_and_picture(std::string_view reason) {
   return topic_of(reason) == Topic::kServer;

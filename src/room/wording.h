@@ -27,7 +27,8 @@ std::string words_for_order(Action action, std::string_view argument);
 // is `otherwise` if the reason is of no use to anyone else. An empty reason stays empty.
 std::string plain_sentence(std::string_view reason, std::string_view otherwise);
 
-// These two are about such a reason.
+// These are about such a reason.
+bool is_about_the_network(std::string_view reason);
 bool is_about_the_name(std::string_view reason);
 bool spares_sound_and_picture(std::string_view reason);
 

@@ -64,6 +64,7 @@ class FakePage final : private Browser {
   bool send_to_member(ByteView message) override;
   void play(SoundView sound) override;
   void on_unable(PictureId id) override { inabilities.emplace_back(id.name); }
+  void on_echo() override {}
   void configure_encoder(EncoderId id, const EncoderSettings& wanted) override;
   bool encode(EncoderId id, Time captured, bool keyframe) override;
   void close_encoder(EncoderId id) override { settings.erase(id); }

@@ -8,10 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from harness.browser import SHARES_SLIDE, SOFTWARE_GPU, Browser
+from harness.browser import SHARES_SLIDE, SOFTWARE_GPU
 from harness.sound_server import SoundServer
 from harness.tabs import Tab, TabCall, family_of
-from tests.pages.chaired_meeting import PARTS_STORED, all_list, click, decoded, saved, until
+from tests.pages.chaired_meeting import (PARTS_STORED, all_list, all_see, click, decoded, saved,
+                                         until)
 from tests.pages.hand import press
 from tests.pages.talk import everyone_chats
 from tests.pages.test_devices import CAMERA, onlooker, talker
@@ -23,6 +24,15 @@ SHARE_A_STILL_SLIDE = f"""void (navigator.mediaDevices.getDisplayMedia = async (
   Object.assign(slide.getContext("2d"), {{ fillStyle: "rgb{GREEN}" }}).fillRect(0, 0, 640, 360);
   return stream;
 }})"""
+POSE_AS_AN_IPHONE = """{
+  delete window.MediaStreamTrackProcessor;
+  delete Element.prototype.requestFullscreen;
+  delete Document.prototype.fullscreenEnabled;
+  Object.defineProperties(navigator, { audioSession: { value: {} }, maxTouchPoints: { value: 5 } });
+  navigator.storage.persist = async () => (window.askedToPersist = true);
+  window.sounds = [];
+  window.Audio = class extends Audio { noted = sounds.push(this); };
+}"""
 COLOUR_ON_THE_STAGE = """(() => {
   const shown = document.querySelector(".tile.large canvas");
   if (!shown?.width) return [];
@@ -91,8 +101,7 @@ def test_a_still_slide_keeps_its_colours_and_outlasts_a_graphics_reset(call: Tab
     wait_for_the_slide(cy)
     wait_for_the_slide(bo)
     until(stands_still, "the slide to stand still")
-    assert isinstance(bo.browser, Browser)
-    bo.browser.command("Browser.crashGpuProcess")
+    bo.command("Browser.crashGpuProcess")
     until(lambda: bo.evaluate("window.wasWiped"), "the reset")
     wait_for_the_slide(bo)
 
@@ -102,9 +111,8 @@ def test_a_shared_tab_keeps_its_colours(call: TabCall, flags: list[str]) -> None
     ada = call.open_browser("chromium")
     call.camera, call.chromium_flags = CAMERA, [SHARES_SLIDE, *flags]
     bo = call.open_browser("chromium")
-    assert isinstance(bo.browser, Browser)
     slide = f"data:text/html,<title>Slide</title><body style='background: rgb{GREEN}'>"
-    bo.browser.command("Target.createTarget", url=slide, background=True)
+    bo.command("Target.createTarget", url=slide, background=True)
     for tab in ada, bo:
         call.enter(tab)
     press(bo, "#screen")
@@ -120,3 +128,43 @@ def test_a_firefox_that_lets_nothing_play_by_itself_sends_its_camera(call: TabCa
         call.enter(tab)
     ada.wait_to_see("bo")
     all_list([bo], "#no-room", [])
+
+
+def test_echo_stops_where_only_what_comes_by_webrtc_is_cancelled(call: TabCall) -> None:
+    ada = call.enter(talker(call, "chromium"))
+    call.sound = SoundServer(call.network)
+    call.chromium_flags = ["disable-features=ChromeWideEchoCancellation"]
+    bo = call.enter(talker(call, "chromium"))
+
+    def echo() -> float:
+        """The share of Ada's beeps that comes back to her, by energy."""
+        ends = (ada, "bo"), (bo, "ada")
+        before = [tab.statistics("audio", name)["totalAudioEnergy"] for tab, name in ends]
+        time.sleep(2)
+        back, played = (tab.statistics("audio", name)["totalAudioEnergy"] - earlier
+                        for (tab, name), earlier in zip(ends, before))
+        return back / played if played else 1
+
+    ada.wait_to_hear("bo")
+    until(lambda: echo() > 0.01, "the echo")
+    until(lambda: echo() < 0.0001, "its end")
+    assert call.sound.is_playing()
+
+
+def test_the_ways_of_an_iphone_work_in_a_chromium_that_poses_as_one(call: TabCall) -> None:
+    call.camera = CAMERA
+    ada, bo = call.open_browser("chromium"), call.open_browser("chromium")
+    ada.run_in_each_page(POSE_AS_AN_IPHONE)
+    for tab in ada, bo:
+        call.enter(tab)
+    until(lambda: ada.evaluate("sounds.some((sound) => sound.currentTime > 0)"), "an element")
+    assert ada.evaluate("window.askedToPersist")
+    bo.wait_to_see("ada")
+
+    bo.evaluate(SHARE_A_STILL_SLIDE)
+    press(bo, "#screen")
+    all_see([ada], ".tile.large .note", "screen")
+    width = "document.querySelector('.tile.large').offsetWidth === innerWidth"
+    for fills_window in True, False:
+        press(ada, ".tile.large .enlarge")
+        assert ada.evaluate(width) == fills_window

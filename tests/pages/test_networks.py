@@ -54,6 +54,26 @@ def test_a_page_that_can_reach_nobody_says_why(call: TabCall, internet: Internet
                for nat in (Nat.CONE, Nat.SYMMETRIC))
     bo.join(call.enter(ada).link)
     wait_until(lambda: "no direct connection" in bo.texts("#cause")[0], "the cause", LOADS_WITHIN_S)
+    assert "local network" not in bo.texts("#why")[0]
+    bo.command("Browser.setPermission", permission={"name": "local-network"}, setting="denied")
+    wait_until(lambda: "local network" in bo.texts("#why")[0], "the other cause", LOADS_WITHIN_S)
+
+
+def test_two_laptops_with_many_container_bridges_meet_in_their_office(
+    call: TabCall, internet: Internet
+) -> None:
+    call.camera = "testsrc2=160x90:5"  # or a browser shows only one address
+    laptops = [internet.public_machine() for _ in range(2)]
+    for laptop in laptops:
+        for number in range(6):
+            laptop.run(f"""ip link add br-{number}f3a type bridge
+                ip address add 172.{18 + number}.0.1/16 dev br-{number}f3a
+                ip link add veth{number} type veth peer name inside{number}
+                ip link set veth{number} master br-{number}f3a up
+                ip link set inside{number} up
+                ip link set br-{number}f3a up""")
+    tabs = [call.open_browser("chromium", laptop) for laptop in laptops]
+    all_chat([call.enter(tab) for tab in tabs], rounds=1)
 
 
 @pytest.mark.parametrize("kind", ["chromium", "firefox"])
@@ -68,12 +88,15 @@ def test_the_self_test_tells_whether_udp_gets_out(
     assert "with the limits" in verdict and "UDP" in fault
 
 
-def test_a_browser_that_is_too_old_is_told_so(call: TabCall, internet: Internet) -> None:
+@pytest.mark.parametrize("lacked", ["window.RTCRtpScriptTransform",
+                                    "RTCRtpTransceiver.prototype.setCodecPreferences"])
+def test_a_browser_that_is_too_old_is_told_so(
+    call: TabCall, internet: Internet, lacked: str
+) -> None:
     tab = call.open_browser("chromium", internet.machine_behind(internet.router(Nat.CONE)))
     assert isinstance(tab.browser, Browser)
     tab.browser.command("Page.enable")
-    tab.browser.command("Page.addScriptToEvaluateOnNewDocument",
-                        source="delete window.RTCRtpScriptTransform")
+    tab.browser.command("Page.addScriptToEvaluateOnNewDocument", source=f"delete {lacked}")
     verdict, (fault,) = check(call, tab)
     assert "cannot" in verdict and "too old" in fault
     tab.visit(call.server.url)

@@ -31,6 +31,19 @@ class TwoTracks : public testing::Test, private WebRtc {
   void close(ConnectionId /*id*/) override {}
 };
 
+TEST_F(TwoTracks, RestForGoodOnceThereIsAModelAndSendAnyAmountInOrder) {
+  blanks.send(Bytes{1});
+  blanks.on_model();
+  for (size_t count = 0; count < 1000; ++count) ASSERT_TRUE(blanks.send(Bytes{2}));
+  blanks.use_tracks(8);
+  supply(20);
+  EXPECT_EQ(sent.size(), 1001);
+  EXPECT_EQ(sent.front(), 1);
+  EXPECT_EQ(discarded, 40);
+  EXPECT_TRUE(resting && blanks.spare(1000));
+  EXPECT_FALSE(blanks.are_too_few());
+}
+
 TEST_F(TwoTracks, LetAFewDatagramsWaitForBlanksInOrder) {
   Bytes taken;
   for (uint8_t number = 0; number < 100; ++number) {

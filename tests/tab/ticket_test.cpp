@@ -45,8 +45,22 @@ TEST(AnOffer, WithManyAddressesKeepsItsPublicOne) {
   lines += "a=candidate:2 1 udp 5 2001:db8::7 4001 typ srflx raddr :: rport 0\n";
   std::string sdp(kChromiumOffer);
   const Ticket ticket = offer_in(sdp.insert(sdp.find("a=ice-ufrag"), lines)).ticket;
-  ASSERT_EQ(ticket.candidates.size(), Ticket::kMaxCandidatesOfAKind + 1);
+  ASSERT_EQ(ticket.candidates.size(), Ticket::most_of(Kind::kHost) + 1);
   EXPECT_EQ(ticket.candidates.back(), (Candidate{Kind::kReflexive, 5, "2001:db8::7", 4001}));
+}
+
+TEST(AnOffer, BesideManyContainerBridgesKeepsItsCablesAddressWhereverThatComes) {
+  for (const int bridges : {6, 40}) {
+    std::string lines;
+    for (int bridge = 0; bridge < bridges; ++bridge)
+      lines += "a=candidate:1 1 udp 9 10." + std::to_string(bridge) + ".0.1 4000 typ host\n";
+    lines += "a=candidate:2 1 udp 5 192.168.7.11 4001 typ host\n";
+    std::string sdp(kChromiumOffer);
+    const Ticket ticket = offer_in(sdp.insert(sdp.find("a=ice-ufrag"), lines)).ticket;
+    EXPECT_THAT(ticket.candidates,
+                testing::Contains(Candidate{Kind::kHost, 5, "192.168.7.11", 4001}));
+    EXPECT_EQ(gateway::decode_ticket(encode(ticket)), ticket);
+  }
 }
 
 TEST(AnOffer, ThatLacksAnythingIsRefused) {
@@ -116,7 +130,7 @@ TEST(ATicket, OfTheLargestSizeFitsAndIsRefusedIfCutShort) {
                 .ice_password = std::string(64, 'p'),
                 .ssrcs = std::vector<uint32_t>(Ticket::kMaxTracks, 1)};
   for (const Kind kind : {Kind::kHost, Kind::kReflexive, Kind::kRelay}) {
-    ticket.candidates.insert(ticket.candidates.end(), Ticket::kMaxCandidatesOfAKind,
+    ticket.candidates.insert(ticket.candidates.end(), Ticket::most_of(Kind::kRelay),
                              {kind, 1, std::string(39, 'h') + ".local", 1});
   }
   const Bytes bytes = encode(ticket);

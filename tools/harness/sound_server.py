@@ -1,5 +1,6 @@
 """A private PulseAudio with one loudspeaker, which a test can stall or take away."""
 
+import array
 import subprocess
 import tempfile
 from pathlib import Path
@@ -28,6 +29,13 @@ class SoundServer:
     def stall(self) -> None:
         """The loudspeaker takes no more sound, and reports no error."""
         assert self._ask("suspend-sink", "loudspeaker", "1")
+
+    def is_playing(self) -> bool:
+        """Whether the loudspeaker gives more than silence within the next seconds."""
+        command = "parec --device loudspeaker.monitor --channels 1 --latency-msec 50".split()
+        heard = self._network.spawn(["env", *self.environment, "timeout", "3", *command],
+                                    stdout=subprocess.PIPE).communicate()[0]
+        return max(array.array("h", heard[:len(heard) // 2 * 2]), default=0) > 300
 
     def kill(self) -> None:
         self._process.kill()

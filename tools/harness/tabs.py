@@ -176,6 +176,12 @@ class Tab(Peer, Viewer):
         with self._turn:
             self.browser.mouse(down, x, y)
 
+    def command(self, method: str, **parameters: object) -> Any:
+        """One of Chromium's DevTools commands."""
+        assert isinstance(self.browser, Browser)
+        with self._turn:
+            return self.browser.command(method, **parameters)
+
     def agree(self) -> None:
         """If the page asks in a dialog of its own."""
         if self.texts("#question[open]"):

@@ -4,20 +4,18 @@ import { mustBeAudible, stayAwake } from "./awake.js";
 import { hasFalseColourSpace } from "./colours.js";
 import { Grabber } from "./grabber.js";
 import { loadWorker } from "./loading.js";
-import { TRACKS } from "./messages.js";
+import { MediaStreamTrackProcessor, TRACKS } from "./messages.js";
 import { draw } from "./pictures.js";
 import { unseenVideo } from "./playing.js";
 import { Sound } from "./sound.js";
 
 /** @import { Device } from "../types.js" */
 /** @import { FromWorker, Row, ToWorker } from "./messages.js" */
-/** @typedef {new (options: { track: MediaStreamTrack }) => { readable: ReadableStream<VideoFrame> }} Processor */
 
 const FAILED = "Sound and picture have stopped in this page, so reload it.";
 const HELD = "Nobody sees your picture until you click in this page, because the browser lets nothing play by itself.";
 const UNLOADED = "Sound and picture could not be loaded yet, and this page keeps trying.";
 
-const { MediaStreamTrackProcessor } = /** @type {{ MediaStreamTrackProcessor?: Processor }} */ (globalThis);
 // It loads while the user looks at the preview.
 const loading = loadWorker(() => setFailure(UNLOADED));
 /** @type {(message: ToWorker, transfer?: Transferable[]) => Promise<void>} */
@@ -70,6 +68,7 @@ function onMessage({ data }) {
     followGrabbers();
   }
   if (data.kind === "unable") listener.onTrouble(inability(data.name, TRACKS[data.track]));
+  if (data.kind === "echo") sound.onEcho();
   if (data.kind === "down" && down !== (down = data.down)) listener.onChange();
   if (data.kind === "failed") setFailure(FAILED);
   if (data.kind === "statistics") awaitingRows.shift()?.(data.rows);
@@ -84,9 +83,13 @@ loading.then(({ worker }) => {
 /**
  * @param {number} number
  * @param {MediaStreamTrack} track
+ * @param {boolean} workerReadsTracks
+ * @returns {import("./messages.js").Source | undefined}
  */
-function framesOf(number, track) {
-  if (MediaStreamTrackProcessor) return new MediaStreamTrackProcessor({ track }).readable;
+function sourceOf(number, track, workerReadsTracks) {
+  if (MediaStreamTrackProcessor) return { frames: new MediaStreamTrackProcessor({ track }).readable, isBt601: hasFalseColourSpace(track) };
+  // Safari pauses a grabber's <video> while its window is minimised.
+  if (workerReadsTracks) return { copy: track.clone() };
   /** @param {VideoFrame | null} frame */
   const pass = (frame) => tell({ kind: "picture", track: number, frame }, frame ? [frame] : []);
   grabbers.set(number, new Grabber(grabbedVideos[number], track, pass));
@@ -132,9 +135,11 @@ export const media = {
     followGrabbers();
     if (device === "microphone") return sendSound();
     if (device === "screen" && sharedSound !== (sharedSound = itsSound)) sendSound();
-    const frames = track ? framesOf(number, track) : undefined;
-    const isBt601 = Boolean(frames && track && hasFalseColourSpace(track));
-    return tell({ kind: "sending", track: number, on: Boolean(track), frames, isBt601 }, frames ? [frames] : []);
+    const { readsTracks } = await loading;
+    if (tracks[device] !== track) return undefined;
+    const source = track ? sourceOf(number, track, readsTracks) : undefined;
+    const transfer = source ? ["copy" in source ? source.copy : source.frames] : [];
+    return tell({ kind: "sending", track: number, on: Boolean(track), source }, transfer);
   },
 
   /** @param {Device} device */

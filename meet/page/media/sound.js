@@ -1,5 +1,7 @@
 // The page's AudioContext, which joins the microphone and the loudspeaker to the media Worker.
 
+import { Outlet } from "./outlet.js";
+
 const LOOK_EVERY_MS = 1000;
 // After a phone call or a change of headset, Safari may leave one that says that it runs, and does not.
 const STALLED_AFTER_LOOKS = 5;
@@ -9,6 +11,8 @@ export class Sound {
   #context;
   /** @type {AudioWorkletNode | undefined} */
   #card;
+  /** @type {Outlet | undefined} */
+  #outlet;
   /** @type {MediaStreamTrack[]} */
   #inputs = [];
   /** @type {MediaStreamAudioSourceNode[]} */
@@ -33,7 +37,7 @@ export class Sound {
   }
 
   get latencyMs() {
-    return 1000 * ((this.#context?.baseLatency ?? 0) + (this.#context?.outputLatency ?? 0));
+    return 1000 * ((this.#context?.baseLatency ?? 0) + (this.#context?.outputLatency ?? 0)) + (this.#outlet?.delayMs ?? 0);
   }
 
   /** Until the user clicks, or a phone call ends. One that is only slow to start is given a moment. */
@@ -46,6 +50,11 @@ export class Sound {
     this.#context ??= this.#open();
     this.#timer ||= setInterval(() => this.#look(), LOOK_EVERY_MS);
     if (!["running", "closed"].includes(this.#context.state)) this.#context.resume().catch(() => {});
+    this.#outlet?.wake();
+  }
+
+  onEcho() {
+    this.#outlet?.onEcho();
   }
 
   /** @param {MediaStreamTrack[]} tracks which the others hear as one */
@@ -76,6 +85,7 @@ export class Sound {
 
   close() {
     clearInterval(this.#timer);
+    this.#outlet?.close();
     if (this.#context?.state !== "closed") this.#context?.close();
   }
 
@@ -87,7 +97,7 @@ export class Sound {
       if (!isCurrent()) return;
       this.#card = new AudioWorkletNode(context, "sound-card",
         { channelCount: 1, channelCountMode: "explicit", outputChannelCount: [1] });
-      this.#card.connect(context.destination);
+      this.#outlet = new Outlet(this.#card);
       const { port1, port2 } = new MessageChannel();
       this.#card.port.postMessage(null, [port1]);
       this.#listener.onCard(port2, context.sampleRate);
@@ -104,7 +114,8 @@ export class Sound {
     this.#lastTime = currentTime;
     if (state === "running" && this.#stillLooks >= STALLED_AFTER_LOOKS) {
       this.#context.close();
-      this.#context = this.#card = this.#tap = undefined;
+      this.#outlet?.close();
+      this.#context = this.#card = this.#outlet = this.#tap = undefined;
       this.#stillLooks = 0;
     }
     this.wake();

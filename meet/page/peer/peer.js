@@ -11,8 +11,8 @@ export function whyUnsupported() {
   if (!isSecureContext) return "This page works only over HTTPS or on localhost.";
   if (!("WebAssembly" in window)) return "This browser has WebAssembly switched off, and meetings need it.";
   if (!("RTCPeerConnection" in window)) return "This browser has WebRTC switched off, and meetings need it.";
-  if (!("RTCRtpScriptTransform" in window && "locks" in navigator)) {
-    return "This browser is too old: meetings need Chrome 141, Firefox 117, Safari 15.4 or later.";
+  if (!("RTCRtpScriptTransform" in window && "setCodecPreferences" in RTCRtpTransceiver.prototype && "locks" in navigator)) {
+    return "This browser is too old: meetings need Chrome 141, Firefox 128, Safari 16.4 or later.";
   }
   return "";
 }

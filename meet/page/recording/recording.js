@@ -5,6 +5,7 @@ import { askFirst } from "../dialogs.js";
 import { byId, reconcile, say, setButton, setText } from "../elements.js";
 import { act } from "../requests.js";
 import { download } from "../saving.js";
+import { askToPersist } from "../storage.js";
 import { tilesToRecord } from "../tiles.js";
 import { mimeType, Recorder } from "./recorder.js";
 import { shelf } from "./shelf.js";
@@ -45,6 +46,7 @@ async function drawKept() {
 const notify = (text) => addLine({ kind: "notice", text });
 
 function begin() {
+  askToPersist();
   const announcing = act({ do: "record", on: true });
   asked = announcing.number;
   announcing.catch(complain);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace lanternhall::browser {
 namespace {
@@ -24,7 +25,8 @@ void Blanks::use_tracks(size_t count) {
 size_t Blanks::stock() const { return std::reduce(held_.begin(), held_.end()); }
 
 void Blanks::on_blank(size_t track) {
-  if (track >= held_.size() || held_[track] == kMostOfATrack) return web_rtc_.discard(id_, track);
+  if (has_model_ || track >= held_.size() || held_[track] == kMostOfATrack)
+    return web_rtc_.discard(id_, track);
   ++held_[track];
   ++supplied_;
   if (shortfall_ > 0) --shortfall_;
@@ -35,12 +37,23 @@ void Blanks::on_blank(size_t track) {
   if (!resting_) rest_above(kMostOfATrack);
 }
 
+void Blanks::on_model() {
+  has_model_ = true;
+  for (const Bytes& datagram : std::exchange(waiting_, {})) web_rtc_.send(id_, 0, datagram);
+  rest_above(0);
+}
+
 bool Blanks::takes(Priority priority) const {
+  if (has_model_) return true;
   if (priority > Priority::kAudio) return stock() > 0;
   return waiting_.size() < (priority == Priority::kRoutine ? kMostWaiting / 2 : kMostWaiting);
 }
 
 bool Blanks::send(ByteView datagram) {
+  if (has_model_) {
+    web_rtc_.send(id_, 0, datagram);
+    return true;
+  }
   padding_ > 0 ? --padding_ : ++shortfall_;
   if (resting_) shortfall_ = 0;
   const auto fullest = std::ranges::max_element(held_);
@@ -55,6 +68,7 @@ bool Blanks::send(ByteView datagram) {
 }
 
 bool Blanks::spare(size_t datagrams) {
+  if (has_model_) return true;
   const bool has_them = stock() >= datagrams + kReserve;
   if (has_them) padding_ = datagrams;
   rest_above(kMostOfATrack);
@@ -63,7 +77,7 @@ bool Blanks::spare(size_t datagrams) {
 
 // Video waits with its sender while there is no stock, and so shows only by taking all that comes.
 bool Blanks::are_too_few() const {
-  return supplied_ > kTrialOfATrack * held_.size() &&
+  return !has_model_ && supplied_ > kTrialOfATrack * held_.size() &&
          (shortfall_ > kMostShortfall || stock() <= held_.size());
 }
 
@@ -73,7 +87,7 @@ void Blanks::spend(size_t track, ByteView datagram) {
 }
 
 void Blanks::rest_above(size_t level) {
-  const bool rests = !held_.empty() && std::ranges::min(held_) >= level;
+  const bool rests = has_model_ || (!held_.empty() && std::ranges::min(held_) >= level);
   if (rests != resting_) web_rtc_.set_resting(id_, resting_ = rests);
 }
 

@@ -9,6 +9,9 @@ namespace lanternhall::browser {
 
 // Counts the blanks that one connection holds, and spends them on datagrams. Each track brings 100
 // a second in Chromium and 50 in Firefox, so a stock of them takes the bursts.
+//
+// Where the browser sends copies of a frame, one **model** on the first track does for all
+// datagrams. The tracks then rest for good, and nothing waits here.
 class Blanks {
  public:
   static constexpr size_t kMostOfATrack = 200;
@@ -24,6 +27,7 @@ class Blanks {
   void use_tracks(size_t count);
   size_t tracks() const { return held_.size(); }
   void on_blank(size_t track);
+  void on_model();
   // Only control and audio may wait here. The rest waits with its sender.
   bool takes(Priority priority) const;
   // False if it is dropped.
@@ -42,6 +46,7 @@ class Blanks {
   ConnectionId id_;
   std::vector<size_t> held_;  // for each track
   std::deque<Bytes> waiting_;
+  bool has_model_ = false;
   bool resting_ = false;
   size_t supplied_ = 0;   // since the last tracks were added
   size_t shortfall_ = 0;  // of that supply, against the datagrams that were not padding

@@ -38,7 +38,8 @@ bool Connection::pair(Time now, const Ticket& theirs) {
   std::vector<Candidate>& known = theirs_->candidates;
   for (const Candidate& candidate : theirs.candidates) {
     const size_t alike = std::ranges::count(known, candidate.kind, &Candidate::kind);
-    if (alike < Ticket::kMaxCandidatesOfAKind && std::ranges::count(known, candidate) == 0) {
+    // A later ticket may have better addresses in place of some of an earlier one's.
+    if (alike < 2 * Ticket::most_of(candidate.kind) && std::ranges::count(known, candidate) == 0) {
       known.push_back(candidate);
       untold_.push_back(candidate);
     }

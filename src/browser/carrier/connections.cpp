@@ -98,6 +98,11 @@ void Connections::on_blank(ConnectionId id, size_t track) {
   if (Connection* owner = connection(id)) owner->on_blank(track);
 }
 
+void Connections::on_model(ConnectionId id) {
+  has_had_blanks_ = true;
+  if (Connection* owner = connection(id)) owner->blanks().on_model();
+}
+
 bool Connections::send(Time now, const Address& to, ByteView datagram) {
   auto* live = static_cast<Connection*>(use(now, to));
   if (live == nullptr) return false;
@@ -128,9 +133,10 @@ std::string_view Connections::trouble() const {
     return "members were found, but no connection gets through, even by the server's TURN relay: "
            "use another network, or tell whoever runs the server";
   }
+  // A browser that is behind no NAT shows no reflexive candidate either.
   if (network_ == Network::kNoUdp) {
-    return "this network blocks UDP, and the meeting's server has no TURN relay: use another "
-           "network";
+    return "no member can be reached, perhaps because this network blocks UDP, and the meeting's "
+           "server has no TURN relay: use another network";
   }
   return "members were found, but this network or theirs lets no direct connection through, and "
          "the "

@@ -32,6 +32,7 @@ class Connections final : public gateway::Dialler {
   // It was offered TURN, and has found a way without.
   void on_direct(ConnectionId id);
   void on_blank(ConnectionId id, size_t track);
+  void on_model(ConnectionId id);
 
   void on_timer(Time now) override;
   Time deadline() const override {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <utility>
 
 namespace lanternhall::browser {
 namespace {
@@ -43,7 +44,8 @@ void read_candidate(std::string_view rest, Offer& offer, Mappings& mappings) {
   candidate.kind = static_cast<Candidate::Kind>(kind);
   const size_t alike = std::ranges::count(found, candidate.kind, &Candidate::kind);
   if (component == "1" && (protocol == "udp" || protocol == "UDP") && is_well_formed(candidate) &&
-      alike < Ticket::kMaxCandidatesOfAKind && std::ranges::count(found, candidate) == 0) {
+      (candidate.kind == Candidate::Kind::kHost || alike < Ticket::most_of(candidate.kind)) &&
+      std::ranges::count(found, candidate) == 0) {
     if (candidate.kind == Candidate::Kind::kReflexive) {
       std::string socket = candidate.host;
       for (int word = 0; word < 4; ++word) socket += take(rest, ' ');
@@ -66,10 +68,29 @@ void map_relays(std::vector<Candidate>& candidates, std::span<const RelayMapping
     if (hosts.empty()) hosts.push_back(candidate.host);
     for (const std::string& host : hosts) {
       const size_t alike = std::ranges::count(mapped, candidate.kind, &Candidate::kind);
-      if (alike < Ticket::kMaxCandidatesOfAKind) mapped.emplace_back(candidate).host = host;
+      if (candidate.kind != Candidate::Kind::kRelay || alike < Ticket::most_of(candidate.kind))
+        mapped.emplace_back(candidate).host = host;
     }
   }
   candidates = std::move(mapped);
+}
+
+// A browser's order of its own addresses says nothing of which can be reached. A machine is itself
+// the gateway of each network that it runs for containers, so addresses that look like one go
+// first.
+void drop_surplus_hosts(std::vector<Candidate>& candidates) {
+  const auto is_host = [](const Candidate& one) { return one.kind == Candidate::Kind::kHost; };
+  const auto is_gateway = [&](const Candidate& one) {
+    return is_host(one) && (one.host.ends_with(".1") || one.host.ends_with("::1"));
+  };
+  while (std::cmp_greater(std::ranges::count_if(candidates, is_host),
+                          Ticket::most_of(Candidate::Kind::kHost)) ||
+         !fit_in_a_ticket(candidates)) {
+    auto last = std::find_if(candidates.rbegin(), candidates.rend(), is_gateway);
+    if (last == candidates.rend()) last = std::find_if(candidates.rbegin(), last, is_host);
+    if (last == candidates.rend()) return;
+    candidates.erase(std::prev(last.base()));
+  }
 }
 
 bool read_fingerprint(std::string_view rest, Ticket& ticket) {
@@ -104,6 +125,7 @@ std::optional<Offer> read_offer(std::string_view sdp, std::span<const RelayMappi
     if (name == "a=candidate") read_candidate(line, offer, mappings);
   }
   map_relays(ticket.candidates, relays);
+  drop_surplus_hosts(ticket.candidates);
   const bool whole = has_fingerprint && offer.mids.size() == sections &&
                      ticket.ssrcs.size() == sections && is_well_formed(ticket);
   return whole ? std::optional(std::move(offer)) : std::nullopt;

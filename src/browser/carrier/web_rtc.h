@@ -24,7 +24,7 @@ class WebRtc {
   virtual void grow(ConnectionId id, size_t tracks) = 0;
   virtual void set_answer(ConnectionId id, std::string_view sdp) = 0;
   virtual void add_candidate(ConnectionId id, std::string_view line) = 0;
-  // Fills that track's oldest blank, and releases it.
+  // Fills that track's oldest blank, or a copy of its model, and releases it.
   virtual void send(ConnectionId id, size_t track, ByteView datagram) = 0;
   // Throws that track's newest blank away.
   virtual void discard(ConnectionId id, size_t track) = 0;

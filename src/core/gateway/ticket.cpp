@@ -8,7 +8,9 @@ namespace {
 
 // A ticket begins with the carrier that it is for, so that pages can one day offer another.
 constexpr uint8_t kAudioFrameCarrier = 1;
-constexpr size_t kKinds = 3;
+constexpr size_t kMaxCandidates = Ticket::most_of(Candidate::Kind::kHost) +
+                                  Ticket::most_of(Candidate::Kind::kReflexive) +
+                                  Ticket::most_of(Candidate::Kind::kRelay);
 constexpr size_t kMaxHostBytes = 45;
 constexpr size_t kMaxIceTextBytes = 64;
 
@@ -43,6 +45,14 @@ bool has_public_address(const Ticket& ticket) {
   return std::ranges::count(ticket.candidates, Candidate::Kind::kReflexive, &Candidate::kind) > 0;
 }
 
+bool fit_in_a_ticket(const std::vector<Candidate>& candidates) {
+  constexpr size_t kFixedBytes = 48;
+  constexpr size_t kBytesBesideHost = 8;
+  size_t bytes = kFixedBytes + 2 * kMaxIceTextBytes + Ticket::kMaxTracks * sizeof(uint32_t);
+  for (const Candidate& candidate : candidates) bytes += kBytesBesideHost + candidate.host.size();
+  return bytes <= Ticket::kMaxBytes;
+}
+
 bool is_well_formed(const Candidate& candidate) {
   return candidate.kind <= Candidate::Kind::kRelay && is_host(candidate.host) &&
          candidate.port != 0;
@@ -51,11 +61,12 @@ bool is_well_formed(const Candidate& candidate) {
 bool is_well_formed(const Ticket& ticket) {
   const auto fits = [&](const Candidate& candidate) {
     const size_t alike = std::ranges::count(ticket.candidates, candidate.kind, &Candidate::kind);
-    return is_well_formed(candidate) && alike <= Ticket::kMaxCandidatesOfAKind;
+    return is_well_formed(candidate) && alike <= Ticket::most_of(candidate.kind);
   };
   return ticket.start <= Ticket::Start::kGo && is_ice_text(ticket.ice_user, 4) &&
          is_ice_text(ticket.ice_password, 22) && !ticket.ssrcs.empty() &&
-         ticket.ssrcs.size() <= Ticket::kMaxTracks && std::ranges::all_of(ticket.candidates, fits);
+         ticket.ssrcs.size() <= Ticket::kMaxTracks &&
+         std::ranges::all_of(ticket.candidates, fits) && fit_in_a_ticket(ticket.candidates);
 }
 
 Bytes encode(const Ticket& ticket) {
@@ -95,7 +106,7 @@ std::optional<Ticket> decode_ticket(ByteView bytes) {
                 .fingerprint = in.fixed<decltype(Ticket::fingerprint)>()};
   ticket.ssrcs.resize(in.varint_up_to(Ticket::kMaxTracks));
   for (uint32_t& ssrc : ticket.ssrcs) ssrc = in.fixed<uint32_t>();
-  ticket.candidates.resize(in.varint_up_to(kKinds * Ticket::kMaxCandidatesOfAKind));
+  ticket.candidates.resize(in.varint_up_to(kMaxCandidates));
   for (Candidate& candidate : ticket.candidates) {
     candidate = {.kind = in.fixed<Candidate::Kind>(),
                  .priority = in.fixed<uint32_t>(),

@@ -24,7 +24,9 @@ struct Candidate {
 struct Ticket {
   static constexpr size_t kMaxTracks = 32;
   // A machine may have many addresses of its own, and they must not crowd out its public ones.
-  static constexpr size_t kMaxCandidatesOfAKind = 5;
+  static constexpr size_t most_of(Candidate::Kind kind) {
+    return kind == Candidate::Kind::kHost ? 24 : 5;
+  }
   static constexpr size_t kMaxBytes = 1100;
 
   // How far two browsers have come in agreeing on the instant at which both start.
@@ -46,6 +48,8 @@ struct Ticket {
 
 // STUN has answered its sender.
 bool has_public_address(const Ticket& ticket);
+// The candidates leave room for the largest that the rest of a ticket can be.
+bool fit_in_a_ticket(const std::vector<Candidate>& candidates);
 bool is_well_formed(const Candidate& candidate);
 bool is_well_formed(const Ticket& ticket);
 

@@ -8,7 +8,8 @@ namespace lanternhall::endpoint {
 namespace {
 
 constexpr Duration kLeastCushion = 10ms;
-constexpr Duration kMostCushion = 200ms;
+// A card takes a whole buffer at once, and some have 16,384 samples.
+constexpr Duration kMostCushion = 500ms;
 constexpr Duration kReserve = 8ms;
 constexpr Duration kShrinksAfter = 3s;
 // -66 dB. Chrome takes anything under -72 dB for silence.

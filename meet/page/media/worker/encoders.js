@@ -1,9 +1,9 @@
 // The browser's video encoders, and each track's latest picture. src/endpoint/video decides how they are used.
 
-import { TRACKS } from "../messages.js";
+import { MediaStreamTrackProcessor, TRACKS } from "../messages.js";
 import { inVp8Colours, upright } from "./frames.js";
 
-/** @import { FromWorker } from "../messages.js" */
+/** @import { FromWorker, Source, Track } from "../messages.js" */
 /** @import { Module } from "../../peer/worker/module.js" */
 
 // A hidden page's own timers are slowed, so this one asks it for pictures.
@@ -13,7 +13,7 @@ const MOST_QUEUED = 2;
 export class Encoders {
   /** @type {Map<string, VideoEncoder>} */
   #encoders = new Map();
-  /** @type {Map<number, { latest?: VideoFrame, reader?: ReadableStreamDefaultReader<VideoFrame>, timer?: number }>} */
+  /** @type {Map<number, { latest?: VideoFrame, reader?: ReadableStreamDefaultReader<VideoFrame>, copy?: Track, timer?: number }>} */
   #sources = new Map();
   #input;
   #tell;
@@ -27,21 +27,25 @@ export class Encoders {
     this.#tell = tell;
   }
 
-  /** @param {{ track: number, on: boolean, frames?: ReadableStream<VideoFrame>, isBt601?: boolean }} change */
-  async setSource({ track, on, frames, isBt601 }) {
+  /** @param {{ track: number, on: boolean, source?: Source }} change */
+  async setSource({ track, on, source: given }) {
     const old = this.#sources.get(track);
     this.#sources.delete(track);
     old?.latest?.close();
     old?.reader?.cancel().catch(() => {});
+    old?.copy?.stop();
     clearTimeout(old?.timer);
     if (!on) return;
-    const source = { reader: frames?.getReader() };
+    const { copy, frames, isBt601 = true } = { copy: undefined, frames: undefined, isBt601: undefined, ...given };
+    const stream = copy && MediaStreamTrackProcessor ? new MediaStreamTrackProcessor({ track: copy }).readable : frames;
+    const source = { copy, reader: stream?.getReader() };
     this.#sources.set(track, source);
     if (!source.reader) return this.takeGrabbed(track, null);
     for (;;) {
       const { value: captured } = await source.reader.read();
-      const frame = captured && !isBt601 ? await inVp8Colours(upright(captured)) : captured;
-      if (!frame || this.#sources.get(track) !== source) return frame?.close();
+      if (!captured) return;
+      const frame = isBt601 ? upright(captured) : await inVp8Colours(upright(captured));
+      if (this.#sources.get(track) !== source) return frame.close();
       this.#take(track, frame);
     }
   }

@@ -1,7 +1,7 @@
 // Runs the page's sound and picture: passes the browser's events to src/endpoint, and does what it asks.
 
 import { Module } from "../../peer/worker/module.js";
-import { TRACKS } from "../messages.js";
+import { MediaStreamTrackProcessor, TRACKS } from "../messages.js";
 import { Decoders } from "./decoders.js";
 import { Encoders } from "./encoders.js";
 import { connect } from "./member.js";
@@ -28,6 +28,7 @@ const imports = {
   send_to_member: (at, size) => sendToMember(module.view(at, size).slice()),
   play: (at, size) => soundCard?.postMessage(module.view(at, size).slice().buffer),
   unable: (at, size, track) => tell({ kind: "unable", name: module.text(at, size), track }),
+  echo: () => tell({ kind: "echo" }),
   configure_encoder: (...call) => encoders.configure(...call),
   encode: (...call) => encoders.encode(...call),
   close_encoder: (...call) => encoders.close(...call),
@@ -85,7 +86,7 @@ async function load() {
   const soundCard = await script.blob();
   input("start", crypto.getRandomValues(new Uint32Array(1))[0]);
   onmessage = ({ data }) => obey(data);
-  tell({ kind: "loaded", soundCard });
+  tell({ kind: "loaded", soundCard, readsTracks: Boolean(MediaStreamTrackProcessor) });
 }
 
 load().catch(() => tell({ kind: "failed" }));
