@@ -134,6 +134,7 @@ struct CallEvent {
 
     // An order that has no index: name, target, time_ms; text: "promote", "unban", "delete_chat",
     // "replace_invite", "set_council", or with no name "lobby", if that closes an open door.
+    // For "delete_chat", index: the last that is deleted.
     kOrder,
   };
 

@@ -136,15 +136,18 @@ void ChatBook::on_fate(const CallEvent& line) {
 bool ChatBook::narrate(const CallEvent& event) {
   const std::optional<Narration> what = narration_of(event);
   if (!what || what->kind == "hand") return false;  // the queue of hands shows those
-  if (deletes_chat(event)) {
-    lines_dropped_ += std::exchange(lines_, {}).size();
-    unsaved_.clear();
-  }
+  std::deque<json> earlier;
+  if (deletes_chat(event)) earlier.swap(lines_);
+  lines_dropped_ += earlier.size();
   add(what->kind, {{"from", event.name},
                    {"words", what->words},
                    {"text", what->object},
                    {"index", event.index},
                    {"time_ms", event.time_ms}});
+  // The page clears its chat at a deletion, so the lines that this has spared come again.
+  for (json& line : earlier) {
+    if (line["kind"] == "chat" && line["index"] > event.index) lines_.push_back(std::move(line));
+  }
   return true;
 }
 

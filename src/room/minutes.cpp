@@ -78,7 +78,7 @@ void Minutes::on_event(const CallEvent& event) {
   if (!what || (has_ended && what->kind == "unmute")) return;
   // Whoever left has gone, whether or not that was stored.
   if (what->kind != "leave" && std::exchange(doubts_next_, false)) add({.what = {"note", kDoubt}});
-  add({event.time_ms, event.name, std::move(*what)});
+  add({event.time_ms, event.name, std::move(*what), false, event.index});
 }
 
 void Minutes::follow_attendance(const CallEvent& event) {
@@ -182,9 +182,10 @@ void Minutes::add(Line line) {
   }
 }
 
-void Minutes::delete_chat() {
-  std::erase_if(lines_, [](const Line& line) { return line.what.kind == "chat"; });
-  unsaved_.clear();
+void Minutes::delete_chat(uint64_t through) {
+  std::erase_if(lines_, [through](const Line& line) {
+    return line.what.kind == "chat" && line.index <= through;
+  });
   bytes_ = 0;
   for (const Line& line : lines_) bytes_ += line.bytes();
 }

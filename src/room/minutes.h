@@ -30,7 +30,8 @@ class Minutes {
   void note_departure(const std::string& name, uint64_t time_ms);
   // By a mute or kick that is not saved. False if the minutes say so already.
   bool note_held(const std::string& name);
-  void delete_chat();
+  // But for the lines whose index is higher.
+  void delete_chat(uint64_t through);
 
   bool lacks_start() const { return lacks_start_; }
   bool lists(std::string_view name) const;
@@ -58,6 +59,7 @@ class Minutes {
     std::string name;
     Narration what;
     bool may_come_again = false;
+    uint64_t index = 0;
 
     size_t bytes() const { return sizeof(Line) + name.size() + what.object.size(); }
   };

@@ -48,6 +48,7 @@ CallEvent translated(const OrderApplied& event) {
           .name = event.by,
           .target = event.target,
           .text = std::string(word_for(event.kind)),
+          .index = event.through,
           .time_ms = event.time_ms};
 }
 

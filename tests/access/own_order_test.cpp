@@ -40,8 +40,9 @@ TEST(OwnOrder, NoOrderPassesALineThatOnlyWaitsForAnEarlierOrder) {
     call.gather(2);
     call[0].request(RequestKind::kMute, "absent");
     const RequestId line = call[0].chat("good night");
-    EXPECT_TRUE(call[0].is_acked(call[0].request(last)));
-    EXPECT_TRUE(call[0].is_acked(line, {}));
+    // A deletion would spare the line, and so is refused.
+    EXPECT_EQ(call[0].is_acked(call[0].request(last)), last == RequestKind::kEnd);
+    EXPECT_TRUE(last == RequestKind::kEnd ? call[0].is_acked(line, {}) : call[0].is_acked(line));
   }
 }
 

@@ -89,8 +89,10 @@ std::string spell(ByteView message) {
       return spell_as<News>("news", in);
     case MessageType::kSnapshotPart:
       return spell_as<SnapshotPart>("snapshot", in);
-    case MessageType::kUnsaved:
-      return "unsaved orders";
+    case MessageType::kSignedOrders:
+      return "signed orders";
+    case MessageType::kOrdersHeld:
+      return "orders held";
     case MessageType::kSignedLine:
       return "signed line";
     case MessageType::kWitness:

@@ -2,7 +2,10 @@
 
 import socket
 
+import pytest
+
 from harness.tabs import LOADS_WITHIN_S, TabCall
+from tests.pages.chaired_meeting import all_see, click, come_without, named, say, until
 
 # What a reverse proxy does meanwhile.
 BAD_GATEWAY = b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
@@ -26,3 +29,32 @@ def test_firefox_is_given_no_run_of_failed_websockets_to_back_off_from(call: Tab
     assert sum(b"upgrade: websocket" in request for request in requests) <= 1
     call.server.launch()
     line.acked()
+
+
+@pytest.mark.parametrize("going", ["leaves", "reloads"])
+def test_a_removal_holds_though_the_chair_goes_before_the_server_is_back(
+    call: TabCall, going: str,
+) -> None:
+    chair, bo, cy = tabs = [call.open_browser("chromium") for _ in range(3)]
+    for tab in tabs:
+        come_without(tab, "#camera")
+        call.enter(tab)
+    call.server.kill()
+    until(lambda: chair.state == "disconnected", "the chair to miss the server")
+    click(chair, named(f"More for {bo.name}"), named(f"Remove {bo.name}"))
+    until(lambda: any(bo.name in told["names"] for told in cy.events("unsaved_mutes")),
+          "the removal to reach Cy")
+    say(cy, "good riddance")
+    all_see([chair], "#waiting", "good riddance")
+    if going == "leaves":
+        click(chair, "#leave")
+        chair.wait_for_screen("ending")
+    else:
+        chair.visit("about:blank")
+    call.server.launch()
+    if going == "reloads":
+        call.enter(chair)
+
+    all_see([bo], "#ending", "removed you")
+    all_see([cy], "#log .chat", "good riddance")
+    assert "good riddance" not in bo.evaluate("document.body.textContent")

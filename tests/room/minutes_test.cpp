@@ -147,6 +147,13 @@ TEST_F(MinutesTest, DeletedChatIsGoneButTheAttendanceStays) {
   EXPECT_THAT(minutes.text(clock), HasSubstr("bo: from"));
 }
 
+TEST_F(MinutesTest, KeepTheLinesThatADeletionHasSpared) {
+  happen(Type::kChat, "bo", "libel");
+  happen(Type::kChat, "cy", "Aye");
+  book.on_event({.type = Type::kOrder, .name = "ada", .text = "delete_chat", .index = 1});
+  EXPECT_THAT(minutes.text(clock), AllOf(HasSubstr("Aye"), Not(HasSubstr("libel"))));
+}
+
 TEST_F(MinutesTest, ThoseOfALatecomerSayWhatTheyLack) {
   index = 500;
   happen(Type::kLeave, "bo");

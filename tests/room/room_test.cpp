@@ -41,6 +41,14 @@ class RoomTest : public testing::Test {
   uint64_t number = 0;
 };
 
+TEST_F(RoomTest, ADeletionLeavesTheLinesAfterItsIndexOnThePage) {
+  room.on_event({.type = Type::kChat, .name = "bo", .text = "spam", .index = 4});
+  room.on_event({.type = Type::kChat, .name = "cy", .text = "aye", .index = 5});
+  room.on_event({.type = Type::kOrder, .name = "ada", .text = "delete_chat", .index = 4});
+  EXPECT_THAT(kinds_of_lines(), ElementsAre("chat_deleted", "chat"));
+  EXPECT_EQ(view()["lines"][1]["text"], "aye");
+}
+
 TEST_F(RoomTest, TheMemberIsAwayUntilAPageComesAndSoonAfterItGoes) {
   EXPECT_TRUE(ada.away);
   EXPECT_EQ(ada.tiles, 0);

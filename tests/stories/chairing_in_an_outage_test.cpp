@@ -69,7 +69,7 @@ TEST_F(ServerDown, AMuteOfAllDoesNotSilenceForGoodOneWhoRestarts) {
   EXPECT_TRUE(call.peer("bo").may_send());
 }
 
-TEST_F(ServerDown, ANapperShunsNoHostForAKickThatHasLapsed) {
+TEST_F(ServerDown, ANapperTakesOverFromAHostWhoseKickItHolds) {
   reload("ada");
   call.order("ada", kKick, "cy");
   call.run_for(2s);
@@ -80,6 +80,8 @@ TEST_F(ServerDown, ANapperShunsNoHostForAKickThatHasLapsed) {
   call.run_for(8s);
   call.wake("bo");
   say(call, "bo", "back", 3s);
+  EXPECT_TRUE(call.run_until([&] { return !call.is_up("cy"); }));
+  EXPECT_THAT(call.chats("cy"), testing::IsEmpty());
 }
 
 TEST_F(ServerDown, TheLineOfARestartedAuthorWhoIsDroppedIsInDoubt) {
@@ -246,16 +248,33 @@ TEST_F(ServerDown, AMuteThatIsObeyedIsNotRefusedAsItsRestartedAuthorLeaves) {
   EXPECT_EQ(call.await(mute), Answer::kUnknown);
 }
 
-TEST_F(ServerDown, AMicrophoneMuteThatIsObeyedIsNotRefusedBehindAnEnd) {
+TEST_F(ServerDown, OrdersThatFollowAWaitingEndAreObeyedAndStoredAheadOfIt) {
   const Ticket end = call.order("ada", kEnd, "");
+  const std::array later{call.order("ada", kMuteMicrophone, "bo"), call.order("ada", kMuteAll, ""),
+                         call.order("ada", kDoor, "locked")};
+  call.run_for(2s);
+  ASSERT_FALSE(call.diary("cy").all<MicrophoneMuted>().empty());
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(end), Answer::kAcked);
+  for (const Ticket& order : later) EXPECT_EQ(call.await(order), Answer::kAcked);
+}
+
+TEST(AMicrophoneMuteThatWasObeyed, IsNotCalledRefusedIfAnEndIsStoredFirst) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.set_rendezvous_up(false);
+  // The host does not know of the outage yet, and logs the end at once.
+  const Ticket end = call.order("ada", kEnd, "");
+  call.run_for(7s);
   const std::array mutes{call.order("ada", kMuteMicrophone, "bo"), call.order("ada", kMuteAll, "")};
-  const Ticket unspread = call.order("ada", kDoor, "locked");
+  const Ticket door = call.order("ada", kDoor, "locked");
   call.run_for(2s);
   ASSERT_FALSE(call.diary("cy").all<MicrophoneMuted>().empty());
   call.set_rendezvous_up(true);
   EXPECT_EQ(call.await(end), Answer::kAcked);
   for (const Ticket& mute : mutes) EXPECT_EQ(call.await(mute), Answer::kUnknown);
-  EXPECT_EQ(call.await(unspread), Answer::kRefused);
+  EXPECT_EQ(call.await(door), Answer::kRefused);
 }
 
 TEST(KickBehindAnOrderThatPassesNoChat, LetsNoLinePassAnothersKick) {

@@ -37,7 +37,7 @@ class Unsaved : public testing::Test {
   Story call{kept_by_servers()};
 };
 
-TEST_F(Unsaved, ALostMuteEndsForANewcomerWhenItDoesForTheOthers) {
+TEST_F(Unsaved, AMuteWhoseAuthorHasDiedHoldsForANewcomerToo) {
   call.give_floor("cy");
   call.set_rendezvous_up(false);
   call.run_for(7s);
@@ -49,14 +49,12 @@ TEST_F(Unsaved, ALostMuteEndsForANewcomerWhenItDoesForTheOthers) {
   ASSERT_TRUE(call.run_until([&] { return !call.host().empty(); }));
   call.run_for(4s);
   call.join("flo");
-  call.run_for(3s);
-  call.give_floor("cy");
-  call.run_for(500ms);
-  call.mark();
-  call.run_for(1s);
+  call.run_for(10s);
 
-  EXPECT_LT(call.gap("di"), 100ms);
-  EXPECT_LT(call.gap("flo"), 100ms);
+  for (const char* name : {"di", "flo"}) {
+    EXPECT_TRUE(call.stats(name).members.at(2).muted) << name;
+    EXPECT_EQ(call.diary(name).all<Applied>().at(6).kind, EventKind::kMute) << name;
+  }
 }
 
 TEST_F(Unsaved, LinesAreShownEverywhereDespiteLossAndThenSavedOnceInOrder) {

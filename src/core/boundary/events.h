@@ -150,6 +150,7 @@ struct OrderApplied {
   std::string by;
   std::string target;
   uint64_t time_ms = 0;
+  uint64_t through = 0;  // for kDeleteChat, as in ChatDeleted
 };
 
 constexpr std::string_view word_for(OrderApplied::Kind kind) {

@@ -20,7 +20,7 @@ enum class RequestKind : uint8_t {
   kTransferHost,  // without a target: to the best other member
   kReopen,        // begins a new history at a keeper that has lost events. See kForce
   kUnban,         // undoes a kick
-  kDeleteChat,    // all of it so far
+  kDeleteChat,    // all that its author has seen
   kSetCouncil,    // its target is a word of kCouncilPolicyWords
   kPost,          // an application's own event, whose body is the text
   kRecording,     // its target is a word of kSwitchWords

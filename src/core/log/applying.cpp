@@ -42,6 +42,7 @@ Position ControlLog::hidden_through() {
 
 // A snapshot may have taken the ledger past entries about this very run.
 void ControlLog::follow_snapshot() {
+  orders_.follow_snapshot();
   const Account* own = replica_.ledger().account(replica_.id());
   if (stopped() || !own || own->boot != replica_.seat().boot) return;
   requests_.on_passed(own->last_request);
@@ -110,7 +111,9 @@ void ControlLog::apply_committed() {
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
+    answers_.on_applied(entry, outcome);
     requests_.on_applied(entry, outcome);
+    orders_.on_applied(entry, outcome);
     follow_end_of_meeting();
     leave_if_signed_off();
     replica_.snapshots.on_applied();
@@ -123,7 +126,7 @@ void ControlLog::apply_committed() {
   tell_of_blanks();
   guests_.publish(caught_up_);
   while (replica_.snapshots.one_is_due(replica_.context.driver)) {
-    replica_.context.driver.keep_applied_requests(requests_.applied().encode());
+    replica_.context.driver.keep_applied_requests(answers_.applied().encode());
     replica_.snapshots.store_next();
   }
 }
@@ -143,22 +146,15 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
       client && caught_up_ && !leader() &&
       (entry.kind == EntryKind::kKick || (entry.kind == EntryKind::kPromote && about_self)))
     client->refresh();
-  if (entry.kind == EntryKind::kDeleteChat) {
-    const Ledger& ledger = replica_.ledger();
-    replica_.snapshots.on_meeting_began();
-    if (has_shown_events_) {
-      replica_.context.driver.notify(
-          ChatDeleted{ledger.last_index(), ledger.account(entry.author.member)->member.name});
-    }
-  }
+  if (entry.kind == EntryKind::kDeleteChat) follow_deletion(entry);
   if (outcome.event && mutes_own_microphone(entry, outcome)) {
-    const bool came_ahead = unsaved_orders_.has_muted_microphone(entry.author, entry.number);
+    const bool came_ahead = waiting_orders_.has_muted_microphone(entry);
     replica_.context.driver.notify(
         MicrophoneMuted{outcome.event->index, outcome.event->from, came_ahead});
   }
   if (entry.kind == EntryKind::kEnd && is_current()) {
     begin_leaving();
-    requests_.refuse_queued(explain(Verdict::kMeetingOver));
+    refuse_queued(explain(Verdict::kMeetingOver));
   }
   if (outcome.event && outcome.event->kind == EventKind::kJoin)
     replica_.snapshots.on_arrival(outcome.subject, outcome.is_first_join);
@@ -178,6 +174,19 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     if (same_run && !about_self && (entry.kind == EntryKind::kLeave || !heard_lately)) {
       replica_.transport.forget(outcome.subject);
     }
+  }
+}
+
+// Newcomers start from here on, unless they would then miss lines that the deletion has spared.
+void ControlLog::follow_deletion(const Entry& order) {
+  const Ledger& ledger = replica_.ledger();
+  bool spares_text = ledger.deleted_through() < replica_.store.base();
+  for (Position at = ledger.deleted_through() + 1; at < ledger.applied() && !spares_text; ++at)
+    spares_text = has_text(replica_.store.entry_at(at).kind);
+  if (!spares_text) replica_.snapshots.on_meeting_began();
+  if (has_shown_events_) {
+    replica_.context.driver.notify(ChatDeleted{last_index_deleted_by(order, ledger),
+                                               ledger.account(order.author.member)->member.name});
   }
 }
 

@@ -24,8 +24,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
     : replica_(context, transport, stored),
       follower_(replica_, fetcher_, transfers_),
       election_(replica_, solitude_),
-      joiner_(replica_, guests_),
-      requests_(replica_) {
+      joiner_(replica_, guests_) {
   replica_.keeper.wall_clock = [this] { return replica_.wall_clock(); };
   if (!failure().empty()) return;
   if (stored.snapshot.covers > 0 && !restore(stored.snapshot)) {
@@ -33,7 +32,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
     return;
   }
   replica_.keeper.objects = [this](const Seat& candidate, uint32_t supporters) {
-    if (guests().shuns(replica_.id())) return false;
+    if (guests().shuns(replica_.id()) || is_being_kicked()) return false;
     if (leader()) return leader()->objects_to(candidate, supporters);
     return replica_.store.is_kept() || keeper_election_.is_about_to_win();
   };
@@ -90,8 +89,10 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Errand>(from, body);
     case MessageType::kUnmuted:
       return receive<Unmuted>(from, body);
-    case MessageType::kUnsaved:
-      return receive<Unsaved>(from, body);
+    case MessageType::kSignedOrders:
+      return receive<SignedOrders>(from, body);
+    case MessageType::kOrdersHeld:
+      return receive<OrdersHeld>(from, body);
     case MessageType::kSignedLine:
       return receive<SignedLine>(from, body);
     case MessageType::kWitness:
@@ -194,29 +195,47 @@ void ControlLog::on_write_done(WriteId write, bool durable) {
 
 void ControlLog::on_timer() { settle(); }
 
-void ControlLog::submit(Request request) {
-  if (stopped() || replica_.attendance.is_leaving()) {
-    return requests_.turn_down(request, "this peer is no longer in the call");
-  }
-  if (has_text(request.kind) && !has_room_for_chat()) {
-    return requests_.turn_down(request, kNoRoomForChat);
-  }
+// Why the request is refused at once, or empty.
+std::string ControlLog::objection_to(const Request& request) const {
+  if (stopped() || replica_.attendance.is_leaving()) return "this peer is no longer in the call";
+  if (request.kind == RequestKind::kReopen) return {};
+  if (has_text(request.kind) && !has_room_for_chat()) return std::string(kNoRoomForChat);
   // Whoever lacks a deleted line needs the keeper to get past it.
-  if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers) {
-    return requests_.turn_down(
-        request, "chat can be deleted only after joining a call with `--council servers`");
-  }
-  // They could be saved after the deletion, though the moderator meant them too.
+  if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers)
+    return "chat can be deleted only after joining a call with `--council servers`";
+  // The deletion would spare them, though the moderator meant them too.
   if (request.kind == RequestKind::kDeleteChat &&
-      (unsaved_lines_.any_of_members() || requests_.order_would_pass_chat())) {
-    return requests_.turn_down(request,
-                               "some lines are not yet saved, so delete the chat once they are");
-  }
+      (unsaved_lines_.any_of_members() || requests_.has_text()))
+    return "some lines are not yet saved, so delete the chat once they are";
+  if ((is_order(draft(request).kind) ? orders_.size() : requests_.size()) >= kMostWaitingRequests)
+    return "too many requests are waiting for an answer";
+  return fault_in(request);
+}
+
+void ControlLog::submit(Request request) {
   // That needs no moderator.
   if (request.kind == RequestKind::kLowerHand && request.target == replica_.context.config.name)
     request.target.clear();
-  request.kind == RequestKind::kReopen ? reopen(request) : requests_.submit(request);
+  const uint64_t serial = answers_.open(request);
+  if (answers_.answer_if_retry(request.id)) return;
+  if (const std::string why = objection_to(request); !why.empty())
+    return answers_.refuse(request.id, why);
+  if (request.kind == RequestKind::kReopen) {
+    reopen(request);
+  } else if (is_order(draft(request).kind)) {
+    orders_.submit(request, serial);
+    requests_.on_order();
+  } else {
+    requests_.submit(request, serial);
+  }
   settle();
+}
+
+// Those that are signed or numbered may be on their way, and keep waiting.
+void ControlLog::refuse_queued(std::string_view why) {
+  orders_.refuse_unsigned(why);
+  requests_.refuse_unnumbered(why);
+  answers_.give_up_on_keeper(why);
 }
 
 bool ControlLog::is_voter() const { return replica_.store.council().contains(replica_.seat()); }
@@ -249,6 +268,8 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   for (const RequestId request : reopen_requests_)
     replica_.context.driver.notify(Refused{request, std::string(why), true});
   requests_.close(why, saw_departure);
+  orders_.close(why, saw_departure);
+  answers_.give_up_on_keeper(why);
   unsaved_lines_.close();
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
   alarm_.clear();
@@ -342,6 +363,7 @@ void ControlLog::poll_roles() {
   if (caught_up_) reentry_.tell_neighbours(alarm_);
   write_owed_transfer();
   offer_requests();
+  if (leader()) store_carried_orders();
   farewells_.poll(leader());
   if (leader()) knock_at_own_door();
   if (leader()) {

@@ -4,6 +4,7 @@
 #include "core/link/listener.h"
 #include "core/log/council/leave_extension.h"
 #include "core/log/delivery/fetch_server.h"
+#include "core/log/delivery/order_queue.h"
 #include "core/log/delivery/request_queue.h"
 #include "core/log/delivery/right_of_way.h"
 #include "core/log/delivery/unsaved_lines.h"
@@ -144,7 +145,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::SnapshotPart& part);
   bool handle(const Contact& from, const control::Errand& errand);
   bool handle(const Contact& from, const control::Unmuted& unmuted);
-  bool handle(const Contact& from, const control::Unsaved& unsaved);
+  bool handle(const Contact& from, const control::SignedOrders& orders);
+  bool handle(const Contact& from, const control::OrdersHeld& held);
   bool handle(const Contact& from, const control::SignedLine& line);
   bool handle(const Contact& from, const control::LinesHeld& held);
   bool handle(const Contact& from, const control::Witness& witness);
@@ -204,9 +206,14 @@ class ControlLog final : public HostRole, public HostTrouble {
   void leave_if_signed_off();
   bool is_signing_off() const;
   void spread_unsaved();
+  bool is_being_kicked() const;
   bool leaves_hosting_to_others();
+  std::string objection_to(const Request& request) const;
+  void refuse_queued(std::string_view why);
+  bool lines_wait() const;
   void offer_requests();
-  void offer(const control::Submit& submit);
+  void offer(const control::Submit& submit, const control::OfferTimer& timer);
+  void store_carried_orders();
   void deliver();
   bool restore(const StoredSnapshot& snapshot);
   control::Position hidden_through();
@@ -214,6 +221,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void follow_snapshot();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
   bool mutes_own_microphone(const control::Entry& entry, const control::Outcome& outcome) const;
+  void follow_deletion(const control::Entry& order);
   void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);
   void date_unmute_for(MemberId member);
   void report_unsaved_mutes();
@@ -241,8 +249,10 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::Reentry reentry_{replica_, joiner_};
   control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
-  control::RequestQueue requests_;
+  control::Answers answers_{replica_};
+  control::RequestQueue requests_{replica_, answers_};
   control::UnsavedOrders unsaved_orders_{replica_};
+  control::OrderQueue orders_{replica_, answers_, unsaved_orders_};
   control::WaitingOrders waiting_orders_{replica_, unsaved_orders_};
   control::UnsavedLines unsaved_lines_{replica_, waiting_orders_};
   control::RightOfWay right_of_way_{replica_};

@@ -65,7 +65,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
                             news.host_root, news.commit.position);
     }
   }
-  if (replica_.ledger().applied() >= news.commit.position) requests_.on_level_with_neighbour();
+  if (replica_.ledger().applied() >= news.commit.position) orders_.on_level_with_neighbour();
   if (!news.wants_reply || replica_.commit() < news.commit.position) return true;
   apply_committed();
   if (!stopped()) event_push_.tell(from.id);
@@ -106,7 +106,10 @@ bool ControlLog::handle(const Contact& from, const Submit& submit) {
   // It is still offering what has been applied, so the news of that was lost.
   const Account* author = replica_.ledger().present({from.id, from.boot});
   const std::optional<Entry> oldest = decode(Reader(submit.requests).blob());
-  if (author && oldest && oldest->number <= author->last_request) event_push_.remind(from.id);
+  if (author && oldest &&
+      (is_order(oldest->kind) ? !replica_.ledger().awaits(*oldest)
+                              : oldest->number <= author->last_request))
+    event_push_.remind(from.id);
   return leader()->on_submit(from, submit);
 }
 
@@ -130,8 +133,13 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
   return true;
 }
 
-bool ControlLog::handle(const Contact& from, const Unsaved& unsaved) {
-  return !replica_.store.is_kept() || unsaved_orders_.on_message(from.id, unsaved);
+bool ControlLog::handle(const Contact& from, const SignedOrders& orders) {
+  return unsaved_orders_.on_orders(from.id, orders);
+}
+
+bool ControlLog::handle(const Contact& from, const OrdersHeld& held) {
+  unsaved_orders_.on_held(from.id, held);
+  return true;
 }
 
 bool ControlLog::handle(const Contact& from, const SignedLine& line) {
@@ -145,23 +153,22 @@ bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
 
 // Under a council of members nothing new is spread, but what is held from before must still end.
 void ControlLog::spread_unsaved() {
-  const bool spreads = replica_.store.is_kept();
-  unsaved_orders_.spread(
-      spreads ? requests_.waiting_orders() : std::vector<Unsaved::Order>{},
-      spreads ? requests_.waiting_microphone_mutes() : std::vector<Unsaved::MicrophoneMute>{},
-      requests_.last_number(), requests_.unanswered_since(), alarm_);
-  requests_.on_microphone_mutes_spread(unsaved_orders_.last_microphone_spread());
-  unsaved_orders_.poll(alarm_);
-  if (!is_current()) return;
-  unsaved_orders_.obey_microphone_mutes();
-  waiting_orders_.review();
-  guests_.shun(waiting_orders_.shunned());
-  keeper_election_.shun(waiting_orders_.shunned());
-  // Or a line could be saved ahead of the kick that it followed, where the kicked may read it.
-  using enum RequestQueue::Hold;
-  const auto hold = waiting_orders_.has_numbered_kick() ? kAll : kAllButWhatAKickWaitsFor;
-  requests_.hold_chat(spreads && !waiting_orders_.kicked().empty() ? hold : kNone);
-  if (spreads) unsaved_lines_.poll(requests_, alarm_);
+  orders_.spread(alarm_);
+  unsaved_orders_.review();
+  if (is_current()) {
+    waiting_orders_.review();
+    guests_.shun(waiting_orders_.shunned());
+    keeper_election_.shun(waiting_orders_.shunned());
+  }
+  unsaved_orders_.hand_on(waiting_orders_.kicked(), alarm_);
+  // A line names the kicks that went before it, so that nobody hands it to their targets.
+  if (is_current() && replica_.store.is_kept())
+    unsaved_lines_.poll(requests_, !orders_.has_unspread_kick(), alarm_);
+}
+
+// Those who hold this peer's kick may be shunning it, and then only another host can store that.
+bool ControlLog::is_being_kicked() const {
+  return waiting_orders_.kicks(replica_.id()) && !unsaved_orders_.all().empty();
 }
 
 // As the host, a member whom the others shun would drop them all, and their kick with them. So it
@@ -183,20 +190,62 @@ bool ControlLog::leaves_hosting_to_others() {
   return true;
 }
 
+// An `end` or a limit on chat would have these lines refused. In an outage more may come, and a
+// waiting kick holds lines up.
+bool ControlLog::lines_wait() const {
+  return is_in_outage(replica_) || unsaved_lines_.any_of_members() ||
+         !waiting_orders_.kicked().empty();
+}
+
 void ControlLog::offer_requests() {
   // Or the lines that wait would use up the room that is kept for joins and orders.
   if (!has_room_for_chat()) requests_.refuse_for_want_of_room(unsaved_lines_.own_lines());
   spread_unsaved();
-  if (const auto room_at = right_of_way_.poll(requests_.unanswered_since()))
-    requests_.repeat_at(*room_at);
+  // No request passes its author's earlier order, unless that waits for lines itself. And no line
+  // is saved ahead of a kick that it may have followed, where the kicked could read it.
+  const bool kick_waits = replica_.store.is_kept() && !waiting_orders_.kicked().empty();
+  const bool waits_for_lines = orders_.size() > 0 && lines_wait();
+  requests_.number_more(kick_waits ? 0 : orders_.oldest(!waits_for_lines),
+                        orders_.size() == 0 && !answers_.awaits_keeper());
+  if (const auto room_at =
+          right_of_way_.poll(std::min(requests_.unanswered_since(), orders_.unanswered_since()))) {
+    requests_.timer().repeat_at(*room_at);
+    orders_.timer().repeat_at(*room_at);
+  }
   std::array<uint8_t, kEntriesBudget> buffer;
   for (ByteView requests = requests_.poll(buffer, alarm_); !requests.empty();
        requests = requests_.rest_of_offer(buffer)) {
-    offer({replica_.commit(), requests, requests_.order_waits(), requests_.raised_hand()});
+    const bool is_pressing = requests_.leave_waits() || orders_.size() > 0;
+    offer({replica_.commit(), requests, is_pressing, requests_.raised_hand()}, requests_.timer());
+  }
+  const ByteView orders = orders_.poll(buffer, waits_for_lines ? 0 : requests_.oldest(), alarm_);
+  if (!orders.empty()) offer({replica_.commit(), orders, true}, orders_.timer());
+}
+
+// The host stores the orders that it holds, a batch at a time and each run's in their turn. An
+// `end` or a limit on chat is left to its author while that is there, who knows of its own lines.
+void ControlLog::store_carried_orders() {
+  const Ledger& ledger = replica_.ledger();
+  if (unsaved_orders_.all().empty() || !hosting() || !ledger.in_session() || is_in_outage(replica_))
+    return;
+  alarm_.no_later_than(replica_.now() + OfferTimer::kFastestRepeat);
+  if (replica_.any_uncommitted([](const Entry& entry) { return is_order(entry.kind); })) return;
+  const bool may_close =
+      !lines_wait() && std::ranges::none_of(unsaved_orders_.all(), [](auto& each) {
+        return lane_of(each.entry().kind) == OrderLane::kPrompt;
+      });
+  std::set<Seat> held_up;
+  for (const UnsavedOrders::Held& held : unsaved_orders_.all()) {
+    const Entry order = held.entry();
+    if (lane_of(order.kind) == OrderLane::kAfterChat &&
+        (!may_close || ledger.present(order.author)))
+      continue;
+    if (held_up.contains(order.author) || !leader()->take_carried(order))
+      held_up.insert(order.author);
   }
 }
 
-void ControlLog::offer(const Submit& submit) {
+void ControlLog::offer(const Submit& submit, const OfferTimer& timer) {
   if (leader()) {
     leader()->on_submit(replica_.transport.self(), submit);
     return;
@@ -208,7 +257,7 @@ void ControlLog::offer(const Submit& submit) {
       replica_.now() - replica_.tree.root_since() < kElectedWithin) {
     replica_.post.send(root, submit);
   }
-  const bool detour = !replica_.leader.is_heard() || requests_.wants_another_way();
+  const bool detour = !replica_.leader.is_heard() || timer.wants_detour();
   if (detour && parent != kNobody && parent != replica_.leader.id()) {
     replica_.post.send_urgently(parent, replica_.errand(submit));
   } else {

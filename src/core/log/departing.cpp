@@ -100,7 +100,7 @@ void ControlLog::poll_departure() {
   }
   if (!replica_.attendance.is_leaving()) return;
   const Time give_up_at = departure.end_of(leave_budget::kQueuedRequests);
-  if (now >= give_up_at) requests_.refuse_queued(explain(Verdict::kLeft));
+  if (now >= give_up_at) refuse_queued(explain(Verdict::kLeft));
   alarm_.no_later_than(now < give_up_at ? give_up_at
                        : now < leave_by ? leave_by
                                         : leave_extension_.until());

@@ -141,9 +141,7 @@ void ControlLog::on_left_over() {
   rejoin.ended = ledger.meeting_ended();
   rejoin.stayed &= solitude_.is_meeting();
   const bool is_split = rejoin.stayed && ledger.roster().find(replica_.id());
-  if (is_split) {
-    unsaved_orders_.on_split();
-  } else {
+  if (!is_split) {
     requests_.give_up_for_next_meeting(rejoin.stayed ? kNever : solitude_.outlasted_at(), rejoin);
     replica_.context.driver.notify(MicrophoneMuted{});
     switched_off_at_ = replica_.now();

@@ -19,6 +19,9 @@ class Leader {
   void on_reply(const Contact& from, const AppendReply& reply);
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   bool on_submit(const Contact& from, const Submit& submit);
+  bool take_carried(const Entry& order) {
+    return !handing_over() && admission_.take_carried(order);
+  }
   void on_visit(const Seat& run, const Visit& visit);
   void begin_meeting() { admission_.begin_meeting(); }
   void on_restart(MemberId member);

@@ -35,6 +35,11 @@ std::optional<Event> apply(Ledger& ledger, const Entry& entry) {
 
 }  // namespace
 
+uint64_t last_index_deleted_by(const Entry& order, const Ledger& ledger) {
+  return ledger.rules() >= Rules::kThird ? std::min(order.seen_index, ledger.last_index())
+                                         : ledger.last_index();
+}
+
 std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& entry,
                                             const Outcome& outcome, DoorState door_before) {
   if (outcome.verdict != Verdict::kAccepted || outcome.event) return std::nullopt;
@@ -42,16 +47,17 @@ std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& e
     const Account* account = ledger.account(member);
     return account ? account->member.name : "";
   };
-  const auto order = [&](OrderApplied::Kind kind) {
-    return OrderApplied{kind, name_of(entry.author.member), name_of(outcome.subject),
-                        entry.time_ms};
+  const auto order = [&](OrderApplied::Kind kind, uint64_t through = 0) {
+    return OrderApplied{kind, name_of(entry.author.member), name_of(outcome.subject), entry.time_ms,
+                        through};
   };
   using enum OrderApplied::Kind;
   if (entry.kind == EntryKind::kPromote) return order(kPromote);
   if (entry.kind == EntryKind::kUnban) return order(kUnban);
   if (entry.kind == EntryKind::kReplaceInvite) return order(kReplaceInvite);
   if (entry.kind == EntryKind::kSetCouncil) return order(kSetCouncil);
-  if (entry.kind == EntryKind::kDeleteChat) return order(kDeleteChat);
+  if (entry.kind == EntryKind::kDeleteChat)
+    return order(kDeleteChat, last_index_deleted_by(entry, ledger));
   if (door_before == DoorState::kOpen && ledger.door() == DoorState::kLobby) return order(kLobby);
   return std::nullopt;
 }

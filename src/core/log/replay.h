@@ -6,6 +6,9 @@
 
 namespace lanternhall::control {
 
+// For a deletion that the ledger has just applied.
+uint64_t last_index_deleted_by(const Entry& order, const Ledger& ledger);
+
 // What an entry that has just been applied has ordered, if that has no event with an index.
 std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& entry,
                                             const Outcome& outcome, DoorState door_before);

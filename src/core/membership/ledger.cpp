@@ -192,9 +192,10 @@ Verdict Ledger::judge_join(const Entry& join) const {
 
 Verdict Ledger::judge(const Entry& entry) const {
   if (entry.kind == EntryKind::kJoin) return judge_join(entry);
-  const Account* author = present(entry.author);
+  const Account* author = author_of(entry);
   if (!author) return Verdict::kOutOfTurn;
-  if (entry.token == Entry::kRetry) return Verdict::kRepeated;
+  if (entry.token == Entry::kRetry || (is_order(entry.kind) && judged_orders_.is_retry(entry)))
+    return Verdict::kRepeated;
   if (!in_session() && entry.kind != EntryKind::kLeave) return Verdict::kMeetingOver;
   if (entry.kind == EntryKind::kChat && !may_chat(author->member.id))
     return Verdict::kOnlyModeratorsChat;
@@ -271,6 +272,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (entry.kind == EntryKind::kStandIn) return apply_stand_in(entry);
   if (entry.kind == EntryKind::kRefusal) return apply_refusal(entry);
   if (entry.kind == EntryKind::kCarriedKick) return apply_carried_kick(entry.author.member);
+  if (rules_ >= Rules::kThird && is_order(entry.kind)) return apply_order(entry);
   const Account* author = present(entry.author);
   if (!author) return {Verdict::kOutOfTurn};
   if (is_request(entry.kind)) {
@@ -293,6 +295,7 @@ void Ledger::apply_council(const Entry& entry) {
   summary_.seating = entry.seating;
   summary_.seating.policy = in_force;
   if (entry.rules > rules_) {
+    if (rules_ < Rules::kThird && entry.rules >= Rules::kThird) forget_keys_of_the_absent();
     rules_ = entry.rules;
     end_meeting_if_empty();
   }
@@ -437,8 +440,13 @@ Outcome Ledger::apply_request(const Entry& request) {
   author.last_request = request.number;
   last_answer_ = applied_;
   if (request.kind == EntryKind::kChat) ++author.lines;
-  Outcome outcome{judge(request)};
-  if (outcome.verdict != Verdict::kAccepted) return outcome;
+  const Verdict verdict = judge(request);
+  return verdict == Verdict::kAccepted ? carry_out(request) : Outcome{verdict};
+}
+
+Outcome Ledger::carry_out(const Entry& request) {
+  Account& author = accounts_[request.author.member];
+  Outcome outcome;
   warrants_.note(request, author.key,
                  request.kind == EntryKind::kKick && target_of(request)->member.appointed());
   if (request.kind >= EntryKind::kPost) {
@@ -455,7 +463,8 @@ Outcome Ledger::apply_request(const Entry& request) {
     return outcome;
   }
   if (request.kind == EntryKind::kDeleteChat) {
-    deleted_through_ = applied_ - 1;
+    const Position through = rules_ >= Rules::kThird ? request.seen : applied_;
+    deleted_through_ = std::max(deleted_through_, std::min(through, applied_ - 1));
     return outcome;
   }
   Account& subject = is_order(request.kind) ? accounts_[target_of(request)->member.id] : author;
@@ -598,7 +607,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
   size_t items = accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4;
   for (const SuspendedOrders& orders : suspended_) items += 1 + orders.mutes.size();
-  items += warrants().size();
+  items += warrants().size() + judged_orders_.encode().size() / kRoomForEach;
   StoredSnapshot snapshot{
       applied_,
       Bytes(items * kRoomForEach + retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
@@ -653,7 +662,11 @@ void Ledger::write_additions(Writer& out) const {
   warrants_.write(out);
   for (const auto& [id, account] : accounts_) Encoder{out}(account.microphone_muted);
   Encoder{out}(chat_days_);
-  if (rules_ >= Rules::kThird) Encoder{out}.extensions();
+  if (rules_ < Rules::kThird) return;
+  const Bytes orders = judged_orders_.encode();
+  const Bytes keys = keys_of_absent_moderators();
+  const std::array<ByteView, 2> blobs{orders, keys};
+  Encoder{out}.extensions(extension<25>(blobs[0]), extension<26>(blobs[1]));
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -712,7 +725,10 @@ void Ledger::read_additions(Reader& in) {
   Decoder{in}(chat_days_);
   if (rules_ < Rules::kThird) return;
   if (in.remaining() == 0) in.fail();
-  Decoder{in}.extensions();
+  ByteView orders;
+  ByteView keys;
+  Decoder{in}.extensions(extension<25>(orders), extension<26>(keys));
+  if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

@@ -6,6 +6,7 @@
 #include "core/base/succession.h"
 #include "core/link/transport.h"
 #include "core/log/store/entry.h"
+#include "core/membership/judged_orders.h"
 #include "core/membership/lobby.h"
 #include "core/membership/proceedings.h"
 #include "core/membership/roster.h"
@@ -132,6 +133,9 @@ class Ledger {
   // What apply() would say of a join or a request in its turn.
   Verdict judge(const Entry& entry) const;
   Outcome apply(const Entry& entry);
+  // Only for a copy that is made to look ahead: applies an order whose signature has been checked,
+  // as if a host stored it now. The copy checks no signature from then on.
+  Outcome foresee(Entry order);
 
   // `term` is that of the last entry applied.
   StoredSnapshot snapshot(Term term) const;
@@ -190,6 +194,12 @@ class Ledger {
   Position last_mute(MemberId member) const;
   // The request for which the member was last crowned, until it is carried out or called off.
   std::optional<TransferTicket> crown_of(MemberId member) const;
+  // Its account, if it is a moderator or a stand-in, whether or not it is present.
+  const Account* moderator(MemberId member) const;
+  // The order can still get a verdict.
+  bool awaits(const Entry& order) const { return !has_judged(order) && !is_too_late_for(order); }
+  bool has_judged(const Entry& order) const { return judged_orders_.contains(order); }
+  bool is_too_late_for(const Entry& order) const;
   // On whom the order falls. Null if on nobody.
   const Account* target_of(const Entry& order) const;
   // Of those who have had a name that `matches`, the one who joined under it last.
@@ -259,7 +269,13 @@ class Ledger {
   Outcome apply_stand_in(const Entry& entry);
   Outcome apply_carried_kick(MemberId member);
   Outcome apply_refusal(const Entry& refusal);
+  const Account* author_of(const Entry& request) const;
   Outcome apply_request(const Entry& request);
+  Outcome apply_order(const Entry& order);
+  Outcome carry_out(const Entry& request);
+  Bytes keys_of_absent_moderators() const;
+  bool restore_keys_of_absent_moderators(ByteView bytes);
+  void forget_keys_of_the_absent();
   void apply_muting(const Entry& order, const Account& author, Account& subject);
   Applied apply_to_meeting(const Entry& request, const Account& author);
   void set_door(DoorState door);
@@ -296,6 +312,7 @@ class Ledger {
   std::map<MemberId, Position> last_mutes_;
   std::map<MemberId, TransferTicket> crowns_;
   Warrants warrants_;  // not in older snapshots, so no verdict rests on them
+  JudgedOrders judged_orders_;
   Roster roster_;
   Proceedings proceedings_;
   std::vector<SuspendedOrders> suspended_;  // oldest first

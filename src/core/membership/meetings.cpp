@@ -43,6 +43,7 @@ void Ledger::end_meeting(Sitting how) {
     outdated_mutes_.insert(id);
     if (account.may_be_running()) orders.mutes.push_back({id, bound_.contains(id)});
   }
+  if (how == Sitting::kEnded || roster_.members().empty()) judged_orders_.cut_off(applied_);
   sitting_ = how;
   meeting_began_ = meeting_ended_ = applied_;
   if (how == Sitting::kEnded || orders.empty()) return;
@@ -65,6 +66,8 @@ Outcome Ledger::apply_next_meeting() {
 void Ledger::apply_rejoin(Account& account, const Rejoin& rejoin) {
   account.last_request = std::max(account.last_request, rejoin.last_request);
   account.lines = std::max(account.lines, rejoin.lines);
+  if (rules_ >= Rules::kThird && !rejoin.stayed)
+    judged_orders_.cut_off({account.member.id, account.boot}, meeting_ended_);
   const SuspendedOrders* orders = rejoin.stayed ? suspended_for(account.member.id) : nullptr;
   if (!orders) return;
   proceedings_.only_moderators_chat |= orders->only_moderators_chat;

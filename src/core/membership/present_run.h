@@ -6,10 +6,9 @@
 
 namespace lanternhall::control {
 
-// A run whose orders and lines count while they wait, and how many of them have been applied.
+// A run whose lines count while they wait, and how many of them have been applied.
 struct PresentRun {
   const Account* account = nullptr;
-  uint64_t last_request = 0;
   uint64_t lines = 0;
 };
 
@@ -18,8 +17,7 @@ struct PresentRun {
 // the listed run's join, which no replaced run signs for.
 inline std::optional<PresentRun> present_run(const Ledger& ledger, const Seat& run,
                                              Position had_applied) {
-  if (const Account* listed = ledger.present(run))
-    return PresentRun{listed, listed->last_request, listed->lines};
+  if (const Account* listed = ledger.present(run)) return PresentRun{listed, listed->lines};
   const Account* account = ledger.account(run.member);
   if (!account || account->boot == run.boot || had_applied < account->incarnation ||
       account->presence == Presence::kLeft || account->presence == Presence::kKicked) {

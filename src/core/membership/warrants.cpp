@@ -10,6 +10,8 @@ constexpr size_t kMostWarrants = 128;
 void Warrants::note(const Entry& order, const PublicKey& author, bool is_of_moderator) {
   using enum EntryKind;
   if (!order.consent || (order.kind == kKick && !is_of_moderator)) return;
+  // Its signature covers a position, for which a warrant has no room.
+  if (order.kind == kDeleteChat && order.seen != 0) return;
   const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
   // Later orders may rest on any change of moderators. Of the others, the last says it all.
   if (target == kNobody)

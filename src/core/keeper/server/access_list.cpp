@@ -88,6 +88,8 @@ void AccessList::apply(const Change& change, Position position, const CipherSuit
   note_kick(change, suite);
   Change placed = change;
   placed.position = position;
+  if (change.kind == Change::Kind::kDelete && change.position != 0)
+    placed.position = std::max(deleted_through_, std::min(change.position, position));
   apply_unchecked(placed);
 }
 

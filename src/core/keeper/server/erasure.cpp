@@ -27,13 +27,28 @@ Copy Record::own_copy() const {
   return {tip(), head_.deleted, is_synced && promises().promised == tip().reign};
 }
 
+// The order stands later than the last line that it erases. Nothing if only an opening tells of it.
+std::optional<Position> Record::position_of_deletion() const {
+  for (RowId next = log().node.last_notable(); next != 0;) {
+    const ItemRow row = chain().row_at(next);
+    if (row.node.end.position < access().deleted_through()) break;
+    const Item item = decode<Item>(row.item).value_or(Item{});
+    if (item.kind == Item::Kind::kEntry &&
+        std::ranges::count(item.changes, Change::Kind::kDelete, &Change::kind) > 0)
+      return row.node.end.position;
+    next = row.node.notable;
+  }
+  return std::nullopt;
+}
+
 // Two servers that held an item before either promised a later reign have put it in every later
 // base. This one's own sync comes no later than that of anything which follows from it.
-bool Record::is_committed(Position position) const {
+bool Record::is_committed(Position deleted_through) const {
   if (journal_.meta().servers == 1) return true;
+  const Position position = position_of_deletion().value_or(deleted_through);
   return std::ranges::any_of(copies_, [&](const Copy& theirs) {
     if (theirs.tip.reign != tip().reign) return false;
-    return theirs.deleted >= position ||
+    return theirs.deleted >= deleted_through ||
            (theirs.counts && promises().promised == tip().reign &&
             chain().ancestor(log().node, theirs.tip.link.index).end.position >= position);
   });
@@ -48,9 +63,7 @@ void Record::order_deletion(Position through) {
   // An opening only tells of an earlier deletion, which meant no line that was written since.
   const uint64_t index = chain().last_within(log().node, through - 1).tip.link.index + 1;
   const RowId row = chain().ancestor(log().node, index).row;
-  const Item item = decode<Item>(chain().row_at(row).item).value_or(Item{});
-  const bool is_order = std::ranges::count(item.changes, Change::Kind::kDelete, &Change::kind) > 0;
-  const Deletion deletion{through, is_order ? row : 0};
+  const Deletion deletion{through, position_of_deletion() ? row : 0};
   append_row({id_, deletion});
   apply(deletion);
 }

@@ -176,7 +176,8 @@ class Record {
   void add(Branch& branch, Draft& draft, const Tip& tip, const Stamped& stamped, const Item& item,
            bool replaces_any, Duration age = {});
   bool has(const Draft& draft, const Link& link) const;
-  bool is_committed(Position position) const;
+  bool is_committed(Position deleted_through) const;
+  std::optional<Position> position_of_deletion() const;
   void order_deletion(Position through);
   void apply(const Deletion& deletion);
   void erase_deleted_text();

@@ -38,7 +38,7 @@ struct Change {
     kLink,     // a new secret. Endorsed
     kCode,     // a new code, which strangers need beside the secret
     kMeeting,  // whoever is first admitted from here on gets no earlier text
-    kDelete,   // all text so far. Endorsed
+    kDelete,   // the text through its position, or with none all so far. Endorsed
     kForget,   // a guest of long ago, who is a stranger again
     kRecall,   // a former guest whom an opening of release 0.5.0 left out, or at last nobody.
                // Endorsed by any member, whose word counts only as far back as it may read itself
@@ -51,7 +51,7 @@ struct Change {
   WrappedKey wrapped;  // for kLink. The host's client fills it in, and no endorsement covers it
   std::optional<Endorsement> endorsement;
   Secret secret{};        // for kLink. It is never sent
-  Position position = 0;  // for kRecall, and for kMeeting and kDelete in an opening
+  Position position = 0;  // for kRecall and kDelete, and for kMeeting in an opening
 
   static Change admit(MemberId member) { return {Kind::kAdmit, member}; }
   static Change leave(MemberId member) { return {Kind::kLeave, member}; }

@@ -212,12 +212,7 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   if (replica_.now() < due) return alarm.no_later_than(due);
 
   SignedLine line{.author = replica_.seat(), .after = ledger.applied()};
-  std::vector<MemberId> kicked = orders_.kicked();
-  for (const Unsaved::Order& order : own.waiting_orders()) {
-    if (order.kicks && !order.lifts) kicked.push_back(order.target);
-  }
-  for (const MemberId member : kicked) {
-    if (line.kicked.contains(member)) continue;
+  for (const MemberId member : orders_.kicked()) {
     if (line.kicked.full()) return;
     line.kicked.push_back(member);
   }
@@ -253,9 +248,9 @@ void UnsavedLines::pass_on(Author& author, MemberId to, Alarm& alarm) {
   alarm.no_later_than(neighbour.again);
 }
 
-void UnsavedLines::poll(const RequestQueue& own, Alarm& alarm) {
+void UnsavedLines::poll(const RequestQueue& own, bool shows_own, Alarm& alarm) {
   review();
-  sign_own(own, alarm);
+  if (shows_own) sign_own(own, alarm);
   if (authors_.empty()) return;
   std::vector<MemberId> neighbours = replica_.tree.children();
   neighbours.push_back(replica_.tree.parent());

@@ -30,7 +30,8 @@ class UnsavedLines {
   void on_applied(const Entry& entry, Verdict verdict);
   // This peer will learn no more.
   void close();
-  void poll(const RequestQueue& own, Alarm& alarm);
+  // Unless it `shows_own`, this run's new lines wait unseen.
+  void poll(const RequestQueue& own, bool shows_own, Alarm& alarm);
   // Those of authors who were dropped do not count, since they may wait for ever.
   bool any_of_members() const;
   size_t own_lines() const;

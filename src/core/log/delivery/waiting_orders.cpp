@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/log/delivery/answers.h"
+
 namespace lanternhall::control {
 namespace {
-
-using Signed = UnsavedOrders::Signed;
 
 bool silences(const Entry& entry) {
   return entry.kind == EntryKind::kMute || entry.kind == EntryKind::kKick;
@@ -14,95 +14,89 @@ bool silences(const Entry& entry) {
 
 }  // namespace
 
-// Each order counts as it would if all were committed, but none lifts an applied mute.
-void WaitingOrders::read_log() {
+bool WaitingOrders::mutes_own_microphone(const Entry& order, const Outcome& outcome,
+                                         const Ledger& later) const {
+  if (order.kind == EntryKind::kMuteMicrophone) return outcome.subject == replica_.id();
+  return order.kind == EntryKind::kMuteAll && !later.moderator(replica_.id());
+}
+
+void WaitingOrders::try_orders() {
   const Ledger& ledger = replica_.ledger();
-  const std::pair held(ledger.applied(), replica_.store.end());
-  if (std::exchange(read_, held) == held) return;
-  logged_.clear();
-  own_logged_mutes_.clear();
-  muted_by_name_.clear();
-  if (!replica_.any_uncommitted(silences)) return;
+  std::erase_if(own_mutes_, [&](const Entry& mute) { return !ledger.awaits(mute); });
+  silenced_.clear();
+  kicked_.clear();
+  if (unsaved_.all().empty() && !replica_.any_uncommitted(silences)) return;
+
   Ledger later = ledger;
+  std::vector<Entry> microphone_mutes;
+  const auto note = [&](const Entry& order, const Outcome& outcome) {
+    if (outcome.verdict != Verdict::kAccepted) return;
+    if (order.kind == EntryKind::kMute && outcome.subject == replica_.id() && !has_told_of(order)) {
+      own_mutes_.push_back(
+          {.kind = order.kind, .author = order.author, .number = order.number, .seen = order.seen});
+      has_new_mute_ = true;
+    }
+    if (silences(order)) silenced_.push_back(outcome.subject);
+    // One that is only in the log is about to be applied.
+    if (mutes_own_microphone(order, outcome, later) && unsaved_.holds(order))
+      microphone_mutes.push_back(order);
+  };
+  // Until an `end` is stored the meeting goes on, and the orders behind it are obeyed.
   replica_.any_uncommitted([&](const Entry& entry) {
-    const Outcome outcome = later.apply(entry);
-    if (!silences(entry) || outcome.verdict != Verdict::kAccepted) return false;
-    const bool kicks = entry.kind == EntryKind::kKick;
-    logged_.push_back(
-        {{outcome.subject, kicks, static_cast<uint32_t>(entry.number)}, entry.author});
-    if (!kicks && outcome.subject == replica_.id())
-      own_logged_mutes_.emplace_back(entry.author, entry.number);
+    if (entry.kind != EntryKind::kEnd) note(entry, later.apply(entry));
     return false;
   });
-  std::erase_if(logged_, [&](const Logged& order) {
-    const Account* target = later.account(order.target);
-    return !target || !(order.kicks ? target->presence == Presence::kKicked : target->member.muted);
-  });
+  for (const UnsavedOrders::Held& held : unsaved_.all()) {
+    if (const Entry order = held.entry(); order.kind != EntryKind::kEnd)
+      note(order, later.foresee(order));
+  }
+
+  // A newcomer may inherit a mute with its name, and a later order may have lifted either kind.
   for (const MemberId member : later.roster().all_silenced()) {
-    if (std::ranges::count(logged_, member, &Logged::target) == 0) muted_by_name_.push_back(member);
+    if (!ledger.roster().silenced(member)) silenced_.push_back(member);
+  }
+  std::erase_if(silenced_, [&](MemberId member) { return !later.roster().silenced(member); });
+  std::ranges::sort(silenced_);
+  silenced_.erase(std::unique(silenced_.begin(), silenced_.end()), silenced_.end());
+  for (const MemberId member : silenced_) {
+    const Account* account = later.account(member);
+    if (account && account->presence == Presence::kKicked) kicked_.push_back(member);
+  }
+  // The newest of each run goes first, and makes its earlier ones needless.
+  for (auto order = microphone_mutes.rbegin(); order != microphone_mutes.rend(); ++order) {
+    const Account* author = later.account(order->author.member);
+    if (has_muted_microphone(*order) || !author) continue;
+    replica_.store.note_mute_ahead(order->author.boot, order->number);
+    replica_.context.driver.notify(MicrophoneMuted{.by = author->member.name});
   }
 }
 
 void WaitingOrders::review() {
-  read_log();
   const Ledger& ledger = replica_.ledger();
-  const std::vector<Signed> listed = lists_.standing();
-  std::vector<MemberId> silenced = muted_by_name_;
-  kicked_.clear();
-  has_numbered_kick_ = false;
-  // Its author may have seen the order applied, unless this peer's ledger is as far on.
-  const auto obey = [&](const Unsaved::Order& order, const Seat& author, const auto& precedes) {
-    const auto is_lifted_by = [&](const Signed& lift) {
-      return lift.lifts && lift.target == order.target && lift.kicks == order.kicks &&
-             lift.list->author.member == author.member && lift.list->after <= ledger.applied() &&
-             precedes(*lift.list);
-    };
-    if (order.lifts || std::ranges::any_of(listed, is_lifted_by)) return;
-    silenced.push_back(order.target);
-    if (order.kicks && !kicks(order.target)) kicked_.push_back(order.target);
-    has_numbered_kick_ |= order.kicks && order.number != 0;
-  };
-  for (const Logged& order : logged_) {
-    obey(order, order.author, [&](const Unsaved& list) {
-      return list.author == order.author ? order.number <= list.last_number
-                                         : ledger.present(order.author) != nullptr;
-    });
+  const std::tuple inputs(ledger.applied(), replica_.store.end(), unsaved_.last_serial());
+  if (std::exchange(tried_, inputs) != inputs) {
+    const std::vector<MemberId> were_silenced = silenced_;
+    try_orders();
+    if (silenced_ != were_silenced) replica_.revision.raise();
   }
-  for (const Signed& order : listed)
-    obey(order, order.list->author,
-         [&](const Unsaved& list) { return order.list->rank < list.rank; });
-  if (std::exchange(silenced_, silenced) != silenced) replica_.revision.raise();
-
   std::erase_if(shunned_, [this](MemberId member) { return !kicks(member); });
   // Where members are the council, a kick may need its target's vote to be settled.
-  if (replica_.store.is_kept() && replica_.host.age() > kHostIsGoneAfter) shunned_ = kicked_;
+  if (is_in_outage(replica_)) shunned_ = kicked_;
   if (shunned_.empty()) informed_.clear();
   if (informed_.empty()) last_end_ = ledger.meeting_ended();
   if (!shunned_.empty() && ledger.meeting_ended() == last_end_) {
     for (const Member& member : ledger.roster().members()) informed_.insert(member.id);
   }
-  note_own_mutes(listed);
-}
-
-void WaitingOrders::note_own_mutes(std::span<const Signed> listed) {
-  std::vector<Mute> mutes = own_logged_mutes_;
-  for (const Signed& order : listed) {
-    if (order.target == replica_.id() && !order.kicks && !order.lifts && order.number != 0)
-      mutes.emplace_back(order.list->author, order.number);
-  }
-  std::erase_if(own_mutes_, [&](const Mute& mute) {
-    const Account* author = replica_.ledger().present(mute.first);
-    return author ? author->last_request >= mute.second : std::ranges::count(mutes, mute) == 0;
-  });
-  for (const Mute& mute : mutes) {
-    if (std::ranges::count(own_mutes_, mute) > 0) continue;
-    own_mutes_.push_back(mute);
-    has_new_mute_ = true;
-  }
 }
 
 bool WaitingOrders::has_told_of(const Entry& mute) const {
-  return std::ranges::count(own_mutes_, Mute(mute.author, mute.number)) > 0;
+  return mute.kind == EntryKind::kMute && std::ranges::any_of(own_mutes_, [&](const Entry& told) {
+           return told.author == mute.author && told.number == mute.number;
+         });
+}
+
+bool WaitingOrders::has_muted_microphone(const Entry& order) const {
+  return replica_.store.last_mute_ahead(order.author.boot) >= order.number;
 }
 
 void WaitingOrders::report(std::vector<MemberId> ahead) {

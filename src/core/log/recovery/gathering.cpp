@@ -26,7 +26,7 @@ bool has_entry(const Summary& summary, const Ledger& ledger, Position position,
   if (entry.kind == EntryKind::kJoin) return author->incarnation == position;
   // Another run may have sent its request again in a later history. This one knew it to be done.
   return is_request(entry.kind) && entry.author.member == holder &&
-         entry.number <= author->last_request;
+         (entry.seen != 0 ? ledger.has_judged(entry) : entry.number <= author->last_request);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
     case EntryKind::kDoor:
       return Change::set_door(keeper::Door{order.setting});
     case EntryKind::kDeleteChat:
-      return Change::deletion();
+      return Change::deletion(order.seen);
     default:
       return std::nullopt;
   }

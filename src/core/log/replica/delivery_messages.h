@@ -95,42 +95,23 @@ struct Witness {
   }
 };
 
-// One moderator's mutes and kicks that are yet to be committed. It passes through the tree.
-struct Unsaved {
-  static constexpr MessageType kType = MessageType::kUnsaved;
-  struct Order {
-    MemberId target = kNobody;
-    bool kicks = false;
-    uint32_t number = 0;  // of the request, once it has one
-    bool lifts = false;   // it is the unmute or unban, which ends such an order that still waits
+// Moderators' orders that are yet to be committed. They pass through the tree.
+struct SignedOrders {
+  static constexpr MessageType kType = MessageType::kSignedOrders;
 
-    static void fields(auto& self, auto& codec) {
-      codec(self.target, self.number);
-      codec.flags(self.kicks, self.lifts);
-    }
-  };
+  uint64_t through = 0;  // names the last of them, for the answer
+  ByteView entries;      // a blob for each
 
-  struct MicrophoneMute {
-    MemberId target = kNobody;  // or all guests
-    uint32_t number = 0;
+  static void fields(auto& self, auto& codec) { codec(self.through, self.entries); }
+};
 
-    static void fields(auto& self, auto& codec) { codec(self.target, self.number); }
-  };
+// The answer: the sender holds those orders, or is done with them.
+struct OrdersHeld {
+  static constexpr MessageType kType = MessageType::kOrdersHeld;
 
-  Seat author;
-  Generation rank;           // higher in each later run of that member
-  uint64_t round = 0;        // rises with each repeat
-  Position after = 0;        // its earlier orders are in the log by there
-  uint64_t last_number = 0;  // of the requests that it takes into account
-  ShortList<Order, 64> orders;
-  Signature signature{};
-  ShortList<MicrophoneMute, 12> microphones;
-  Duration spent{};  // of the time that it holds under a working host. Not signed
+  uint64_t through = 0;
 
-  static void fields(auto& self, auto& codec) {
-    codec(self.author, self.rank, self.round, self.after, self.last_number, self.orders,
-          self.signature, self.microphones, self.spent);
-  }
+  static void fields(auto& self, auto& codec) { codec(self.through); }
 };
 
 // A line of chat that is yet to be committed. It passes through the tree too.

@@ -23,7 +23,8 @@ enum class MessageType : uint8_t {
   kSnapshotPart,
   kDistances,
   kUnmuted,
-  kUnsaved,
+  kSignedOrders,
+  kOrdersHeld,
   kSignedLine,
   kLinesHeld,
   kWitness,
@@ -168,7 +169,7 @@ struct TurnedAway {
   }
 };
 
-// Member to leader: its oldest unanswered requests.
+// Member to leader: its oldest unanswered orders, or its oldest other requests.
 struct Submit {
   static constexpr MessageType kType = MessageType::kSubmit;
   struct Hand {
@@ -178,7 +179,7 @@ struct Submit {
 
   Position commit = 0;
   ByteView requests;         // a blob for each
-  bool order_waits = false;  // among them, or just behind
+  bool order_waits = false;  // or a leave: among them, or just behind
   Hand hand;
 
   static void fields(auto& self, auto& codec) {
@@ -191,5 +192,6 @@ struct Submit {
 
 // What is left of a datagram for entries, beside the largest header.
 inline constexpr size_t kEntriesBudget = kMessageBudget - 140;
+inline constexpr size_t kLengthBytes = 2;  // at most, before each of them
 
 }  // namespace lanternhall::control

@@ -134,6 +134,7 @@ Bytes signed_part(Entry order) {
   constexpr std::string_view kPurpose = "lanternhall order";
   order.signature = {};
   order.unseen = {};
+  order.is_carried = false;
   order.time_ms = 0;
   Bytes bytes = encode(order);
   bytes.insert(bytes.begin(), kPurpose.begin(), kPurpose.end());

@@ -105,6 +105,18 @@ constexpr bool is_request(EntryKind kind) {
   using enum EntryKind;
   return kind == kLeave || kind == kChat || (kind >= kPost && kind <= kHand) || is_order(kind);
 }
+// A run's orders are stored in their turn within each lane. One in the first lane may pass an
+// earlier one in another, so that no mute or kick is held up.
+enum class OrderLane : uint8_t {
+  kPrompt,
+  kAfterChat,  // it would have waiting lines refused, so it waits until they are saved
+  kSecret,     // it holds the call's next secret, so only its author hands it to a host
+};
+inline constexpr size_t kOrderLanes = 3;
+constexpr OrderLane lane_of(EntryKind kind) {
+  if (kind == EntryKind::kEnd || kind == EntryKind::kWhoMayChat) return OrderLane::kAfterChat;
+  return kind == EntryKind::kReplaceInvite ? OrderLane::kSecret : OrderLane::kPrompt;
+}
 // How many values its setting can have. 0 if it has none.
 constexpr size_t settings_of(EntryKind kind) {
   using enum EntryKind;
@@ -193,12 +205,21 @@ struct Entry {
 
   // Every field since release 0.6 is an extension, which an entry of any kind may have. They stand
   // in the head, because a line's text must stay last for the keeper to erase it.
+
+  // In an order: the last position that its author had applied, and in a deletion its index too.
+  Position seen = 0;
+  uint64_t seen_index = 0;
+  // The host had the order from those who held it, so it counts though its author has gone. The
+  // signature leaves this out.
+  bool is_carried = false;
   UnknownExtensions unknown_extensions;
   // In an entry with text: the minutes by which `time_ms` was behind the keeper's date.
   uint32_t date_lag = 0;
 
   static void extensions(auto& self, auto& codec) {
-    codec.extensions(self.unknown_extensions, extension<10>(self.date_lag));
+    codec.extensions(self.unknown_extensions, extension<10>(self.date_lag),
+                     extension<25>(self.seen), extension<26>(self.seen_index),
+                     extension<27>(self.is_carried));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }

@@ -22,8 +22,8 @@ constexpr Duration kBurst = 250ms;
 // Its framing, and its seals at the keeper, outweigh a short line.
 constexpr size_t kBytesAroundAnEntry = 50;
 constexpr size_t kShortRequestBytes = 160 + kBytesAroundAnEntry;
-// An order or a leave takes along up to two datagrams of its author's chat, which were numbered
-// before it.
+// An order or a leave, and the lines that were numbered before it, do not wait for their author's
+// share.
 constexpr double kCreditForOrders = 32 * kEntriesBudget;
 
 }  // namespace
@@ -32,10 +32,45 @@ uint64_t Admission::next_request(const Account& author) const {
   const Seat run{author.member.id, author.boot};
   uint64_t next = author.last_request + 1;
   replica_.any_uncommitted([&](const Entry& entry) {
-    if (is_request(entry.kind) && entry.author == run && entry.number == next) ++next;
+    const bool counts = is_request(entry.kind) && !is_order(entry.kind) && entry.author == run;
+    if (counts && entry.number == next) ++next;
     return false;
   });
   return next;
+}
+
+bool Admission::is_new(const Entry& order) const {
+  return replica_.ledger().awaits(order) && !replica_.any_uncommitted([&](const Entry& logged) {
+    return is_order(logged.kind) && logged.author == order.author &&
+           lane_of(logged.kind) == lane_of(order.kind) && logged.number >= order.number;
+  });
+}
+
+bool Admission::has_room_for(const Entry& request, size_t bytes, double credit) {
+  return join_policy_.has_room() && clear_the_way(request) &&
+         charge(request.author.member, bytes + kBytesAroundAnEntry, credit);
+}
+
+void Admission::append(const Entry& request) {
+  if (request.kind == EntryKind::kKick && replica_.ledger().judge(request) == Verdict::kAccepted) {
+    join_policy_.append_kick(request);
+  } else if (request.kind == EntryKind::kDoor) {
+    join_policy_.append_door(request);
+  } else if (request.kind == EntryKind::kUnmute) {
+    Entry unmute = request;
+    unmute.unseen = muted_namesakes(unmute.name, unmute.targets, replica_.whole_ledger());
+    replication_.append(unmute);
+  } else {
+    replication_.append(request);
+  }
+}
+
+bool Admission::take_carried(Entry order) {
+  order.is_carried = true;
+  if (!replication_.established() || !has_room_for(order, encode(order).size(), kCreditForOrders))
+    return false;
+  append(order);
+  return true;
 }
 
 bool Admission::on_submit(const Contact& from, const Submit& submit) {
@@ -64,33 +99,22 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
   while (in.remaining() > 0) {
     const ByteView body = in.blob();
     const std::optional<Entry> request = decode(body);
-    if (!request || !is_request(request->kind) || request->author != run || request->is_blank)
+    if (!request || !is_request(request->kind) || request->author != run || request->is_blank ||
+        request->is_carried)
       return false;
-    if (request->number != next) continue;
+    const bool orders = is_order(request->kind);
+    if (orders ? !is_new(*request) : request->number != next) continue;
     if (only_chat && request->kind != EntryKind::kChat) break;
     // A flood from a member whose kick waits would keep its successor from catching up.
-    if (!is_order(request->kind) && request->kind != EntryKind::kLeave && progress &&
+    if (!orders && request->kind != EntryKind::kLeave && progress &&
         progress->unwanted_until > replica_.now())
       break;
-    if (!join_policy_.has_room() || !clear_the_way(*request) ||
-        !charge(from.id, body.size() + kBytesAroundAnEntry, credit))
-      break;
+    if (!has_room_for(*request, body.size(), credit)) break;
     if (request->raises_hand() && next == submit.hand.number &&
         late_hands_.holds(*request, submit.hand.age))
       break;
-    if (request->kind == EntryKind::kKick &&
-        replica_.ledger().judge(*request) == Verdict::kAccepted) {
-      join_policy_.append_kick(*request);
-    } else if (request->kind == EntryKind::kDoor) {
-      join_policy_.append_door(*request);
-    } else if (request->kind == EntryKind::kUnmute) {
-      Entry unmute = *request;
-      unmute.unseen = muted_namesakes(unmute.name, unmute.targets, replica_.whole_ledger());
-      replication_.append(unmute);
-    } else {
-      replication_.append(*request);
-    }
-    ++next;
+    append(*request);
+    if (!orders) ++next;
   }
   return true;
 }

@@ -32,6 +32,8 @@ class Admission {
   void begin_meeting() { join_policy_.begin_meeting(); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
+  // For an order that members hold, whose author may have gone. False if it must wait.
+  bool take_carried(Entry order);
   // How far that member says that the log has reached it.
   void on_reply(const Contact& from, Position commit);
   void poll(Alarm& alarm) {
@@ -41,6 +43,9 @@ class Admission {
 
  private:
   uint64_t next_request(const Account& author) const;
+  bool is_new(const Entry& order) const;
+  bool has_room_for(const Entry& request, size_t bytes, double credit);
+  void append(const Entry& request);
   bool clear_the_way(const Entry& request);
   bool see_off_leavers();
   bool clear_for_kick(MemberId target);

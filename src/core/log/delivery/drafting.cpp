@@ -1,0 +1,143 @@
+#include "core/log/delivery/drafting.h"
+
+#include "core/membership/names.h"
+#include "core/membership/targets.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr auto kEntryKinds = std::to_array<std::pair<RequestKind, EntryKind>>({
+    {RequestKind::kChat, EntryKind::kChat},
+    {RequestKind::kMute, EntryKind::kMute},
+    {RequestKind::kUnmute, EntryKind::kUnmute},
+    {RequestKind::kKick, EntryKind::kKick},
+    {RequestKind::kUnban, EntryKind::kUnban},
+    {RequestKind::kDeleteChat, EntryKind::kDeleteChat},
+    {RequestKind::kPromote, EntryKind::kPromote},
+    {RequestKind::kReplaceInvite, EntryKind::kReplaceInvite},
+    {RequestKind::kSetCouncil, EntryKind::kSetCouncil},
+    {RequestKind::kPost, EntryKind::kPost},
+    {RequestKind::kRecording, EntryKind::kRecording},
+    {RequestKind::kRaiseHand, EntryKind::kHand},
+    {RequestKind::kMuteMicrophone, EntryKind::kMuteMicrophone},
+    {RequestKind::kMuteAll, EntryKind::kMuteAll},
+    {RequestKind::kWhoMayChat, EntryKind::kWhoMayChat},
+    {RequestKind::kWhoMayShare, EntryKind::kWhoMayShare},
+    {RequestKind::kEnd, EntryKind::kEnd},
+    {RequestKind::kDoor, EntryKind::kDoor},
+    {RequestKind::kAdmit, EntryKind::kAdmit},
+    {RequestKind::kTurnAway, EntryKind::kTurnAway},
+    {RequestKind::kLowerHand, EntryKind::kLowerHand},
+});
+
+// What a request that sets something may have as its target.
+struct Choice {
+  std::span<const std::string_view> words;
+  std::string_view refusal;
+
+  size_t place_of(std::string_view word) const {
+    return std::ranges::find(words, word) - words.begin();
+  }
+};
+
+Choice choice_in(EntryKind kind) {
+  switch (kind) {
+    case EntryKind::kSetCouncil:
+      return {kCouncilPolicyWords, "the council is `members` or `servers`"};
+    case EntryKind::kDoor:
+      return {kDoorWords, "the door is `open`, `lobby` or `locked`"};
+    case EntryKind::kRecording:
+      return {kSwitchWords, "recording is `on` or `off`"};
+    case EntryKind::kWhoMayChat:
+    case EntryKind::kWhoMayShare:
+      return {kWhoMayWords, "those who may are `everyone` or `moderators`"};
+    default:
+      return {};
+  }
+}
+
+std::optional<Verdict> aim_at_visitor(Entry& order, const Request& request, const Targets& meant,
+                                      Knowledge knowledge, const Ledger& ledger) {
+  const Lobby& lobby = ledger.lobby();
+  const Targets targets = meant.empty() ? targets_of(request, ledger) : meant;
+  const MemberId id = targets.empty() ? kNobody : targets[0];
+  const Visitor* visitor = lobby.is_admitted(id) ? lobby.admitted(id) : lobby.waiting(id);
+  if (visitor && look_alike(visitor->name, request.target)) {
+    order.targets.push_back(id);
+    order.name = visitor->name;
+    return Verdict::kAccepted;
+  }
+  if (knowledge == Knowledge::kUnsure && meant.empty()) return std::nullopt;
+  return Verdict::kNotWaiting;
+}
+
+}  // namespace
+
+std::optional<EntryKind> entry_kind(const Request& request) {
+  if (request.kind == RequestKind::kLowerHand && request.target.empty()) return EntryKind::kHand;
+  for (const auto& [asked, logged] : kEntryKinds) {
+    if (asked == request.kind) return logged;
+  }
+  return std::nullopt;
+}
+
+std::string fault_in(const Request& request) {
+  const std::optional<EntryKind> kind = entry_kind(request);
+  if (!kind) return "not a request for the log";
+  const Choice choice = choice_in(*kind);
+  if (!choice.words.empty() && choice.place_of(request.target) == choice.words.size())
+    return std::string(choice.refusal);
+  if (is_order(*kind) || request.text.size() <= kMaxChatBytes) return {};
+  const std::string what = kind == EntryKind::kPost ? "the post" : "the chat message";
+  return what + " is longer than " + std::to_string(kMaxChatBytes) + " bytes";
+}
+
+Entry draft(const Request& request) {
+  Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat), .token = request.token};
+  const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
+  if (has_text(entry.kind)) entry.text = request.text;
+  if (entry.kind == EntryKind::kSetCouncil) entry.seating.policy = CouncilPolicy{chosen};
+  if (settings_of(entry.kind) > 0)
+    entry.setting = request.kind == RequestKind::kRaiseHand ? 1 : chosen;
+  entry.binds = entry.kind == EntryKind::kMute;
+  return entry;
+}
+
+std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
+                           Knowledge knowledge, const Ledger& ledger) {
+  if (!has_target(order.kind)) return Verdict::kAccepted;
+  if (answers_visitor(order.kind)) return aim_at_visitor(order, request, meant, knowledge, ledger);
+  const bool unbans = order.kind == EntryKind::kUnban;
+  const Verdict nobody = unbans ? Verdict::kNotBanned : Verdict::kNoSuchMember;
+  Targets targets = targets_of(request, ledger);
+  // The kick that it undoes may still be waiting.
+  if (const Member* member = ledger.roster().find_by_sight(request.target);
+      unbans && member && targets.empty() && knowledge == Knowledge::kOfNeighbour) {
+    targets.push_back(member->id);
+  }
+  if (!meant.empty() && (targets.empty() || targets[0] != meant[0]))
+    return targets.empty() ? nobody : Verdict::kNamePassedOn;
+  if (targets.empty()) {
+    const bool may_be_new =
+        knowledge == Knowledge::kUnsure && request.target.size() <= kMaxNameBytes;
+    return may_be_new ? std::nullopt : std::optional(nobody);
+  }
+  // Without an account it is a visitor, on whom the order falls only if that has joined by then.
+  const Account* target = ledger.account(targets[0]);
+  const std::string_view name =
+      target ? name_as_held(target->member, request.target, ledger)
+             : std::string_view(ledger.lobby().expected(request.target)->name);
+  // A name that its holder has given up may be a newcomer's by now, and only a host knows.
+  const bool is_former = target && name != target->member.name;
+  if (is_former && knowledge == Knowledge::kOfNeighbour) return Verdict::kNamePassedOn;
+  if (is_former && knowledge == Knowledge::kUnsure) {
+    meant = targets;
+    return std::nullopt;
+  }
+  order.targets = targets;
+  order.name = name;
+  order.follows_name = is_former;
+  return Verdict::kAccepted;
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,234 @@
+#include "core/log/delivery/order_queue.h"
+
+#include <utility>
+
+#include "core/crypto/cipher_suite.h"
+#include "core/log/replica/access_list.h"
+#include "core/membership/targets.h"
+
+namespace lanternhall::control {
+namespace {
+
+// An order is nearly always in the log by then.
+constexpr Duration kSpreadAfter = 500ms;
+
+}  // namespace
+
+void OrderQueue::submit(const Request& request, uint64_t serial) {
+  const Ledger& ledger = replica_.ledger();
+  Unsigned& given = unsigned_.emplace_back(Unsigned{request, serial});
+  if (has_caught_up(replica_)) {
+    given.seen = ledger.applied();
+    given.seen_index = ledger.last_index();
+  }
+  if (request.meant != kNobody) {
+    given.meant.push_back(request.meant);
+  } else if (has_target(draft(request).kind) && has_caught_up(replica_)) {
+    given.meant = targets_of(request, ledger);
+  }
+  sign_more();
+}
+
+void OrderQueue::sign_more() {
+  while (!unsigned_.empty() && !enquiry_covers_ && signed_.size() < kMostSignedOrders &&
+         has_caught_up(replica_) && sign(unsigned_.front())) {
+    unsigned_.pop_front();
+  }
+}
+
+bool OrderQueue::sign(Unsigned& given) {
+  const Ledger& ledger = replica_.ledger();
+  const PeerConfig& config = replica_.context.config;
+  const Request& request = given.request;
+  if (answers_.answer_if_retry(request.id)) return true;
+  if (given.seen == 0) {
+    given.seen = ledger.applied();
+    given.seen_index = ledger.last_index();
+  }
+  Entry order = draft(request);
+  order.author = replica_.seat();
+  order.seen = given.seen;
+  if (order.kind == EntryKind::kDeleteChat) order.seen_index = given.seen_index;
+  if (order.kind == EntryKind::kReplaceInvite) {
+    order.secret = config.suite->derive(config.entropy, "invite " + std::to_string(last_number_));
+    if (!ledger.secret()) order.first_secret = config.call_secret;
+  }
+  const std::optional<Verdict> verdict =
+      ledger.is_too_late_for(order) ? Verdict::kMeetingOver
+                                    : aim(order, request, given.meant, given.knowledge, ledger);
+  if (!verdict) {
+    enquiry_covers_ = unsigned_.back().serial;
+    enqueue(std::nullopt, given.serial, order);
+  } else if (verdict == Verdict::kAccepted) {
+    enqueue(request.id, given.serial, order);
+  } else {
+    answers_.refuse(request.id, explain(*verdict));
+  }
+  return verdict.has_value();
+}
+
+void OrderQueue::enqueue(std::optional<RequestId> id, uint64_t serial, Entry order) {
+  order.number = ++last_number_;
+  endorse_order(order, replica_.context.config);
+  order.signature = replica_.transport.sign(signed_part(order));
+  if (signed_.empty()) timer_.restart();
+  signed_.push_back({id, serial, order.kind, encode(order)});
+}
+
+// A microphone that went off while the order waited stays off. Other orders end by themselves.
+void OrderQueue::refuse(const Signed& order, std::string_view why, bool may_have_applied) {
+  if (!order.id) return end_enquiry(Verdict::kMeetingOver);
+  const bool switches_off =
+      order.kind == EntryKind::kMuteAll || order.kind == EntryKind::kMuteMicrophone;
+  if (switches_off && order.is_spread && !may_have_applied)
+    return answers_.refuse(*order.id, kMayHaveBeenObeyed, true);
+  answers_.refuse(*order.id, why, may_have_applied);
+}
+
+void OrderQueue::end_enquiry(Verdict verdict) {
+  const std::optional<uint64_t> covered = std::exchange(enquiry_covers_, std::nullopt);
+  for (Unsigned& given : unsigned_) {
+    if (given.serial <= covered) given.knowledge = Knowledge::kOfHost;
+  }
+  // Any other verdict is about its author or its meeting, and holds for the order too.
+  if (verdict == Verdict::kNoSuchMember || verdict == Verdict::kNotBanned ||
+      verdict == Verdict::kNotWaiting || !covered)
+    return;
+  answers_.refuse(unsigned_.front().request.id, explain(verdict));
+  unsigned_.pop_front();
+}
+
+// No verdict can come while there is no host, and the neighbours know all that has been applied.
+void OrderQueue::on_level_with_neighbour() {
+  if (!enquiry_covers_ || !is_in_outage(replica_)) return;
+  enquiry_covers_.reset();
+  signed_.remove_if([](const Signed& order) { return !order.id; });
+  for (Unsigned& given : unsigned_)
+    given.knowledge = std::max(given.knowledge, Knowledge::kOfNeighbour);
+  sign_more();
+}
+
+void OrderQueue::on_applied(const Entry& entry, const Outcome& outcome) {
+  timer_.on_log_moved();
+  const bool is_own = is_order(entry.kind) && entry.author == replica_.seat() &&
+                      outcome.verdict != Verdict::kOutOfTurn &&
+                      outcome.verdict != Verdict::kBadSignature;
+  const auto own = !is_own ? signed_.end() : std::ranges::find_if(signed_, [&](const Signed& each) {
+    return decode_trusted(each.body).number == entry.number;
+  });
+  if (own != signed_.end()) {
+    const Signed order = std::move(*own);
+    signed_.erase(own);
+    timer_.restart();
+    if (!order.id) {
+      end_enquiry(outcome.verdict);
+    } else if (outcome.verdict == Verdict::kAccepted) {
+      answers_.give_verdict(*order.id, entry, outcome);
+    } else if (outcome.verdict == Verdict::kNoSuchMember &&
+               replica_.ledger().lobby().expected(entry.name)) {
+      refuse(order, "that visitor has not joined, and can only be admitted or turned away");
+    } else {
+      refuse(order, explain(outcome.verdict));
+    }
+  }
+  if (has_text(entry.kind)) return;
+  give_up_those_not_awaited(false);
+  sign_more();
+}
+
+void OrderQueue::follow_snapshot() {
+  give_up_those_not_awaited(true);
+  sign_more();
+}
+
+void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
+  const Ledger& ledger = replica_.ledger();
+  signed_.remove_if([&](const Signed& order) {
+    const Entry entry = decode_trusted(order.body);
+    if (ledger.awaits(entry)) return false;
+    if (!order.id && !ledger.is_too_late_for(entry)) {
+      end_enquiry(Verdict::kNoSuchMember);
+    } else if (has_skipped && (order.is_offered || order.is_spread)) {
+      refuse(order, "its answer is among events that are no longer kept", true);
+    } else if (ledger.is_too_late_for(entry)) {
+      refuse(order, explain(Verdict::kMeetingOver));
+    } else {
+      refuse(order, "a later order was stored first, so give this one again");
+    }
+    return true;
+  });
+}
+
+void OrderQueue::refuse_unsigned(std::string_view why) {
+  enquiry_covers_.reset();
+  signed_.remove_if([](const Signed& order) { return !order.id; });
+  for (const Unsigned& given : std::exchange(unsigned_, {})) answers_.refuse(given.request.id, why);
+}
+
+void OrderQueue::close(std::string_view why, bool saw_departure) {
+  const bool may_be_carried = replica_.ledger().moderator(replica_.id()) != nullptr;
+  for (const Signed& order : std::exchange(signed_, {})) {
+    if (order.id)
+      refuse(order, why,
+             (order.is_offered && !saw_departure) || (order.is_spread && may_be_carried));
+  }
+  refuse_unsigned(why);
+}
+
+uint64_t OrderQueue::oldest(bool counts_those_after_chat) const {
+  const auto counts = [&](EntryKind kind) {
+    return counts_those_after_chat || lane_of(kind) != OrderLane::kAfterChat;
+  };
+  for (const Signed& order : signed_) {
+    if (counts(order.kind)) return order.serial;
+  }
+  for (const Unsigned& given : unsigned_) {
+    if (counts(draft(given.request).kind)) return given.serial;
+  }
+  return UINT64_MAX;
+}
+
+bool OrderQueue::has_unspread_kick() const {
+  const auto is_kick = [](const Unsigned& each) { return each.request.kind == RequestKind::kKick; };
+  return std::ranges::any_of(unsigned_, is_kick) ||
+         (replica_.ledger().moderator(replica_.id()) &&
+          std::ranges::any_of(signed_, [](const Signed& order) {
+            return order.kind == EntryKind::kKick && !order.is_spread;
+          }));
+}
+
+// Once members hold one order, later ones follow at once, since they may take it back.
+void OrderQueue::spread(Alarm& alarm) {
+  if (signed_.empty() || !replica_.store.is_kept() || !replica_.ledger().moderator(replica_.id()))
+    return;
+  const Time due = timer_.unanswered_since() + kSpreadAfter;
+  if (replica_.now() < due && !is_in_outage(replica_) &&
+      std::ranges::none_of(signed_, &Signed::is_spread)) {
+    return alarm.no_later_than(due);
+  }
+  for (Signed& order : signed_) {
+    if (order.id && lane_of(order.kind) != OrderLane::kSecret &&
+        !std::exchange(order.is_spread, true))
+      unsaved_.add_own(order.body);
+  }
+}
+
+// Each offer begins with the oldest order, so the leader never gets one ahead of its turn.
+ByteView OrderQueue::poll(std::span<uint8_t> buffer, uint64_t chat_saved_before, Alarm& alarm) {
+  Writer out(buffer);
+  bool is_fresh = timer_.has_new_leader();
+  for (Signed& order : signed_) {
+    if (lane_of(order.kind) == OrderLane::kAfterChat && order.serial >= chat_saved_before) continue;
+    if (!timer_.has_receiver() || order.body.size() + kLengthBytes > out.room()) break;
+    out.blob(order.body);
+    is_fresh |= !std::exchange(order.is_offered, true);
+  }
+  has_offer_ = out.size() > 0;
+  if (!has_offer_) return {};
+  const bool is_due = is_fresh || replica_.now() >= timer_.repeat_at();
+  if (is_due) timer_.on_offer();
+  alarm.no_later_than(timer_.repeat_at());
+  return is_due ? out.written() : ByteView{};
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <list>
+
+#include "core/log/delivery/answers.h"
+#include "core/log/delivery/drafting.h"
+#include "core/log/delivery/offer_timer.h"
+#include "core/log/delivery/unsaved_orders.h"
+
+namespace lanternhall::control {
+
+// This run's orders, from the moment that they are given until the log has judged them.
+//
+// An order is aimed at an identity, numbered and signed at once, so it waits for no chat. It is
+// offered to the leader until its verdict is applied. If none comes within half a second, it is
+// also given to UnsavedOrders, from where members obey it and any host stores it.
+//
+// An order for a name that this peer does not know may be for a newcomer whose join it has yet to
+// apply. An enquiry then goes first: an order that falls on nobody, whose verdict brings the ledger
+// up to date. Later orders stay unsigned meanwhile.
+class OrderQueue {
+ public:
+  OrderQueue(Replica& replica, Answers& answers, UnsavedOrders& unsaved)
+      : replica_(replica), answers_(answers), unsaved_(unsaved) {}
+
+  void submit(const Request& request, uint64_t serial);
+  void on_applied(const Entry& entry, const Outcome& outcome);
+  // The ledger may have skipped to a snapshot, and so past some verdicts.
+  void follow_snapshot();
+  // This peer has applied all that a neighbour has.
+  void on_level_with_neighbour();
+  // Refuses the orders that are not signed yet, so that a leave need not wait for them.
+  void refuse_unsigned(std::string_view why);
+  // Answers every order. Unless this peer has applied its own departure, those that it has offered
+  // may still take effect. Those that members hold may do so in any case.
+  void close(std::string_view why, bool saw_departure);
+
+  void spread(Alarm& alarm);
+  // What to offer the leader now, written to `buffer`. Empty if nothing. An order that waits for
+  // chat is left out unless its serial is below `chat_saved_before`.
+  ByteView poll(std::span<uint8_t> buffer, uint64_t chat_saved_before, Alarm& alarm);
+  OfferTimer& timer() { return timer_; }
+
+  size_t size() const { return unsigned_.size() + signed_.size(); }
+  // The serial of the oldest order that has no answer, or UINT64_MAX.
+  uint64_t oldest(bool counts_those_after_chat) const;
+  // A kick has been given of which no other member can know yet.
+  bool has_unspread_kick() const;
+  Time unanswered_since() const { return has_offer_ ? timer_.unanswered_since() : kNever; }
+
+ private:
+  struct Unsigned {
+    Request request;
+    uint64_t serial = 0;
+    // The call as this peer knew it when the order was given. Unset if it had not caught up.
+    Position seen = 0;
+    uint64_t seen_index = 0;
+    Targets meant;
+    Knowledge knowledge = Knowledge::kUnsure;
+  };
+
+  struct Signed {
+    std::optional<RequestId> id;  // none for an enquiry
+    uint64_t serial = 0;
+    EntryKind kind{};
+    Bytes body;
+    bool is_offered = false;
+    bool is_spread = false;
+  };
+
+  void sign_more();
+  // False if an enquiry has been signed in its place.
+  bool sign(Unsigned& given);
+  void enqueue(std::optional<RequestId> id, uint64_t serial, Entry order);
+  void end_enquiry(Verdict verdict);
+  void give_up_those_not_awaited(bool has_skipped);
+  void refuse(const Signed& order, std::string_view why, bool may_have_applied = false);
+
+  Replica& replica_;
+  Answers& answers_;
+  UnsavedOrders& unsaved_;
+  OfferTimer timer_{replica_};
+  std::list<Unsigned> unsigned_;
+  std::list<Signed> signed_;
+  // While an enquiry is out for the first unsigned order: the serial of the last one given by then.
+  std::optional<uint64_t> enquiry_covers_;
+  uint64_t last_number_ = 0;
+  bool has_offer_ = false;
+};
+
+}  // namespace lanternhall::control

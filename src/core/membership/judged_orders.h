@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "core/log/store/entry.h"
+
+namespace lanternhall::control {
+
+// A run has at most this many signed orders without an answer.
+inline constexpr size_t kMostSignedOrders = 256;
+
+// The part of the ledger that makes each order count at most once, from Rules::kThird on.
+//
+// An order can reach the log from its author and from any member who holds it, also after its
+// author has gone. So the ledger remembers, for each run that has given orders, the number of the
+// last one that it has judged in each lane. An order also names the position that its author had
+// applied, and lapses if that lies before a cutoff. The records can then be dropped at each cutoff.
+class JudgedOrders {
+ public:
+  // It has had its verdict, or a later one of its lane has.
+  bool contains(const Entry& order) const;
+  bool has_lapsed(const Entry& order) const;
+  // Another run of its author has made the same request, which took effect.
+  bool is_retry(const Entry& order) const;
+
+  void note(const Entry& order, bool took_effect, Position position);
+  // Orders that were given before that position lapse: everyone's, or one run's.
+  void cut_off(Position position);
+  void cut_off(const Seat& run, Position position);
+
+  Bytes encode() const;
+  // False if the bytes are malformed.
+  bool decode(ByteView bytes);
+
+ private:
+  struct Run {
+    Seat seat;
+    Position changed_at = 0;
+    Position cutoff = 0;
+    std::array<uint64_t, kOrderLanes> last_number{};
+    std::vector<uint64_t> tokens;  // of its latest orders that took effect
+  };
+
+  const Run* find(const Seat& seat) const;
+  Run& touch(const Seat& seat, Position position);
+
+  std::vector<Run> runs_;  // the one that changed last comes last
+  Position cutoff_ = 0;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,84 @@
+// The part of Ledger that decides whose order counts, and when. See JudgedOrders.
+
+#include "core/membership/ledger.h"
+
+namespace lanternhall::control {
+namespace {
+
+struct TrustingVerifier final : Verifier {
+  bool verify(const PublicKey& /*key*/, ByteView /*bytes*/,
+              const Signature& /*signature*/) const override {
+    return true;
+  }
+};
+
+}  // namespace
+
+const Account* Ledger::moderator(MemberId member) const {
+  const Account* found = account(member);
+  return found && found->member.moderator && found->presence != Presence::kKicked ? found : nullptr;
+}
+
+const Account* Ledger::author_of(const Entry& request) const {
+  const Account* run = present(request.author);
+  const bool outlives_its_run =
+      rules_ >= Rules::kThird && is_order(request.kind) && request.is_carried;
+  return !run && outlives_its_run ? moderator(request.author.member) : run;
+}
+
+// An `end` or a deletion is meant for one meeting, even if that has only fallen silent.
+bool Ledger::is_too_late_for(const Entry& order) const {
+  const bool is_of_one_meeting =
+      order.kind == EntryKind::kEnd || order.kind == EntryKind::kDeleteChat;
+  return judged_orders_.has_lapsed(order) || (is_of_one_meeting && order.seen < meeting_ended_);
+}
+
+Outcome Ledger::apply_order(const Entry& order) {
+  const Account* author = author_of(order);
+  if (!author || !in_session() || !awaits(order)) return {Verdict::kOutOfTurn};
+  const Verdict verdict = judge(order);
+  // A forged order must not use up the number of a real one.
+  if (verdict != Verdict::kAccepted &&
+      !verifier_->verify(author->key, signed_part(order), order.signature)) {
+    return {Verdict::kBadSignature};
+  }
+  judged_orders_.note(order, verdict == Verdict::kAccepted, applied_);
+  last_answer_ = applied_;
+  return verdict == Verdict::kAccepted ? carry_out(order) : Outcome{verdict};
+}
+
+Outcome Ledger::foresee(Entry order) {
+  static const TrustingVerifier kTrusting;
+  verifier_ = &kTrusting;
+  sitting_ = Sitting::kInSession;
+  order.is_carried = true;
+  return apply_order(order);
+}
+
+// The rest of a snapshot has only the keys of those who are present.
+Bytes Ledger::keys_of_absent_moderators() const {
+  Bytes bytes;
+  for (const auto& [id, account] : accounts_) {
+    if (account.member.moderator && account.presence != Presence::kPresent)
+      bytes.insert(bytes.end(), account.key.begin(), account.key.end());
+  }
+  return bytes;
+}
+
+bool Ledger::restore_keys_of_absent_moderators(ByteView bytes) {
+  Reader in(bytes);
+  for (auto& [id, account] : accounts_) {
+    if (account.member.moderator && account.presence != Presence::kPresent)
+      Decoder{in}(account.key);
+  }
+  return in.ok() && in.remaining() == 0;
+}
+
+// An earlier snapshot lacks them, so a peer that has replayed the whole log must not know more.
+void Ledger::forget_keys_of_the_absent() {
+  for (auto& [id, account] : accounts_) {
+    if (account.presence != Presence::kPresent) account.key = {};
+  }
+}
+
+}  // namespace lanternhall::control
