@@ -51,3 +51,9 @@ It does not model letters or timing.
 - One time served for doubting both a lagging member and the keeper. At 20 s, a stranger who was offered a link just before the door closed said `disconnected` for that long: 5 of 2,000 calls. There are now two.
 
 With a chair in every call, 2,000 faulted calls then had no `outsider`, no `hands` and no lost event. Three had an `orphaned`: two with a full downlink, and one after a lone server's restart.
+
+## Saying only what is known
+
+- A visitor in a lobby of over 28 never said that nobody answered, because its knocks were too far apart to tell a blip from silence. Its 5 s now count from when its next knock is due. That alone made visitors in a lobby of 100 say `disconnected` after a blip of 2 s, since their quick retries used up the server's letters. A crowd's retries are now at least half of that extra time apart.
+- A visitor who had gone was listed like any other for 28 s. Dropping it sooner would cost one in a tunnel its place. So the host logs that it is silent after 5 s, and that it is back when it knocks again.
+- A visitor believed that its invite was replaced only if the keeper had accepted that invite before, since the keeper might only be behind. Under `members` it often had not asked yet. The keeper knows which of the two it is, and now says so.

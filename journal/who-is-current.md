@@ -30,3 +30,19 @@ while its servers are down, and then nobody has a host's word. So "wait for a ho
 | Silencing members while a kick waits through a split | The kicked guest still got 3 to 25 packets, in 5 of 6 seeds. The office's tree took the outsider in before anyone had applied the end. Members now serve nobody from outside their own meeting while they shun. |
 | No chat from a sleeper until a host works | A test from outside found that after a nap in an outage, a guest got no order that lay behind a missed line. It now holds only for a run that has yet to join, or [while a moderator is unheard](bugs/napper-hands-on-deleted-chat.md). |
 | Hiding every newcomer until the keeper answers | It changed the timing of ordinary joins. One who finds someone listed in its own room now need not wait. |
+
+## Failing closed
+
+A member who had heard nobody went on to hand out chat once every moderator on its roster had shown a log no longer than its own. A sleeper also waited for moderators who had left. That list took two fixes, and still leaked when a moderator came, deleted and went while the member was alone.
+
+It is now one flag. A member is out of touch from the moment that its doubt begins until a host works, or the keeper says that it lacks nothing. Meanwhile it hands on no stored text, and takes no place at the rendezvous unless a keeper answers.
+
+| Option | Result |
+| --- | --- |
+| Withhold text whenever no host has been heard for 5 s | Not built. It would also cover members who were cut off together, but in any plain outage a restarted member who had missed one line would hear nothing. |
+| Count only a keeper with the call's key as an answer | Nine stories of reopening failed. After a server has lost its key, the restarted members all hid, and could not find each other. A keeper with another key now counts. |
+| Refuse or delay `door` until the servers have it | Not built. The door would stay open meanwhile, so the stranger would get the address and come in too. |
+| Let the server confirm each listing with its member before it shows it | Not built. It is the only complete cure for a host that is cut off as it closes the door, and it would add a round trip to every join. |
+| Clear the old room when an anchor moves out of it | Kept. It covers the member who is offline as the door closes. |
+
+The cost is that a pair, one of whom missed a stored line during a blip just before an outage, share no more chat until it ends. A mute behind that line is still obeyed.

@@ -218,7 +218,8 @@ struct CallMember {
 // How the meeting is being run. It is the same at every member.
 struct CallMeeting {
   Door door = Door::kOpen;
-  std::vector<CallMember> waiting;     // in the order of their coming, with only a name and an id
+  std::vector<CallMember>
+      waiting;  // in the order of their coming, with only `name`, `silent` and `id`
   std::vector<std::string> hands;      // in the order of their raising
   std::vector<std::string> recording;  // the members who say that they record
   bool only_moderators_chat = false;

@@ -17,7 +17,7 @@ function drawLobby({ meeting, may, clashes }) {
   byId("admit-all").onclick = () => waiting.forEach((one) => answer("admit", one));
   reconcile(byId("knocking"), "knock", waiting, (row, one) => {
     setText(row, ".name", one.name);
-    setText(row, ".note", clashes.includes(one.name) ? "name is taken" : "");
+    setText(row, ".note", one.silent ? "not answering" : clashes.includes(one.name) ? "name is taken" : "");
     setButton(row, ".admit", { label: `Admit ${one.name}`, onPress: () => answer("admit", one) });
     setButton(row, ".refuse", { label: `Refuse ${one.name}`, onPress: () => answer("turn_away", one) });
   }, { ordered: true });

@@ -22,7 +22,7 @@
 /**
  * @typedef {object} Meeting
  * @property {"open" | "lobby" | "locked"} door
- * @property {{ name: string, id: string }[]} lobby
+ * @property {{ name: string, id: string, silent: boolean }[]} lobby
  * @property {string[]} hands the first raised first
  * @property {string[]} recording
  * @property {boolean} only_moderators_chat

@@ -76,7 +76,8 @@ std::vector<std::string> lines_of(const MeetingState& meeting) {
   const auto who = [](bool limited) { return limited ? "only moderators" : "everyone"; };
   std::vector<std::string> waiting;
   waiting.reserve(meeting.waiting.size());
-  for (const MeetingState::Visitor& visitor : meeting.waiting) waiting.push_back(visitor.name);
+  for (const MeetingState::Visitor& visitor : meeting.waiting)
+    waiting.push_back(visitor.name + (visitor.is_silent ? " (not answering)" : ""));
   return {fmt::format("door: {}", word_for(meeting.door)),
           list("waiting in the lobby", waiting, "the lobby is empty"),
           list("raised hands", meeting.hands, "no hand is raised"),

@@ -213,7 +213,8 @@ void JsonView::on_line(std::string_view text) {
     return reject(error.what());
   }
   // Many programs count their requests from the start in each run, and those are no retries.
-  if ((id == "0" || id == "1") && !std::exchange(counts_anew_, true)) session_.begin_series();
+  if ((id == "0" || id == "1") && !std::exchange(counts_anew_, true))
+    session_.begin_series(boot_time());
   if (!fault.empty()) {
     const std::string why(fault);
     const bool id_is_whole = id && id->find("\ufffd") == std::string::npos;

@@ -335,6 +335,10 @@ void Peer::expect_voice() {
   parts_->context.voice = std::max(parts_->context.voice, Voice::kUnused);
 }
 
+void Peer::hold_requests(Time now, bool holds) {
+  if (!parts_->stopped()) parts_->handle(now, [&] { parts_->log.hold_requests(holds); });
+}
+
 void Peer::set_away(Time now, bool away, Time since) {
   expect_voice();
   parts_->change_gate(now, [&](SendGate& gate) { gate.set_away(away, std::min(since, now)); });

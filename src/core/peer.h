@@ -49,6 +49,8 @@ class Peer {
   // Until then all counts as behind a mute. A later call replaces the time. The driver may call
   // this from within notify().
   void hold_media_until(Time time);
+  // Meanwhile no further request goes to the log.
+  void hold_requests(Time now, bool holds);
   // A person or an encoder is attached, so this member is no mere listener though it is quiet.
   void expect_voice();
   // Meanwhile all devices count as off.

@@ -65,10 +65,15 @@ Json json_of(const Applied& event) {
 
 Json json_of(const MeetingState& event) {
   Json waiting = Json::array();
-  for (const MeetingState::Visitor& visitor : event.waiting) waiting.push_back(visitor.name);
+  Json silent = Json::array();
+  for (const MeetingState::Visitor& visitor : event.waiting) {
+    waiting.push_back(visitor.name);
+    if (visitor.is_silent) silent.push_back(visitor.name);
+  }
   return {{"event", "meeting"},
           {"door", word_for(event.door)},
           {"waiting", waiting},
+          {"waiting_silently", silent},
           {"hands", event.hands},
           {"recording", event.recording},
           {"who_may_chat", kWhoMayWords[event.only_moderators_chat ? 1 : 0]},

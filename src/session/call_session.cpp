@@ -80,6 +80,7 @@ void CallSession::handle_read_done(Time now, Records records, const std::string&
 
 void CallSession::handle_save_done(Time now, ProfilePart part, const std::string& failure) {
   saver_.on_saved(advance(now), part, failure);
+  if (saver_.is_stored() && std::exchange(awaits_series_, false)) peer_.hold_requests(now_, false);
   if (ending_ != kNever && saver_.has_finished()) ending_ = now_;
 }
 
@@ -163,10 +164,14 @@ void CallSession::forget_requests() {
   saver_.set_profile(std::move(profile));
 }
 
-void CallSession::begin_series() {
+// If a crash left the earlier series on disk, the next run would not know a retry from this one.
+void CallSession::begin_series(Time now) {
   StoredProfile profile = saver_.profile();
-  if (profile.requests) profile.requests->series = profile.requests->own_series;
+  if (!profile.requests || profile.requests->series == profile.requests->own_series) return;
+  profile.requests->series = profile.requests->own_series;
   saver_.set_profile(std::move(profile));
+  awaits_series_ = true;
+  peer_.hold_requests(advance(now), true);
 }
 
 void CallSession::keep_applied_requests(const Bytes& requests) {

@@ -67,7 +67,8 @@ class CallSession final : private Driver {
   void submit(Time now, Request request);
   // For a request with this id and content. One whose id is a count matches only in its series.
   RequestToken token_for(std::string_view request, bool is_counted) const;
-  void begin_series();
+  // Requests then wait until the new series is on disk.
+  void begin_series(Time now);
   // Once it has ended, and its caller has all answers. The next run then knows no retries.
   void forget_requests();
   // They act at once. The request is acknowledged once they are stored too.
@@ -169,8 +170,9 @@ class CallSession final : private Driver {
   bool entered_ = false;
   bool is_creator_;
   uint64_t inherited_through_ = 0;
-  uint64_t replayed_through_ = 0;            // of those, before it could be heard
-  uint64_t announced_through_ = 0;           // the log's events
+  uint64_t replayed_through_ = 0;   // of those, before it could be heard
+  uint64_t announced_through_ = 0;  // the log's events
+  bool awaits_series_ = false;
   bool switched_on_since_foretold_ = false;  // the latest mute of this member
   bool switched_on_before_entry_ = false;
   std::deque<Event> events_;

@@ -23,6 +23,8 @@ class ProfileSaver {
   void after_switches(Time now, Done done);
   // Tries once more to store what is pending, after every write so far.
   void finish();
+  // The profile is on disk as it stands.
+  bool is_stored() const { return saves_done_ == saves_begun_ && last_failure_[kProfile].empty(); }
   bool has_finished() const { return saves_done_ >= last_save_; }
 
   void on_saved(Time now, ProfilePart part, const std::string& failure);

@@ -160,7 +160,9 @@ CallMeeting translated(const MeetingState& meeting) {
                     .only_moderators_chat = meeting.only_moderators_chat,
                     .only_moderators_share = meeting.only_moderators_share};
   for (const MeetingState::Visitor& visitor : meeting.waiting)
-    outer.waiting.push_back({.name = visitor.name, .id = static_cast<uint64_t>(visitor.id)});
+    outer.waiting.push_back({.name = visitor.name,
+                             .silent = visitor.is_silent,
+                             .id = static_cast<uint64_t>(visitor.id)});
   return outer;
 }
 

@@ -25,10 +25,13 @@ TEST(Reentry, GetsPastALineThatItsHostDatedDaysAgo) {
   call.keep_chat_for_days(1);
   Device& host = call.join("ada");
   Device& bo = call.join("bo");
-  Device& cy = call.add("cy");
-  cy.clock_behind = -72h;
-  cy.start();
-  ASSERT_TRUE(cy.connects());
+  // They keep each other company, since one who has heard nobody hands on no chat.
+  for (const char* name : {"cy", "di"}) {
+    Device& guest = call.add(name);
+    guest.clock_behind = -72h;
+    guest.start();
+    ASSERT_TRUE(guest.connects());
+  }
   call.run_for(3s);
   bo.kill();
   ASSERT_TRUE(host.is_acked(host.chat("minutes")));

@@ -282,21 +282,36 @@ def test_a_count_from_one_is_new_in_an_old_copy_of_the_folder(call: Call, tmp_pa
     assert acked(bot, VOTE | {"request": 1})["index"] > index
 
 
-NEVER_STORED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count's new start")
-
-
-@pytest.mark.parametrize("crashed", [False, pytest.param(True, marks=NEVER_STORED)])
-def test_a_retry_is_known_though_the_disk_failed_as_its_count_began(
-    call: Call, crashed: bool,
-) -> None:
+def test_a_retry_is_known_though_the_disk_failed_as_its_count_began(call: Call) -> None:
     _, bot = call.gather(2)
-    if crashed:
-        crash(call, bot)
     bot.chat().acked()
     resource.prlimit(bot.run.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     index = [acked(bot, VOTE | {"request": number})["index"] for number in (1, 2)][-1]
     crash(call, bot)
     assert acked(bot, VOTE | {"request": 2})["index"] == index
+
+
+@pytest.mark.parametrize("disk_recovers", [False, True])
+def test_a_count_that_begins_anew_after_a_crash_waits_for_the_disk(
+    call: Call, disk_recovers: bool,
+) -> None:
+    ada, bot = call.gather(2)
+    crash(call, bot)
+    bot.chat().acked()
+    limit = (bot.run.process.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(*limit, (0, resource.RLIM_INFINITY))
+    since = now()
+    for number in 1, 2:
+        send(bot, VOTE | {"request": number})
+    bot.wait_for("warning", since)
+    if disk_recovers:
+        resource.prlimit(*limit, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+        bot.wait_for("acked", since, request=2)
+    ada.chat().acked()
+    crash(call, bot)
+    for number in 2, 3:
+        acked(bot, VOTE | {"request": number})
+    assert len(indexes(ada, bot, kind="post")) == (3 if disk_recovers else 2)
 
 
 def test_a_retried_deletion_is_not_refused_though_a_new_one_would_be(call: Call) -> None:

@@ -406,7 +406,7 @@ TEST(RestartInAnOutage, OneWhoIsMutedBeyondALaterSplitIsNotHeard) {
   EXPECT_FALSE(call.peer("bo").may_send());
 }
 
-TEST(NapInAnOutage, StrandsNobodyBehindAMissedLine) {
+TEST(NapInAnOutage, AMuteBehindAWithheldLineIsObeyed) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo"});
   call.partition({"bo"}, 4s);
@@ -415,6 +415,9 @@ TEST(NapInAnOutage, StrandsNobodyBehindAMissedLine) {
   call.set_rendezvous_up(false);
   call.pause("ada", 8s);
   call.run_for(14s);
+  EXPECT_TRUE(call.peer("bo").gate().is_muted());
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.settle());
   EXPECT_EQ(call.diary("bo").all<Applied>().back().kind, EventKind::kMute);
 }
 

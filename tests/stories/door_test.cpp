@@ -135,6 +135,25 @@ TEST_P(Door, OneWhoIsCutOffWhileItWaitsSaysSoAndKeepsItsPlace) {
   EXPECT_THAT(lobby(), ElementsAre("flo", "gus"));
 }
 
+TEST_P(Door, AVisitorWhoStopsKnockingIsShownAsSilentUntilItKnocksAgain) {
+  const auto is_silent = [&](size_t place) { return meeting("bo").waiting.at(place).is_silent; };
+  set_door("lobby");
+  wait("flo");
+  wait("gus");
+  call.partition({"flo"}, 15s);
+  EXPECT_TRUE(call.run_until([&] { return is_silent(0); }, 7s));
+  EXPECT_FALSE(is_silent(1));
+  EXPECT_TRUE(call.run_until([&] { return !is_silent(0); }, 15s));
+  EXPECT_THAT(lobby(), ElementsAre("flo", "gus"));
+}
+
+TEST_P(Door, AVisitorIsToldThatTheInviteWasReplacedAsSoonAsItCame) {
+  set_door("lobby");
+  wait("flo");
+  ask("ada", kReplaceInvite);
+  EXPECT_THAT(why_refused("flo"), HasSubstr("invite was replaced"));
+}
+
 // Ada chairs alone, and the others wait.
 void fill_lobby(Story& call, const Names& visitors) {
   call.join("ada");
@@ -190,8 +209,8 @@ TEST(Knocks, OneWhoLearnsLateOfItsAdmissionAndCannotJoinSaysSoInTime) {
   });
 }
 
-TEST(KnownIssue, OneWhoMissedItsAdmissionFromACrowdedLobbyDoesNotSayThatItWaits) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(says_that_it_is_unanswered(numbered(50), 10s)), "says_that");
+TEST(Knocks, OneWhoMissedItsAdmissionFromACrowdedLobbyDoesNotSayThatItWaits) {
+  EXPECT_TRUE(says_that_it_is_unanswered(numbered(50), 10s));
 }
 
 TEST(Knocks, ABlipOfTwoSecondsDisconnectsNoVisitor) {

@@ -71,30 +71,29 @@ TEST(StaleMembers, NorToOneWhoMissedTheLineWhileTheServersAreDown) {
   }
 }
 
-TEST(StaleMembers, ANapperHandsOnALineOnceEveryModeratorHasShownThatItStands) {
-  for (const bool stays : {true, false}) {
-    Story call(with_a_lone_server());
-    call.join_all({"ada", "bo", "cy", "di"});
-    order(call, "ada", kPromote, "di");
-    call.give_floor("cy");
-    call.run_for(1s);
-    call.partition({"bo", "cy", "di"}, 4s);
-    say(call, "ada", "quiet, please");
-    order(call, "ada", kMute, "cy");
-    call.set_rendezvous_up(false);
-    if (!stays) call.kill("di");
-    call.pause("ada", 8s);
-    call.run_for(14s);
-    EXPECT_EQ(call.chats("bo").size(), stays ? 1U : 0U);
-    const size_t heard = call.diary("bo").arrivals.size();
-    call.run_for(3s);
-    EXPECT_EQ(call.diary("bo").arrivals.size(), heard) << "the mute holds either way";
-  }
+TEST(StaleMembers, ANapperWithholdsALineUntilTheServersAreBackButNotTheMuteBehindIt) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.give_floor("cy");
+  call.run_for(1s);
+  call.partition({"bo", "cy", "di"}, 4s);
+  say(call, "ada", "quiet, please");
+  order(call, "ada", kMute, "cy");
+  call.set_rendezvous_up(false);
+  call.pause("ada", 8s);
+  call.run_for(14s);
+  EXPECT_THAT(call.chats("bo"), IsEmpty());
+  const size_t heard = call.diary("bo").arrivals.size();
+  call.run_for(3s);
+  EXPECT_EQ(call.diary("bo").arrivals.size(), heard);
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(call.chats("bo"), Names{"quiet, please"});
 }
 
-TEST(StaleMembers, WaitForNoModeratorWhoHadLeft) {
+TEST(StaleMembers, OneWhoKeptCompanyHandsOnAMissedLineInAnOutage) {
   Story call(with_a_lone_server());
-  call.join_all({"ada", "bo", "di"});
+  call.join_all({"ada", "bo", "cy", "di"});
   order(call, "ada", kPromote, "di");
   leave_in_turn(call, {"di"});
   call.partition({"bo"}, 9s);
@@ -140,10 +139,9 @@ TEST(StaleMembers, ANapperHandsOnNoChatThatAModeratorCameBackToDelete) {
 }
 
 // To hear nobody is how a plain blip in an outage looks, and chat must go on after that.
-TEST(StaleMembers, OneWhoHeardNobodyCannotTellWhetherAModeratorCameAndWent) {
-  EXPECT_EQ(chat_handed_on_after_an_absence(false, false), Names{kSecret});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat_handed_on_after_an_absence(false, true), IsEmpty()),
-                          kSecret);
+TEST(StaleMembers, OneWhoHeardNobodyHandsOnNoChatUntilTheServersAreBack) {
+  for (const bool deletes : {true, false})
+    EXPECT_THAT(chat_handed_on_after_an_absence(false, deletes), IsEmpty());
 }
 
 TEST(StaleMembers, ANapperTakesNoWordFromAModeratorWhoHasLostItsFolder) {
@@ -409,6 +407,40 @@ TEST(ClosedDoor, AMemberWhoMissedItsClosingShowsAStrangerNoAddress) {
       EXPECT_EQ(datagrams.hits(), 0U) << sleeps;
     });
   }
+}
+
+TEST(ClosedDoor, TheServersShowNoAddressOfAMemberWhoWasOfflineAsItClosed) {
+  play_unchecked({.video_kbps = 0, .first_invite = true}, [&](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(8s);
+    call.partition({"cy"});
+    order(call, "ada", kDoor, "lobby");
+    call.run_for(1s);
+    const Rule& datagrams = call.watch(kEverything).from("sam").to("cy");
+    call.arrive("sam");
+    call.run_for(5s);
+    EXPECT_EQ(call.state("sam"), PeerState::kWaiting);
+    EXPECT_EQ(datagrams.hits(), 0U);
+  });
+}
+
+TEST(ClosedDoor, AMemberWhoMissedItsClosingShowsNoAddressWhileNoKeeperAnswers) {
+  const Setting setting{.video_kbps = 0, .council = CouncilPolicy::kServers, .first_invite = true};
+  play_unchecked(setting, [&](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(3s);
+    call.partition({"cy"});
+    order(call, "ada", kDoor, "lobby");
+    call.run_for(27s);
+    for (const char* name : {"ada", "bo"}) call.kill(name);
+    for (const size_t server : {1, 2}) call.set_server_up(server, false);
+    call.heal();
+    call.run_for(6s);
+    const Rule& datagrams = call.watch(kEverything).from("sam").to("cy");
+    call.arrive("sam");
+    call.run_for(10s);
+    EXPECT_EQ(datagrams.hits(), 0U);
+  });
 }
 
 TEST(ClosedDoor, NorDoesOneWhoHadLeftAndComesBackToAnEmptyCall) {

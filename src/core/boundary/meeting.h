@@ -25,6 +25,7 @@ struct MeetingState {
   struct Visitor {
     MemberId id = kNobody;
     std::string name;
+    bool is_silent = false;  // it has stopped knocking, and may have gone
     friend bool operator==(const Visitor&, const Visitor&) = default;
   };
 

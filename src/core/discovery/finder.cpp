@@ -175,15 +175,16 @@ void Finder::check_on_open_anchors() {
   }
 }
 
-// The door may have closed unknown to this peer, whose room would then be the strangers'. It cannot
-// wait for ever to be told, since a call must be found while no keeper answers too.
+// The door may have closed unknown to this peer, whose room would then be the strangers'. One who
+// has been away waits to be told, and is meanwhile only introduced to those who are listed. One who
+// has stayed with the others gives the keeper a moment, since a call must be found without it too.
 bool Finder::doubts_door() const {
   const GuestTable& guests = directory_.guests();
   // Whoever is listed in its room has made sure of the door.
   if (guests.reception != Reception::kInside && knows_of_member()) return false;
   const Duration wait = guests.is_behind ? kDoorKnownFor : kKeeperAnswersWithin;
   return guests.door_known_at < context_.now - kDoorKnownFor &&
-         client_.answered_since() > context_.now - wait;
+         (guests.is_uninformed || client_.answered_since() > context_.now - wait);
 }
 
 // A kicked person holds the code that was before.

@@ -48,7 +48,9 @@ void Knocker::knock_if_due() {
   for (const Listed& member : inside_) {
     if (vain_knocks_at(member) < vain_knocks_at(*next)) next = &member;
   }
-  const Duration retry = kSoonestKnock * (1 << std::min(vain_knocks_at(*next), kMostDoublings));
+  // After a blip, a crowd's quick retries would leave the server no room for the answers.
+  const Duration retry = std::max(
+      kSoonestKnock * (1 << std::min(vain_knocks_at(*next), kMostDoublings)), crowding() / 2);
   if (context_.now - knocked_at_ < (unanswered_.empty() ? rest_ : std::min(retry, turn_))) return;
   // An offer has led to no link. A hunt for ports needs several cards from one and the same member.
   const bool hunts = unanswered_.empty() && rest_ == kBetweenOffers;
@@ -70,8 +72,10 @@ void Knocker::on_answer(const LetterBody& letter) {
   if (must_wait) answered_at_ = context_.now;
 }
 
-// In a crowded lobby knocks are too far apart to tell a blip from the members' silence.
-Time Knocker::informed_at() const { return rest_ > kBetweenKnocks ? kNever : answered_at_; }
+// An answer is recent until the next knock is due, which in a crowded lobby is seconds later.
+Time Knocker::informed_at() const { return answered_at_ + crowding(); }
+
+Duration Knocker::crowding() const { return std::max(rest_ - kBetweenKnocks, Duration{}); }
 
 // A server that has just restarted lists nobody either.
 bool Knocker::have_all_gone() const {

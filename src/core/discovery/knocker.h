@@ -22,7 +22,7 @@ class Knocker {
   void knock_if_due();
   void on_answer(const LetterBody& letter);
   void on_left();
-  // Up to when it would have heard of its admission. kNever if its knocks cannot tell.
+  // From when the members' silence counts.
   Time informed_at() const;
   // Since when the rendezvous has shown nobody inside, or kNever.
   Time empty_since() const { return empty_since_; }
@@ -37,6 +37,8 @@ class Knocker {
   };
 
   int vain_knocks_at(const Listed& member) const;
+  // How much longer than usual the size of the lobby makes the rest between two knocks.
+  Duration crowding() const;
 
   Context& context_;
   const link::Directory& directory_;

@@ -78,6 +78,8 @@ struct GuestTable {
   Time kicks_known_at = kLongAgo;
   // The room of this peer's invite was the right one to be listed in, as of then.
   Time door_known_at = kNever;
+  // This peer has been away or out of touch, and neither a host nor a keeper has answered since.
+  bool is_uninformed = false;
   bool is_behind = false;       // the keeper
   bool doubts_hearsay = false;  // of bans, since others follow a branch that this peer disputes
 

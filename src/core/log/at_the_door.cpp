@@ -65,9 +65,9 @@ void ControlLog::follow_keepers_door() {
     return;
   }
   if (standing == keeper::Standing::kMustWait) {
-    keeper_knew_invite_ = true;
     on_told_to_wait();
-  } else if (standing == keeper::Standing::kShutOut && keeper_knew_invite_) {
+  } else if (standing == keeper::Standing::kShutOut && client->view().link_was_replaced &&
+             guests().has_waited) {
     stop(Standing::kRefused, explain(Verdict::kReplacedInvite), false);
   } else if (standing == keeper::Standing::kLockedOut) {
     // Only members know whether one who waited was admitted before the lock.

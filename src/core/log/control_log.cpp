@@ -231,6 +231,11 @@ void ControlLog::submit(Request request) {
   settle();
 }
 
+void ControlLog::hold_requests(bool holds) {
+  answers_.hold(holds);
+  alarm_.no_later_than(replica_.now());
+}
+
 // Those that are signed or numbered may be on their way, and keep waiting.
 void ControlLog::refuse_queued(std::string_view why) {
   orders_.refuse_unsigned(why);

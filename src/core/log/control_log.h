@@ -55,6 +55,8 @@ class ControlLog final : public HostRole, public HostTrouble {
 
   // Chat and moderators' orders.
   void submit(Request request);
+  // Meanwhile those that are submitted wait at this peer.
+  void hold_requests(bool holds);
 
   // A member that is not staying gives up its seat, and a host hands over.
   void set_resting(bool resting);
@@ -273,7 +275,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
   bool has_shown_events_ = false;
   bool may_vote_ = false;
-  bool keeper_knew_invite_ = false;  // so if it no longer does, it is not just behind
   bool told_of_expiry_ = false;
   bool told_of_lone_servers_ = false;
   bool was_prepared_ = false;

@@ -50,7 +50,6 @@ bool ControlLog::handle(const Contact& from, const News& news) {
     replica_.yield_to(news.previous, news.previous_tag());
   }
   event_push_.note_commit(from.id, news.commit.position);
-  replica_.currency.on_members_word({from.id, from.boot}, news.commit.position);
   if (from.id == replica_.tree.parent()) event_push_.set_sparing_above(news.sparing);
   if (news.muted) event_push_.on_muted(news.commit.position, *news.muted);
   const Position before = replica_.commit();
@@ -74,10 +73,8 @@ bool ControlLog::handle(const Contact& from, const News& news) {
 
 bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
   if (fetch.purpose == Fetch::Purpose::kCatchUp) event_push_.leave_to_fetches(from.id);
-  if (fetch.purpose == Fetch::Purpose::kCatchUp || fetch.purpose == Fetch::Purpose::kOrder)
-    replica_.currency.on_members_word({from.id, from.boot}, fetch.wanted[0].after);
   // A mute must not wait behind a line that is withheld.
-  if (!replica_.currency.unheard_moderators().empty() && roster().find(from.id))
+  if (replica_.currency.is_out_of_touch() && roster().find(from.id))
     event_push_.tell_muted(from.id);
   fetch_server_.on_fetch(from, fetch);
   return true;
@@ -272,9 +269,6 @@ void ControlLog::deliver() {
   if (fetch_server_.last_sent() < event_push_.last_sent()) fetch_server_.poll(alarm_);
   event_push_.poll(alarm_);
   fetch_server_.poll(alarm_);
-  for (const MemberId moderator : replica_.currency.unheard_moderators()) {
-    if (!replica_.currency.is_in_doubt() && replica_.transport.find(moderator)) check_on(moderator);
-  }
   if (leader()) return;
   // A word that puts the host in another tree is most often from before a change of root.
   const bool apart = replica_.host.root() != replica_.context.place.source;

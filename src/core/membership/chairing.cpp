@@ -36,7 +36,7 @@ MeetingState Ledger::meeting() const {
                        .only_moderators_share = proceedings_.only_moderators_share};
   for (const Visitor& visitor : lobby_.visitors()) {
     if (visitor.stage == Visitor::Stage::kWaiting)
-      meeting.waiting.push_back({visitor.run.member, visitor.name});
+      meeting.waiting.push_back({visitor.run.member, visitor.name, visitor.is_silent});
   }
   return meeting;
 }

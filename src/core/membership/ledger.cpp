@@ -257,7 +257,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
     if (entry.kind == EntryKind::kStoppedWaiting) {
       lobby_.give_up(entry.author);
     } else if (door() == DoorState::kLobby && !account(entry.author.member)) {
-      lobby_.enter(entry.author, entry.name);
+      lobby_.enter(entry.author, entry.name, entry.number == 1);
     }
     return {};
   }

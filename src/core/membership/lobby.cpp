@@ -13,6 +13,7 @@ using Stage = Visitor::Stage;
 
 // Of each kind. Whoever's answer is forgotten waits again.
 constexpr size_t kMostAnswers = 2 * kLobbyLimit;
+constexpr uint8_t kSilent = 128;  // in a snapshot's byte for the stage
 
 MemberId id_of(const Visitor& visitor) { return visitor.run.member; }
 
@@ -58,11 +59,11 @@ bool Lobby::is_full() const {
                                 kLobbyLimit);
 }
 
-void Lobby::enter(const Seat& run, std::string_view name) {
+void Lobby::enter(const Seat& run, std::string_view name, bool is_silent) {
   if (!may_enter(run, name)) return;
   const auto known = std::ranges::find(visitors_, run.member, id_of);
   if (waiting(run.member)) {
-    *known = {run, std::string(name)};
+    *known = {run, std::string(name), Stage::kWaiting, is_silent};
   } else {
     if (known != visitors_.end()) visitors_.erase(known);
     visitors_.push_back({run, std::string(name)});
@@ -95,13 +96,19 @@ void Lobby::on_joined(MemberId member) {
 
 void Lobby::write(Writer& out) const {
   out.varint(visitors_.size());
-  for (const Visitor& one : visitors_) Encoder{out}(one.run, one.stage, std::string_view(one.name));
+  for (const Visitor& one : visitors_) {
+    const uint8_t stage = static_cast<uint8_t>(one.stage) | (one.is_silent ? kSilent : 0);
+    Encoder{out}(one.run, stage, std::string_view(one.name));
+  }
 }
 
 void Lobby::read(Reader& in) {
   visitors_.resize(in.varint_up_to(kLobbyLimit + 2 * kMostAnswers));
   for (Visitor& one : visitors_) {
-    Decoder{in}(one.run, one.stage);
+    uint8_t stage = 0;
+    Decoder{in}(one.run, stage);
+    one.stage = static_cast<Stage>(stage & ~kSilent);
+    one.is_silent = (stage & kSilent) != 0;
     one.name = in.text();
     if (one.stage > Stage::kTurnedAway || one.name.size() > kMaxNameBytes) in.fail();
   }

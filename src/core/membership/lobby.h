@@ -18,6 +18,7 @@ struct Visitor {
   Seat run;
   std::string name;  // until it is turned away
   Stage stage = Stage::kWaiting;
+  bool is_silent = false;
 };
 
 // The part of the ledger that knows who waits, and what moderators have answered. An admission
@@ -39,8 +40,8 @@ class Lobby {
   bool is_full() const;
   bool may_enter(const Seat& run, std::string_view name) const;
 
-  // Another run of one who waits keeps its place.
-  void enter(const Seat& run, std::string_view name);
+  // One who waits already keeps its place, also in another run.
+  void enter(const Seat& run, std::string_view name, bool is_silent);
   // Its place, or its admission.
   void give_up(const Seat& run);
   void answer(MemberId member, Visitor::Stage answer);

@@ -376,6 +376,9 @@ class RendezvousServer::Desk {
     Slot* const own = own_slot(&room, now, from, request);
     if (own == nullptr && room.kept_for != std::pair(from, request.token)) return;
     const std::unique_ptr<Claim> claim = own != nullptr ? std::move(own->claim) : nullptr;
+    // The call has left this room, as when its door closes. A member who is offline cannot take its
+    // own address back, and any other is listed again at its next request.
+    if (to && own != nullptr && own->anchor && !claim) room.slots = {};
     if (own != nullptr) *own = {};
     room.kept_for.reset();
     // No false claim may give a room away.

@@ -68,6 +68,7 @@ struct Opening {
 // What the servers last said. All but the first five fields need `standing` >= kForgotten.
 struct View {
   Standing standing = Standing::kUnknown;
+  bool link_was_replaced = false;  // see Report
   std::optional<PublicKey> keeper;
   size_t servers = 0;         // of that keeper: 1 or 3, or 0 until one answers
   bool other_keeper = false;  // a server answers with another key

@@ -221,6 +221,9 @@ void Quorum::review(bool settles, Alarm& alarm) {
   view_.standing = standing();
   view_.any_ban = std::ranges::any_of(
       members_, [](const Connection* member) { return standing_at(*member) == Standing::kBanned; });
+  view_.link_was_replaced = std::ranges::any_of(members_, [](const Connection* member) {
+    return member->report() && member->report()->link_was_replaced;
+  });
   review_log();
 }
 

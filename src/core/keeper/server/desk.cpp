@@ -118,6 +118,8 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   Report report{serial, context_.runs, standing_of(visitor, record)};
   report.answer = answer;
   report.is_behind = context_.is_behind;
+  report.link_was_replaced = record && report.standing == Standing::kShutOut &&
+                             record->access().key_for(visitor.shown).has_value();
   report.uptime = context_.now - context_.started;
   const bool admitted = report.standing >= Standing::kForgotten;
   const bool hosts = record && record->promises().host.holder == visitor.holder &&

@@ -253,6 +253,8 @@ struct Report {
   bool has_missed_host = false;
   bool is_closed = false;      // nobody has joined since the log ended a meeting
   bool wants_recalls = false;  // see Change::Kind::kRecall
+  // For one who is shut out: its link was the call's once, and is not just newer than this log.
+  bool link_was_replaced = false;
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
@@ -262,6 +264,7 @@ struct Report {
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
     if (self.standing == Standing::kBanned) codec(self.kicker);
+    if (self.standing == Standing::kShutOut) codec(self.link_was_replaced);
   }
 };
 

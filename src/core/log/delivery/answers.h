@@ -27,6 +27,9 @@ class Answers {
   bool awaits_keeper() const { return !awaiting_keeper_.empty(); }
   void give_up_on_keeper(std::string_view why);
 
+  // While its token could be forgotten in a crash, no request may go out.
+  void hold(bool holds) { is_held_ = holds; }
+  bool is_held() const { return is_held_; }
   // Some open request may be a retry.
   bool has_retries() const { return !tokens_.empty(); }
   const AppliedRequests& applied() const { return applied_; }
@@ -39,6 +42,7 @@ class Answers {
   Replica& replica_;
   AppliedRequests applied_;
   uint64_t opened_ = 0;
+  bool is_held_ = false;
   std::map<RequestId, RequestToken> tokens_;  // of the open requests that may be retries
   std::vector<RequestId> awaiting_keeper_;
   // Such changes of council, by any run. Until they are done, a retry is a request like the first.

@@ -31,7 +31,7 @@ void OrderQueue::submit(const Request& request, uint64_t serial) {
 
 void OrderQueue::sign_more() {
   while (!unsigned_.empty() && !enquiry_covers_ && signed_.size() < kMostSignedOrders &&
-         has_caught_up(replica_) && sign(unsigned_.front())) {
+         !answers_.is_held() && has_caught_up(replica_) && sign(unsigned_.front())) {
     unsigned_.pop_front();
   }
 }
@@ -111,10 +111,11 @@ void OrderQueue::on_level_with_neighbour() {
 void OrderQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   timer_.on_log_moved();
   const bool is_own = is_order(entry.kind) && entry.author == replica_.seat() &&
-                      outcome.verdict != Verdict::kOutOfTurn &&
-                      outcome.verdict != Verdict::kBadSignature;
-  const auto own = !is_own ? signed_.end() : std::ranges::find_if(signed_, [&](const Signed& each) {
-    return decode_trusted(each.body).number == entry.number;
+                      outcome.verdict != Verdict::kOutOfTurn;
+  const auto own = std::ranges::find_if(signed_, [&](const Signed& each) {
+    if (!is_own) return false;
+    const Entry order = decode_trusted(each.body);
+    return order.number == entry.number && order.signature == entry.signature;
   });
   if (own != signed_.end()) {
     const Signed order = std::move(*own);

@@ -33,8 +33,9 @@ bool RequestQueue::has_room_for_number() const {
 }
 
 void RequestQueue::number_more(uint64_t before, bool may_leave) {
-  const bool may_miss_first_try = answers_.has_retries() && !has_caught_up(replica_);
-  for (; !unnumbered_.empty() && unnumbered_.front().serial < before && !may_miss_first_try &&
+  // A retry waits until this peer can know what became of its first try.
+  const bool must_wait = answers_.is_held() || (answers_.has_retries() && !has_caught_up(replica_));
+  for (; !unnumbered_.empty() && unnumbered_.front().serial < before && !must_wait &&
          has_room_for_number();
        unnumbered_.pop_front()) {
     const auto& [request, serial, made_at] = unnumbered_.front();

@@ -13,27 +13,7 @@ void Currency::on_woken() {
 void Currency::begin_doubt() {
   doubted_since_ = replica_.now();
   company_since_ = kNever;
-  level_with_.emplace();
-}
-
-// A run that has yet to join may have lost its folder, and with it a deletion of its own.
-void Currency::on_members_word(const Seat& run, Position commit) {
-  const Ledger& ledger = replica_.ledger();
-  if (level_with_ && commit <= ledger.applied() && ledger.present(run))
-    level_with_->insert(run.member);
-}
-
-// Behind a sleeper's back the call has most likely had a host, who would let any moderator in.
-std::vector<MemberId> Currency::unheard_moderators() const {
-  std::vector<MemberId> unheard;
-  if (!level_with_ || !replica_.store.is_kept()) return unheard;
-  for (const auto& [id, account] : replica_.ledger().accounts()) {
-    if (!account.member.appointed() || id == replica_.id() || level_with_->contains(id)) continue;
-    if (replica_.ledger().roster().find(id) ||
-        (has_slept() && account.presence != Presence::kKicked))
-      unheard.push_back(id);
-  }
-  return unheard;
+  is_out_of_touch_ = true;
 }
 
 void Currency::on_host_word(Position commit, Time as_of) {
@@ -48,11 +28,12 @@ void Currency::review(bool is_meeting, Alarm& alarm) {
   unserved_since_ = is_unserved ? std::min(unserved_since_, now) : kNever;
   if (now - replica_.host.current_at() < kHostIsGoneAfter || !replica_.attendance.has_attended()) {
     doubted_since_ = company_since_ = kNever;
-    level_with_.reset();
+    is_out_of_touch_ = false;
     return;
   }
   const Time heard_at = replica_.transport.anyone_heard_at();
   if (heard_at <= now - kHostIsGoneAfter) begin_doubt();
+  if (!is_in_doubt() && is_served_by_keeper() && !is_behind_keeper()) is_out_of_touch_ = false;
   // What a sleeper hears as it thaws has lain in its socket.
   if (heard_at <= std::max(doubted_since_, replica_.context.thawed_at)) return;
   if (company_since_ == kNever) {
@@ -94,6 +75,13 @@ bool Currency::keeper_hears_host() const {
 
 bool Currency::lacks_keeper() const {
   return unserved_since_ <= replica_.now() - kServersAnswerWithin;
+}
+
+bool Currency::is_uninformed() const {
+  const keeper::Client* client = replica_.keeper.client();
+  // One with a new key knows no door, and the members must find each other to reopen the call.
+  const bool answers = client && (client->in_touch() || client->view().other_keeper);
+  return (is_out_of_touch_ || !replica_.attendance.has_joined()) && !answers;
 }
 
 Time Currency::door_known_at() const {

@@ -15,11 +15,11 @@ bool knows_of_deletions(const Replica& replica, MemberId to, bool is_stranded) {
   const Account* account = replica.ledger().account(to);
   const Contact* contact = replica.transport.find(to);
   const bool is_inside = replica.attendance.has_attended() || replica.leader.is_self();
-  if (!account || !is_inside || currency.is_in_doubt()) return false;
+  if (!account || !is_inside || currency.is_out_of_touch()) return false;
   // Whoever has applied a run's join has applied every deletion from before that run.
-  if (!contact || contact->boot == account->boot) return currency.unheard_moderators().empty();
-  const bool is_witness = account->presence == Presence::kPresent && !currency.has_slept();
-  return is_stranded && (is_witness || replica.now() - currency.complete_at() < kIdlePatience);
+  if (!contact || contact->boot == account->boot) return true;
+  return is_stranded && (account->presence == Presence::kPresent ||
+                         replica.now() - currency.complete_at() < kIdlePatience);
 }
 
 // While no keeper can say what has expired, a member is owed all that was said in its presence.

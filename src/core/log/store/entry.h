@@ -75,7 +75,7 @@ enum class EntryKind : uint8_t {
   kDoor,
   // Made by the host.
   kMuteEnded,       // its subject's mute is from an earlier meeting
-  kWaiting,         // its subject's run is in the lobby
+  kWaiting,         // its subject's run is in the lobby, and is silent if the number is 1
   kStoppedWaiting,  // and has gone from there
   kNextMeeting,     // all of the last one are signed off, so the next may begin
   kMuteResumed,     // its subject's mute stands again, and binds it if the number is 1

@@ -275,7 +275,7 @@ void JoinPolicy::poll(Alarm& alarm) {
     acting_moderator_.review();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
-    waiting_list_.drop_the_silent();
+    waiting_list_.review_silence();
     for (const Progress& member : replication_.members()) {
       if (member.absence(now) <= kExpireAfter) continue;
       if (now - replication_.confirmed_at() >= kPatience) {

@@ -8,6 +8,9 @@ namespace {
 // A whole lobby can fill at once, but those who come and go cannot crowd the log.
 constexpr Duration kBetweenArrivals = 200ms;
 constexpr Duration kBurstOfArrivals = kBetweenArrivals * static_cast<int>(kLobbyLimit);
+// Visitors knock every second, and in a full lobby every 3.5 s.
+constexpr Duration kSilentAfter = 5s;
+constexpr Duration kLaterForEachVisitor = 35ms;
 
 }  // namespace
 
@@ -26,7 +29,7 @@ void WaitingList::on_visit(const Seat& run, const Visit& visit) {
   if (listed && listed->run == run) {
     heard_at_[run.member] = replica_.now();
     if (gives_up) replication_.append({.kind = EntryKind::kStoppedWaiting, .author = run});
-    return;
+    if (!listed->is_silent) return;
   }
   const bool must_wait = ledger.door() == DoorState::kLobby && !ledger.account(run.member);
   if (!gives_up && must_wait && lobby.may_enter(run, visit.name) &&
@@ -36,17 +39,24 @@ void WaitingList::on_visit(const Seat& run, const Visit& visit) {
   }
 }
 
-void WaitingList::drop_the_silent() {
+void WaitingList::review_silence() {
   // Knocks come only through the servers, even ones that no longer keep this call.
   const keeper::Client& servers = replication_.keeper();
   if (!servers.in_touch() && !servers.view().other_keeper) heard_at_.clear();
   const Lobby& lobby = replica_.ledger().lobby();
   std::erase_if(heard_at_, [&](const auto& each) { return !lobby.waiting(each.first); });
+  const Duration patience = kSilentAfter + std::ssize(heard_at_) * kLaterForEachVisitor;
   for (const Visitor& visitor : lobby.visitors()) {
     if (visitor.stage != Visitor::Stage::kWaiting) continue;
-    const Time heard_at = heard_at_.try_emplace(visitor.run.member, replica_.now()).first->second;
-    if (replica_.now() - heard_at > kExpireAfter && !is_being_logged(visitor.run.member))
+    const Duration silence =
+        replica_.now() - heard_at_.try_emplace(visitor.run.member, replica_.now()).first->second;
+    if (silence <= patience || is_being_logged(visitor.run.member)) continue;
+    if (silence > kExpireAfter) {
       replication_.append({.kind = EntryKind::kStoppedWaiting, .author = visitor.run});
+    } else if (!visitor.is_silent) {
+      replication_.append(
+          {.kind = EntryKind::kWaiting, .author = visitor.run, .number = 1, .name = visitor.name});
+    }
   }
 }
 

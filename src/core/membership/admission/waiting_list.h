@@ -7,7 +7,9 @@
 
 namespace lanternhall::control {
 
-// The leader's care of the lobby: it logs who has come, and who has given up or fallen silent.
+// The leader's care of the lobby. It logs who has come, and who has given up. One who stops
+// knocking may have closed its tab or only be offline, so it is shown as silent, and keeps its
+// place for as long as a member would.
 class WaitingList {
  public:
   WaitingList(Replica& replica, Replication& replication)
@@ -15,7 +17,7 @@ class WaitingList {
 
   void on_visit(const Seat& run, const Visit& visit);
   // Call every second or so.
-  void drop_the_silent();
+  void review_silence();
 
  private:
   bool is_being_logged(MemberId member) const;
