@@ -37,8 +37,8 @@ https://:{port} {{
 
 
 def cpu_seconds(pid: int) -> float:
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    return sum(int((task / "schedstat").read_text().split()[0]) for task in tasks) / 1e9
+    """By the clock that clock_getcpuclockid(3) names, which is finer than /proc's ticks."""
+    return time.clock_gettime(~pid << 3 | 2)
 
 
 class Plan:

@@ -1,34 +1,104 @@
 #include "browser/gateway_client.h"
 
+#include <utility>
+
 namespace lanternhall::browser {
 namespace {
 
 constexpr Duration kOpenWithin = 8s;
-// The waits are jittered, so that a restarted server does not get all its pages back at once.
-constexpr Duration kFirstWait = 250ms;
-constexpr uint32_t kDoublings = 4;
-// A browser shows no pings, and takes minutes to notice a dead connection. But the rendezvous
-// answers nearly every datagram.
-constexpr uint32_t kDoubtAfterUnanswered = 3;
+constexpr size_t kMostWaiting = 4;
+// The rendezvous answers nearly every datagram, so a few without an answer call for a ping.
+constexpr uint32_t kPingAfterUnanswered = 3;
+// Nobody answers a signal to a member who is gone, so a signal calls for one only after a silence.
+constexpr Duration kPingWithSignalAfter = 5s;
 constexpr Duration kAnswerWithin = 4s;
+
+struct BackOff {
+  Duration first;
+  Duration longest;
+  double spread = 0;  // each wait is within this share of its mean, either way
+};
+
+// A server of eight cores takes about 20,000 new sockets a second. At its full load, 100,000 pages
+// have routine business with it and 100,000 more stand by, and these waits keep them under that.
+constexpr BackOff back_off_for(GatewayClient::Need need) {
+  using enum GatewayClient::Need;
+  if (need == kUrgent) return {250ms, 4s, 0.25};
+  return {need == kRoutine ? 6s : 15s, 32s, 0.8};
+}
 
 }  // namespace
 
-void GatewayClient::send(Time now, const gateway::Datagram& datagram) {
-  if (state_ != State::kUp) return;
-  socket_.send(server_, gateway::encode(datagram));
-  if (++unanswered_ == kDoubtAfterUnanswered) deadline_ = now + kAnswerWithin;
+void GatewayClient::set_need(Time now, Need need) {
+  if (need_ == Need::kNone && need != Need::kNone) {
+    needed_since_ = now;
+    if (!is_failing()) wait_factor_ = 2 * random_.unit() - 1;
+  }
+  need_ = need;
+  if (need == Need::kNone) close();
 }
 
-void GatewayClient::send(const gateway::Signal& signal) {
-  if (state_ == State::kUp) socket_.send(server_, gateway::encode(signal));
+// A page that only stands by is spread out even before its first attempt, since that follows
+// another server's death.
+Time GatewayClient::next_attempt() const {
+  if (need_ == Need::kNone) return kNever;
+  if (!is_failing() && need_ != Need::kStandby) return kLongAgo;
+  const auto [first, longest, spread] = back_off_for(need_);
+  const uint32_t doublings = std::clamp(failures_, 1U, 8U) - 1;
+  const Duration mean = std::min(first * (1 << doublings), longest);
+  return (is_failing() ? failed_at_ : needed_since_) + scaled(mean, 1 + spread * wait_factor_);
+}
+
+Time GatewayClient::deadline() const {
+  return state_ == State::kClosed ? next_attempt() : std::min(ping_at_, give_up_at_);
+}
+
+void GatewayClient::on_timer(Time now) {
+  if (now < deadline()) return;
+  if (state_ == State::kClosed) return open(now);
+  if (now < give_up_at_) return ping(now);
+  close();
+  on_closed(now);
+}
+
+void GatewayClient::open(Time now) {
+  state_ = State::kOpening;
+  ping_at_ = kNever;
+  give_up_at_ = now + kOpenWithin;
+  socket_.open(server_, url_);
+}
+
+void GatewayClient::close() {
+  waiting_.clear();
+  if (std::exchange(state_, State::kClosed) != State::kClosed) socket_.close(server_);
 }
 
 void GatewayClient::reconnect(Time now) {
-  if (state_ != State::kClosed) socket_.close(server_);
-  state_ = State::kOpening;
-  deadline_ = now + kOpenWithin;
-  socket_.open(server_, url_);
+  close();
+  if (need_ != Need::kNone) open(now);
+}
+
+void GatewayClient::ping(Time now) {
+  if (give_up_at_ != kNever) return;
+  socket_.send(server_, gateway::encode(gateway::Ping{}));
+  ping_at_ = kNever;
+  give_up_at_ = now + kAnswerWithin;
+}
+
+void GatewayClient::send(Time now, const gateway::Datagram& datagram) {
+  if (state_ == State::kOpening) {
+    if (waiting_.size() == kMostWaiting) waiting_.pop_front();
+    waiting_.push_back(gateway::encode(datagram));
+  }
+  if (state_ != State::kUp) return;
+  socket_.send(server_, gateway::encode(datagram));
+  if (++unanswered_ >= kPingAfterUnanswered) ping(now);
+}
+
+void GatewayClient::send(Time now, const gateway::Signal& signal) {
+  if (state_ != State::kUp) return;
+  socket_.send(server_, gateway::encode(signal));
+  if (now - heard_at_ >= kPingWithSignalAfter) ping(now);
 }
 
 void GatewayClient::on_open() {
@@ -37,23 +107,24 @@ void GatewayClient::on_open() {
 
 void GatewayClient::on_closed(Time now) {
   state_ = State::kClosed;
-  deadline_ = now + random_.jittered(kFirstWait * (1 << std::min(failures_++, kDoublings)));
+  waiting_.clear();
+  ++failures_;
+  failed_at_ = now;
+  wait_factor_ = 2 * random_.unit() - 1;
 }
 
-std::optional<gateway::Message> GatewayClient::on_message(ByteView bytes) {
+std::optional<gateway::Message> GatewayClient::on_message(Time now, ByteView bytes) {
   const std::optional<gateway::Message> message = gateway::decode(bytes);
   if (!message) return std::nullopt;
   const auto* welcome = std::get_if<gateway::Welcome>(&*message);
   if (welcome != nullptr && welcome->version == gateway::kVersion) state_ = State::kUp;
-  if (state_ == State::kUp) {
-    failures_ = unanswered_ = 0;
-    deadline_ = kNever;
-  }
+  if (state_ != State::kUp) return message;
+  failures_ = unanswered_ = 0;
+  heard_at_ = now;
+  ping_at_ = now + random_.jittered(gateway::kPingEvery);
+  give_up_at_ = kNever;
+  for (const Bytes& each : std::exchange(waiting_, {})) socket_.send(server_, each);
   return message;
-}
-
-void GatewayClient::on_timer(Time now) {
-  if (now >= deadline_) reconnect(now);
 }
 
 }  // namespace lanternhall::browser

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/base/random.h"
 #include "core/gateway/protocol.h"
 
@@ -17,30 +19,53 @@ class WebSocket {
   virtual void close(size_t server) = 0;
 };
 
-// Keeps one WebSocket up. What is sent while it is down is lost, as it could be over UDP.
+// One WebSocket, which is open while it is needed.
+//
+// When a server fails, all its pages lose their sockets in the same instant. So each failure is
+// followed by a random wait that doubles, and the less a page needs the socket, the longer it
+// waits. The wait is counted from the failure, so a need that rises takes effect at once.
+//
+// What is sent while the socket is down is lost, as it could be over UDP. Only the last few
+// datagrams wait for a socket that is opening.
 class GatewayClient {
  public:
+  enum class Need : uint8_t {
+    kNone,
+    kStandby,  // only so that others can reach this page
+    kRoutine,  // it has things to send, but the other servers will do meanwhile
+    kUrgent,
+  };
+
   GatewayClient(WebSocket& socket, size_t server, std::string_view url, const Secret& token,
                 uint64_t seed)
       : socket_(socket), server_(server), url_(url), token_(token), random_(seed) {}
 
   bool is_up() const { return state_ == State::kUp; }
+  // Its last connection or attempt has failed.
+  bool is_failing() const { return failures_ > 0; }
+  Need need() const { return need_; }
+  void set_need(Time now, Need need);
   // For later connections.
   void set_url(std::string_view url) { url_ = url; }
   void send(Time now, const gateway::Datagram& datagram);
-  void send(const gateway::Signal& signal);
+  void send(Time now, const gateway::Signal& signal);
   // The page's address may have changed, which a TCP connection would not survive.
   void reconnect(Time now);
 
   void on_open();
   void on_closed(Time now);
   // Gives whatever the server has said, with views into `bytes`.
-  std::optional<gateway::Message> on_message(ByteView bytes);
+  std::optional<gateway::Message> on_message(Time now, ByteView bytes);
   void on_timer(Time now);
-  Time deadline() const { return deadline_; }
+  Time deadline() const;
 
  private:
   enum class State : uint8_t { kClosed, kOpening, kUp };
+
+  void open(Time now);
+  void close();
+  void ping(Time now);
+  Time next_attempt() const;
 
   WebSocket& socket_;
   size_t server_;
@@ -48,9 +73,16 @@ class GatewayClient {
   Secret token_;
   Random random_;
   State state_ = State::kClosed;
-  uint32_t failures_ = 0;
+  Need need_ = Need::kUrgent;
+  Time needed_since_ = kLongAgo;
+  uint32_t failures_ = 0;  // in a row
+  Time failed_at_ = kLongAgo;
+  double wait_factor_ = 0;  // the random part of the next wait
+  std::deque<Bytes> waiting_;
+  Time heard_at_ = kLongAgo;
   uint32_t unanswered_ = 0;  // datagrams
-  Time deadline_ = kLongAgo;
+  Time ping_at_ = kNever;
+  Time give_up_at_ = kNever;  // on opening, or on the answer to a ping
 };
 
 }  // namespace lanternhall::browser

@@ -12,8 +12,8 @@ PageCarrier::PageCarrier(const link::CarrierParts& parts, WebRtc& web_rtc, Serve
       servers_(servers),
       own_(own),
       post_(parts,
-            [&servers](const Address& to, ByteView sealed) {
-              servers.send({to, sealed});
+            [this](const Address& to, ByteView sealed) {
+              servers_.send(parts_.context.now, gateway::Signal{to, sealed});
             }),
       connections_(web_rtc, post_, own, servers.ice_servers()) {}
 

@@ -2,12 +2,77 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <numeric>
+#include <utility>
 
 namespace lanternhall::browser {
+namespace {
 
-Servers::Servers(WebSocket& socket, std::string host_name, const Secret& token, uint64_t seed)
+// Longer than the pauses of an anchor or a deputy, so that theirs stay open.
+constexpr Duration kKeepUnusedFor = 40s;
+// An open socket is given a new password sooner, without asking.
+constexpr Duration kFetchTurnAfter = (gateway::kRenewTurnEvery + gateway::kTurnPasswordLasts) / 2;
+
+}  // namespace
+
+// A join needs all the servers, so their sockets open during the preview.
+Servers::Servers(WebSocket& socket, std::string host_name, const Secret& token, uint64_t seed,
+                 Time now)
     : socket_(socket), host_name_(std::move(host_name)), token_(token), seed_(seed) {
   clients_.emplace_back(socket, 0, "", token, seed);
+  in_use_until_.fill(now + kKeepUnusedFor);
+}
+
+void Servers::set_call(Time now, uint64_t call) {
+  call_ = call;
+  review(now);
+}
+
+void Servers::set_in_trouble(Time now, bool is_in_trouble) {
+  if (std::exchange(is_in_trouble_, is_in_trouble) != is_in_trouble) review(now);
+}
+
+// Every order is equally likely, so a dead server's calls are shared between the other two.
+std::vector<size_t> Servers::standby_order() const {
+  std::vector<size_t> order(clients_.size());
+  std::iota(order.begin(), order.end(), 0);
+  if (!call_ || listed_.size() != order.size()) return order;
+  Random draws(*call_);
+  for (size_t left = order.size(); left > 1; --left)
+    std::swap(order[left - 1], order[draws.below(left)]);
+  for (size_t& place : order) place = listed_[place].server;
+  return order;
+}
+
+void Servers::review(Time now) {
+  using enum GatewayClient::Need;
+  const size_t failing = std::ranges::count_if(clients_, &GatewayClient::is_failing);
+  const bool has_quorum = 2 * failing < clients_.size();
+  review_at_ = kNever;
+  // A server that fails is still tried, so that the call's members gather there when it is back.
+  bool stands_by = true;
+  for (const size_t server : standby_order()) {
+    GatewayClient& client = clients_[server];
+    const Time renew_at = turns_.contains(server) ? turns_[server].renew_at : kNever;
+    GatewayClient::Need need = kNone;
+    if (now < in_use_until_.at(server)) {
+      need = is_in_trouble_ || !has_quorum ? kUrgent : kRoutine;
+    } else if (stands_by) {
+      need = is_in_trouble_ ? kUrgent : has_quorum ? kStandby : kRoutine;
+    } else if (now >= renew_at) {
+      need = kStandby;
+    }
+    stands_by &= client.is_failing();
+    client.set_need(now, need);
+    for (const Time change : {in_use_until_.at(server), renew_at}) {
+      if (change > now) review_at_ = std::min(review_at_, change);
+    }
+  }
+}
+
+bool Servers::is_missed(size_t server) const {
+  const GatewayClient& client = clients_.at(server);
+  return client.is_failing() && client.need() == GatewayClient::Need::kUrgent;
 }
 
 std::string Servers::names() const {
@@ -31,37 +96,51 @@ std::vector<Address> Servers::addresses_for(const Invite& invite) const {
 bool Servers::send(Time now, const Address& to, ByteView datagram) {
   const size_t server = to.port - 1;
   if (server >= clients_.size() || to != address_of(server)) return false;
+  in_use_until_.at(server) = now + kKeepUnusedFor;
+  review(now);
+  if (!clients_[server].is_up()) on_timer(now);
   clients_[server].send(now, gateway::Datagram{datagram});
   return true;
 }
 
-void Servers::send(const gateway::Signal& signal) {
-  for (GatewayClient& client : clients_) client.send(signal);
+void Servers::send(Time now, const gateway::Signal& signal) {
+  for (GatewayClient& client : clients_) client.send(now, signal);
 }
 
 void Servers::reconnect(Time now) {
   for (GatewayClient& client : clients_) client.reconnect(now);
 }
 
+void Servers::on_closed(Time now, size_t server) {
+  clients_.at(server).on_closed(now);
+  review(now);
+}
+
 std::optional<gateway::Message> Servers::on_message(Time now, size_t server, ByteView bytes) {
-  const std::optional<gateway::Message> message = clients_.at(server).on_message(bytes);
+  const std::optional<gateway::Message> message = clients_.at(server).on_message(now, bytes);
   const auto* welcome = message ? std::get_if<gateway::Welcome>(&*message) : nullptr;
   if (welcome != nullptr && welcome->version == gateway::kVersion) {
-    if (listed_.empty() || welcome->servers.size() > size()) meet_others(now, *welcome);
-    take_ice_servers(server, *welcome);
+    if (listed_.empty() || welcome->servers.size() > size()) meet_others(*welcome);
+    take_ice_servers(now, server, *welcome);
+    review(now);
+    on_timer(now);
   }
   return message;
 }
 
 void Servers::on_timer(Time now) {
+  if (now < deadline()) return;
+  review(now);
   for (GatewayClient& client : clients_) client.on_timer(now);
+  review(now);
 }
 
 Time Servers::deadline() const {
-  return std::ranges::min_element(clients_, {}, &GatewayClient::deadline)->deadline();
+  return std::min(review_at_,
+                  std::ranges::min_element(clients_, {}, &GatewayClient::deadline)->deadline());
 }
 
-void Servers::meet_others(Time now, const gateway::Welcome& welcome) {
+void Servers::meet_others(const gateway::Welcome& welcome) {
   has_grown_ = !listed_.empty();
   listed_.clear();
   wants_token_ = welcome.wants_token;
@@ -74,10 +153,9 @@ void Servers::meet_others(Time now, const gateway::Welcome& welcome) {
     // The page's name may lead to another of them next time.
     if (number == 0) clients_[0].set_url(server.url);
   }
-  on_timer(now);
 }
 
-void Servers::take_ice_servers(size_t server, const gateway::Welcome& welcome) {
+void Servers::take_ice_servers(Time now, size_t server, const gateway::Welcome& welcome) {
   using nlohmann::json;
   const auto text_of = [](const json& value) {
     return value.dump(-1, ' ', true, json::error_handler_t::replace);
@@ -85,12 +163,14 @@ void Servers::take_ice_servers(size_t server, const gateway::Welcome& welcome) {
   json stun;
   for (const Listed& one : listed_) stun["urls"].push_back("stun:" + one.name);
   ice_servers_.stun = text_of(json::array({stun}));
+  turns_.erase(server);
   if (!welcome.turn) return;
   const auto& [urls, user, password, inner, outer] = *welcome.turn;
   const Turn offered{{urls.begin(), urls.end()},
                      std::string(user),
                      std::string(password),
-                     {std::string(inner), std::string(outer)}};
+                     {std::string(inner), std::string(outer)},
+                     now + kFetchTurnAfter};
   std::erase_if(turns_, [&](const auto& known) { return known.second.urls == offered.urls; });
   turns_[server] = offered;
   json all = json::array({stun});

@@ -10,9 +10,14 @@ namespace lanternhall::browser {
 
 // The rendezvous servers that a page talks to. Server 0 is whichever first answers under the
 // page's own name, and it names the others.
+//
+// A socket costs a server memory and pings, so the page holds few. One opens when a datagram is
+// sent to its server, and closes some time after the last. Only the host, its deputies, the anchors
+// and newcomers send any. Beyond those, the page stands by at one server, so that signals reach it.
+// All members of a call try the servers for that in the same order, and so meet at the same one.
 class Servers {
  public:
-  Servers(WebSocket& socket, std::string host_name, const Secret& token, uint64_t seed);
+  Servers(WebSocket& socket, std::string host_name, const Secret& token, uint64_t seed, Time now);
 
   // The core knows a server by this address, which is from the range that RFC 6666 sets aside for
   // what must never be routed.
@@ -31,16 +36,23 @@ class Servers {
   // In the invite's order, since that decides which of them hold the call.
   std::vector<Address> addresses_for(const Invite& invite) const;
 
+  // Decides where the page stands by. Until then that is server 0.
+  void set_call(Time now, uint64_t call);
+  // Its user is waiting, so it reconnects as soon as it can.
+  void set_in_trouble(Time now, bool is_in_trouble);
+
   // False if it is no server's address.
   bool send(Time now, const Address& to, ByteView datagram);
-  // Through each, since the receiver may be connected to any.
-  void send(const gateway::Signal& signal);
+  // Through each socket that is open, since the receiver may be connected to any of those servers.
+  void send(Time now, const gateway::Signal& signal);
 
   // As in GatewayClient.
   bool is_up(size_t server) const { return clients_.at(server).is_up(); }
+  // The page has lost that socket, and cannot do without it.
+  bool is_missed(size_t server) const;
   void reconnect(Time now);
   void on_open(size_t server) { clients_.at(server).on_open(); }
-  void on_closed(Time now, size_t server) { clients_.at(server).on_closed(now); }
+  void on_closed(Time now, size_t server);
   std::optional<gateway::Message> on_message(Time now, size_t server, ByteView bytes);
   void on_timer(Time now);
   Time deadline() const;
@@ -51,20 +63,27 @@ class Servers {
     std::string user;
     std::string password;
     RelayMapping mapping;
+    Time renew_at;
   };
   struct Listed {
     std::string name;  // HOST:PORT
     size_t server = 0;
   };
 
-  void meet_others(Time now, const gateway::Welcome& welcome);
-  void take_ice_servers(size_t server, const gateway::Welcome& welcome);
+  void meet_others(const gateway::Welcome& welcome);
+  std::vector<size_t> standby_order() const;
+  void review(Time now);
+  void take_ice_servers(Time now, size_t server, const gateway::Welcome& welcome);
 
   WebSocket& socket_;
   std::string host_name_;
   Secret token_;
   uint64_t seed_;
   std::vector<GatewayClient> clients_;
+  std::array<Time, gateway::kMostServers> in_use_until_;
+  std::optional<uint64_t> call_;
+  bool is_in_trouble_ = false;
+  Time review_at_ = kLongAgo;
   std::vector<Listed> listed_;  // in the operator's order
   bool wants_token_ = false;
   bool has_grown_ = false;

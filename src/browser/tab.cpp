@@ -36,7 +36,7 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
       visit_(std::move(visit)),
       began_(now),
       servers_(browser.socket, visit_.host_name, secret_for(kToken),
-               real_suite().short_hash(visit_.entropy, {})) {
+               real_suite().short_hash(visit_.entropy, {}), now) {
   servers_.on_timer(now);
 }
 
@@ -92,6 +92,7 @@ void Tab::join(Time now, std::string_view given_name, std::string_view link, std
   creates_call_ = link.empty();
   joined_at_ = now;
   stage_ = Stage::kAwaitingServer;
+  servers_.set_in_trouble(now, true);
   load_once_welcomed();
 }
 
@@ -104,9 +105,10 @@ void Tab::fail(std::string_view why) {
   browser_.page.on_started(as_sentence(why));
 }
 
-void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
+void Tab::on_welcome(Time now, const gateway::Welcome& welcome, bool was_missed) {
   if (stage_ == Stage::kRunning) {
-    session().peer(now).look_for_paths(now);
+    // The socket may have been lost with the page's address.
+    if (was_missed) session().peer(now).look_for_paths(now);
     warn_of_upgrade(welcome.version);
     const std::vector<Address> addresses = servers_.addresses_for(invite_);
     for (size_t place = 0; place < addresses.size() && servers_.has_grown(); ++place)
@@ -210,6 +212,7 @@ void Tab::start(Time now, KeptMember kept) {
                                                  .stored = std::move(kept.state),
                                                  .profile = std::move(kept.profile)});
   if (!membership) return fail(membership.why());
+  servers_.set_call(now, invite_.call);
   membership->config.rendezvous = servers_.addresses_for(invite_);
   membership->config.spare_rendezvous = gateway::kMostServers - servers_.size();
   membership->config.rendezvous.resize(gateway::kMostServers);
@@ -264,6 +267,9 @@ void Tab::report_candidates(ConnectionId id, const Ticket& ticket) {
 void Tab::settle(Time now) {
   store_->run();
   session().flush(now);
+  const PeerState state = session().peer().state();
+  servers_.set_in_trouble(now, state == PeerState::kJoining || state == PeerState::kRecovering ||
+                                   state == PeerState::kDisconnected);
   store_->add(member_->take_unsaved_lines());
   store_->run();
   if (const std::optional<std::string> view = member_->next_view(now, page_is_ready_)) {
@@ -338,10 +344,11 @@ void Tab::on_network_changed(Time now) {
 
 void Tab::on_socket_message(Time now, size_t server, ByteView bytes) {
   const bool was_up = servers_.is_up(server);
+  const bool was_missed = servers_.is_missed(server);
   const std::optional<gateway::Message> message = servers_.on_message(now, server, bytes);
   if (!message) return;
   const auto* welcome = std::get_if<gateway::Welcome>(&*message);
-  if (welcome != nullptr && !was_up) on_welcome(now, *welcome);
+  if (welcome != nullptr && !was_up) on_welcome(now, *welcome, was_missed);
   if (stage_ != Stage::kRunning) return;
   if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
     session().peer(now).handle_carrier(now, [&] { carrier_->on_signal(*signal); });

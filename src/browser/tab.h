@@ -109,7 +109,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_save_done(ProfilePart part, const std::string& failure) override;
 
   Secret secret_for(std::string_view purpose) const;
-  void on_welcome(Time now, const gateway::Welcome& welcome);
+  void on_welcome(Time now, const gateway::Welcome& welcome, bool was_missed);
   void warn_of_upgrade(uint8_t version);
   void load_once_welcomed();
   void choose_member();

@@ -80,11 +80,25 @@ void FakeTab::open(size_t server, std::string_view url) {
   // The page's own name has every server's address, and a browser tries the next.
   if (url.empty() && !site_.servers_[socket.place].rendezvous)
     socket.place = (socket.place + 1) % site_.servers_.size();
+  site_.dialled.emplace_back(site_.internet.time.now(), socket.place);
   later(2 * kToServer, [this, server, &socket, number = ++socket.number](Tab& tab, Time now) {
     if (number != socket.number) return;
     site_.servers_[socket.place].rendezvous ? tab.on_socket_open(server)
                                             : tab.on_socket_closed(now, server);
   });
+}
+
+void FakeTab::close(size_t server) {
+  ++sockets_.at(server).number;
+  sockets_.at(server).greeted_as = {};
+}
+
+std::set<size_t> FakeTab::servers() const {
+  std::set<size_t> places;
+  for (const Socket& socket : sockets_) {
+    if (is_known(socket.greeted_as)) places.insert(socket.place);
+  }
+  return places;
 }
 
 void FakeTab::send(size_t server, ByteView message) {
@@ -186,6 +200,17 @@ void FakeSite::grow() {
   for (const Server& server : servers_) set_up(true, server.place);
 }
 
+void FakeSite::kill(size_t place) {
+  for (FakeTab& tab : tabs_) {
+    for (size_t server = 0; server < tab.sockets_.size(); ++server) {
+      const FakeTab::Socket& socket = tab.sockets_[server];
+      if (socket.place != place || !is_known(socket.greeted_as)) continue;
+      tab.later(kToServer, [server](Tab& inner, Time now) { inner.on_socket_closed(now, server); });
+    }
+  }
+  set_up(false, place);
+}
+
 void FakeSite::afflict(size_t place, Ailment ailment) {
   sick_ = place;
   ailment_ = ailment;
@@ -249,6 +274,8 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
     } else {
       server.keeper.handle_datagram(internet.time.now(), from.greeted_as, datagram->bytes);
     }
+  } else if (std::holds_alternative<gateway::Ping>(*message)) {
+    pass(from.place, from.greeted_as, *message);
   } else if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
     pass(from.place, signal->other, gateway::Signal{from.greeted_as, signal->bytes});
   }

@@ -56,6 +56,8 @@ class FakeTab final : private WebSocket, private Database, private Page {
   std::string all_lines;  // as JSON
   std::function<void(ByteView)> on_media = [](ByteView /*message*/) {};
   FakeWebRtc web_rtc;
+  // The places of the servers that have greeted it, and that it has not left.
+  std::set<size_t> servers() const;
 
  private:
   friend class FakeSite;
@@ -66,7 +68,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
 
   void open(size_t server, std::string_view url) override;
   void send(size_t server, ByteView message) override;
-  void close(size_t server) override { ++sockets_.at(server).number; }
+  void close(size_t server) override;
   void store(ByteView entry, bool replaces_all) override;
   void list(std::string_view prefix) override;
   void load(std::string_view key) override;
@@ -113,6 +115,8 @@ class FakeSite {
   }
   // A server that is down answers nothing, and keeps only its keeper's disk.
   void set_up(bool up, size_t place = 0);
+  // Its pages are told at once, as when only the process dies.
+  void kill(size_t place);
   void afflict(size_t place, Ailment ailment);
   // From one server to three.
   void grow();
@@ -121,6 +125,7 @@ class FakeSite {
   size_t serves_page = 0;  // where the page's name leads first
   uint8_t version = gateway::kVersion;
   bool has_turn = false;
+  std::vector<std::pair<Time, size_t>> dialled;  // each attempt at a socket, with its place
   FakeInternet internet;
   std::string transcript;  // every tab's events
 

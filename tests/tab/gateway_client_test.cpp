@@ -13,7 +13,7 @@ class AGatewayClient : public testing::Test, private WebSocket {
 
   void welcome() {
     client.on_open();
-    client.on_message(gateway::encode(gateway::Welcome{}));
+    client.on_message(now, gateway::encode(gateway::Welcome{}));
   }
   Duration wait() {
     const Time before = std::exchange(now, client.deadline());
@@ -35,12 +35,16 @@ class AGatewayClient : public testing::Test, private WebSocket {
   void close(size_t /*server*/) override { ++closed; }
 };
 
-TEST_F(AGatewayClient, SendsNothingButItsHelloUntilItIsWelcomed) {
-  client.send(now, {Bytes{1}});
-  welcome();
-  client.send(now, {Bytes{2}});
-  EXPECT_EQ(sent, (std::vector{gateway::encode(gateway::Hello{.token = {9}}),
-                               gateway::encode(gateway::Datagram{Bytes{2}})}));
+TEST_F(AGatewayClient, SendsOnlyItsHelloUntilItIsWelcomedAndThenItsLastFewDatagrams) {
+  for (uint8_t number = 1; number <= 6; ++number) client.send(now, {Bytes{number}});
+  client.on_open();
+  std::vector<Bytes> expected{gateway::encode(gateway::Hello{.token = {9}})};
+  EXPECT_EQ(sent, expected);
+  client.on_message(now, gateway::encode(gateway::Welcome{}));
+  client.send(now, {Bytes{7}});
+  for (uint8_t number = 3; number <= 7; ++number)
+    expected.push_back(gateway::encode(gateway::Datagram{Bytes{number}}));
+  EXPECT_EQ(sent, expected);
 }
 
 TEST_F(AGatewayClient, BacksOffToAFewSecondsAndStartsAfreshOnceWelcomed) {
@@ -57,18 +61,51 @@ TEST_F(AGatewayClient, BacksOffToAFewSecondsAndStartsAfreshOnceWelcomed) {
   EXPECT_LT(wait(), 400ms);
 }
 
-TEST_F(AGatewayClient, ReplacesASocketThatNeverOpensOrStopsAnswering) {
+TEST_F(AGatewayClient, GivesUpOnASocketThatNeverOpensAndWaitsBeforeTheNext) {
   wait();
-  EXPECT_EQ(std::pair(opened, closed), std::pair(2, 1));
+  EXPECT_EQ(std::pair(opened, closed), std::pair(1, 1));
+  EXPECT_GT(wait(), 100ms);
+  EXPECT_EQ(opened, 2);
+}
+
+TEST_F(AGatewayClient, ReplacesASocketThatStopsAnswering) {
   welcome();
   for (int count = 0; count < 10; ++count) {
-    client.send(now, {Bytes{1}});
-    client.on_message(gateway::encode(gateway::Datagram{Bytes{1}}));
+    client.send(now += 1s, {Bytes{1}});
+    client.on_message(now, gateway::encode(gateway::Datagram{Bytes{1}}));
   }
-  EXPECT_EQ(client.deadline(), kNever);
+  EXPECT_GT(client.deadline(), now + 20s);
+  const Time silent_from = now;
   for (int count = 0; count < 10; ++count) client.send(now, {Bytes{1}});
-  EXPECT_LT(wait(), 5s);
-  EXPECT_EQ(std::pair(opened, closed), std::pair(3, 2));
+  while (opened == 1) wait();
+  EXPECT_LT(now - silent_from, 5s);
+  EXPECT_EQ(closed, 1);
+}
+
+TEST_F(AGatewayClient, KeepsASocketWhoseServerDropsDatagramsAndAnswersPings) {
+  welcome();
+  for (int count = 0; count < 100; ++count) {
+    client.send(now += 1s, {Bytes{1}});
+    if (const Bytes ping = gateway::encode(gateway::Ping{}); sent.back() == ping)
+      client.on_message(now, ping);
+    client.on_timer(now);
+  }
+  EXPECT_EQ(closed, 0);
+}
+
+TEST_F(AGatewayClient, NoticesThatAnIdleSocketHasDied) {
+  welcome();
+  const Time silent_from = now;
+  while (closed == 0) wait();
+  EXPECT_LT(now - silent_from, 45s);
+}
+
+TEST_F(AGatewayClient, StopsWaitingOnceItsNeedIsUrgent) {
+  client.set_need(now, GatewayClient::Need::kRoutine);
+  for (int tries = 0; tries < 10; ++tries) client.on_closed(now);
+  EXPECT_GT(client.deadline(), now + 6s);
+  client.set_need(now + 5s, GatewayClient::Need::kUrgent);
+  EXPECT_LE(client.deadline(), now + 5s);
 }
 
 TEST(PageClock, CountsASleepAndNeverGoesBack) {

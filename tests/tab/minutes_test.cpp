@@ -170,6 +170,8 @@ TEST_F(MinutesOfTabs, KeepEachUnsavedLineOnceThroughReloads) {
   for (int twice = 0; twice < 2; ++twice) tabs[2]->chat("Aye");
   time.run_for(10s);
   leave(*tabs[1]);
+  // The host would save the line, if it were the first to reach the server again.
+  tabs[0]->crash();
   FakeTab* clerk = tabs[3];
   site.set_up(true);
   for (int reloads = 0; reloads < 2; ++reloads) {

@@ -17,7 +17,7 @@ struct DeadSockets final : WebSocket {
 
 TEST(APagesServers, EachOfferTheirOwnTurnWithItsLatestPassword) {
   DeadSockets sockets;
-  Servers servers(sockets, "example.org", Secret{1}, 1);
+  Servers servers(sockets, "example.org", Secret{1}, 1, Time{1h});
   const auto offer = [&](uint8_t server, std::string_view url, std::string_view password) {
     gateway::Welcome welcome{.place = server};
     for (const std::string_view name : {"a:7100", "b:7100", "c:7100"})

@@ -61,7 +61,7 @@ struct PageSockets::Stream : std::enable_shared_from_this<Stream> {
   }
   void on_read() {
     const ByteView bytes(static_cast<const uint8_t*>(incoming.cdata().data()), incoming.size());
-    const auto message = page->clients_[server].on_message(bytes);
+    const auto message = page->clients_[server].on_message(page->loop_.now(), bytes);
     if (const auto* datagram = message ? std::get_if<gateway::Datagram>(&*message) : nullptr)
       page->handler_(server, datagram->bytes);
     read();

@@ -1,0 +1,136 @@
+#include "tab/meeting.h"
+
+namespace lanternhall::browser {
+namespace {
+
+using ::testing::SizeIs;
+
+class TabsSockets : public Meeting {
+ protected:
+  TabsSockets() : Meeting(3) {}
+
+  Tabs gather_and_settle(size_t count) {
+    Tabs tabs = gather(count);
+    time.run_for(1min);
+    return tabs;
+  }
+  static Tabs with_one_socket(Tabs tabs) {
+    std::erase_if(tabs, [](const FakeTab* tab) { return tab->servers().size() != 1; });
+    return tabs;
+  }
+  // Where all of them can be signalled.
+  static std::set<size_t> common_servers(const Tabs& tabs) {
+    std::set<size_t> common{0, 1, 2};
+    for (const FakeTab* tab : tabs)
+      std::erase_if(common, [&](size_t place) { return !tab->servers().contains(place); });
+    return common;
+  }
+  std::vector<Time> attempts_at(size_t place) const {
+    std::vector<Time> times;
+    for (const auto& [at, dialled] : site.dialled) {
+      if (dialled == place) times.push_back(at);
+    }
+    return times;
+  }
+};
+
+TEST_F(TabsSockets, AreOneForEachOrdinaryMemberAtTheSameServerAndStaySo) {
+  Tabs tabs;
+  for (size_t number = 0; number < 12; ++number) {
+    site.serves_page = number % 3;
+    tabs.push_back(&join("guest" + std::to_string(number)));
+  }
+  time.run_for(90s);
+  // The others are the host, up to four deputies, and two further anchors.
+  EXPECT_GE(with_one_socket(tabs).size(), tabs.size() - 7);
+  EXPECT_THAT(common_servers(tabs), SizeIs(1));
+  site.dialled.clear();
+  time.run_for(3min);
+  EXPECT_TRUE(all_chat(tabs, 1s));
+  EXPECT_THAT(site.dialled, SizeIs(0));
+  EXPECT_THAT(take_host(tabs)->servers(), SizeIs(3));
+}
+
+TEST_F(TabsSockets, OpenInTimeWhenEveryoneWhoHadThreeDies) {
+  const Tabs all = gather_and_settle(9);
+  const Tabs ordinary = with_one_socket(all);
+  ASSERT_GE(ordinary.size(), 3U);
+  for (FakeTab* tab : all) {
+    if (std::ranges::count(ordinary, tab) == 0) tab->crash();
+  }
+  EXPECT_TRUE(all_chat(ordinary, 6s));
+}
+
+TEST_F(TabsSockets, LetATabWhoseAddressChangedBackInThoughItsOneServerDiedUnnoticed) {
+  const Tabs tabs = gather_and_settle(8);
+  FakeTab& ordinary = *with_one_socket(tabs).at(0);
+  site.set_up(false, *ordinary.servers().begin());
+  ordinary.web_rtc.sever();
+  EXPECT_TRUE(all_chat(tabs, 6s));
+}
+
+TEST_F(TabsSockets, GatherAtAnotherServerWhileTheirsIsDeadAndThenReturn) {
+  const Tabs tabs = gather_and_settle(8);
+  const std::set<size_t> usual = common_servers(tabs);
+  site.set_up(false, *usual.begin());
+  time.run_for(70s);
+  EXPECT_THAT(common_servers(tabs), SizeIs(1));
+  site.set_up(true, *usual.begin());
+  time.run_for(1min);
+  EXPECT_EQ(common_servers(tabs), usual);
+}
+
+TEST_F(TabsSockets, ComeBackToARestartedServerSpreadOverManySeconds) {
+  const Tabs tabs = gather_and_settle(12);
+  const size_t place = *common_servers(tabs).begin();
+  site.dialled.clear();
+  const Time killed_at = time.now();
+  site.kill(place);
+  site.set_up(true, place);
+  EXPECT_TRUE(all_chat(tabs, 1s));
+  time.run_for(30s);
+  const std::vector<Time> attempts = attempts_at(place);
+  ASSERT_THAT(attempts, SizeIs(tabs.size()));
+  EXPECT_GT(attempts.front(), killed_at + 1s);
+  EXPECT_GT(attempts.back() - attempts.front(), 10s);
+}
+
+TEST_F(TabsSockets, SeldomTryAServerThatStaysDead) {
+  const Tabs tabs = gather_and_settle(6);
+  const size_t place = *common_servers(tabs).begin();
+  site.kill(place);
+  time.run_for(1min);
+  site.dialled.clear();
+  time.run_for(2min);
+  EXPECT_LE(attempts_at(place).size(), 6 * tabs.size());
+}
+
+TEST(APagesServers, AreAskedForANewTurnPasswordBeforeTheLastRunsOut) {
+  struct Sockets final : WebSocket {
+    void open(size_t server, std::string_view /*url*/) override { opening.push_back(server); }
+    void send(size_t /*server*/, ByteView /*message*/) override {}
+    void close(size_t /*server*/) override {}
+    std::vector<size_t> opening;
+  } sockets;
+  const Time began{1h};
+  Servers servers(sockets, "example.org", Secret{1}, 1, began);
+  std::array<std::vector<Time>, 3> welcomed;
+  for (Time now = began; now < began + gateway::kTurnPasswordLasts; now += 1s) {
+    servers.on_timer(now);
+    for (const size_t server : std::exchange(sockets.opening, {})) {
+      gateway::Welcome welcome{.place = static_cast<uint8_t>(server)};
+      for (const std::string_view name : {"a:7100", "b:7100", "c:7100"})
+        welcome.servers.push_back({name, "https://example.org"});
+      if (server == 2) welcome.turn.emplace().urls.push_back("turn:c");
+      servers.on_message(now, server, gateway::encode(welcome));
+      welcomed.at(server).push_back(now);
+    }
+    for (size_t server = 0; server < servers.size(); ++server)
+      servers.on_message(now, server, gateway::encode(gateway::Ping{}));
+  }
+  EXPECT_THAT(welcomed[1], SizeIs(1));
+  EXPECT_THAT(welcomed[2], SizeIs(2));
+}
+
+}  // namespace
+}  // namespace lanternhall::browser
