@@ -59,3 +59,15 @@ A ticket had room for five addresses of the machine's own, and six container bri
 ## Safari
 
 None could be run. Chromium has no `MediaStreamTrackProcessor` in Workers, even with its test features, so that path has never run.
+
+## Copies of one frame
+
+Making a blank frame for each datagram was a seventh of a relay's cost, and its stock capped bursts. Chromium's older `createEncodedStreams()` sends copies of a frame, so one model does for a whole connection, whose tracks then rest.
+A Chromium was the root of eight programs, which sent one talker at 1,400 kbit/s and seven tiles, and it played nothing. Its four cores were full, with no steal time. These are single runs of 6 s.
+
+| loss | blanks: % of a core, and µs a datagram | copies | freezes at the children, with blanks and with copies |
+| --- | --- | --- | --- |
+| none | 113, and 242 | 89, and 153, while it also measured its uplink | 3 and 1 |
+| 10% | 152, and 205 | 98, and 155 | 28 and 5 |
+
+The standard transform drops copies silently, and so might the old API one day. A trial connection in the preview cannot tell, since no frame is made before the user's click. So real connections are checked by their statistics until one has sent a packet.

@@ -4,6 +4,16 @@ from harness import ImpairedNetwork, wait_until
 from harness.meet import wait_until_all_meet
 from harness.tabs import TabCall
 from harness.viewer import PATIENCE_S
+from tests.pages.talk import everyone_chats
+
+DROP_COPIES = """{
+  const { createEncodedStreams } = RTCRtpSender.prototype;
+  window.dropped = 0;
+  RTCRtpSender.prototype.createEncodedStreams = function () {
+    const { readable } = createEncodedStreams.call(this);
+    return { readable, writable: new WritableStream({ write: () => void ++window.dropped }) };
+  };
+}"""
 
 
 def test_chromium_and_firefox_see_and_hear_each_other_through_a_killed_host(
@@ -26,3 +36,11 @@ def test_chromium_and_firefox_see_and_hear_each_other_through_a_killed_host(
     sent = one.statistics("audio")["packetsSent"]
     other.wait_to_get(one.name)
     assert one.statistics("audio")["packetsSent"] == sent
+
+
+def test_a_chromium_that_drops_copied_frames_falls_back_to_blanks(call: TabCall) -> None:
+    chair = call.add_native("bo")
+    ada = call.open_browser("chromium")
+    ada.run_in_each_page(DROP_COPIES)
+    everyone_chats([chair, call.enter(ada)])
+    assert ada.evaluate("window.dropped") > 0

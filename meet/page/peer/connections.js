@@ -1,6 +1,7 @@
 // Makes the RTCPeerConnections that the Worker asks for, and hands it their audio frames.
 // src/browser/carrier decides everything about them.
 
+import { Copying } from "./copying.js";
 import { Silence } from "./silence.js";
 
 /** @typedef {import("./messages.js").Command} Command */
@@ -20,6 +21,7 @@ export class Connections {
   /** @type {WeakSet<RTCPeerConnection>} */
   #resting = new WeakSet();
   #silence = new Silence(() => this.#all.forEach((connection) => this.#feed(connection).catch(() => {})));
+  #copying = new Copying();
   #worker;
   #tell;
 
@@ -103,6 +105,7 @@ export class Connections {
     connection.onconnectionstatechange = () => {
       const state = connection.connectionState;
       if (state === "connected" || state === "failed") this.#tell({ kind: state, id });
+      if (state === "connected") this.#copying.hasFailedOn(connection).then((has) => has && this.#tell({ kind: "failed", id }), () => {});
       if (state === "connected" && iceServers.length > 1) this.#tellIfDirect(connection, id).catch(() => {});
     };
     await this.#offer(connection, { id, tracks });
@@ -123,11 +126,14 @@ export class Connections {
       const transceiver = connection.addTransceiver(this.#silence.track);
       transceiver.setCodecPreferences(codecs.filter((codec) => codec.mimeType === "audio/PCMU"));
       // Chromium bypasses a transform that is not set in the task that made its transceiver.
-      transceiver.sender.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: true });
+      const streams = track === 0 && this.#copying.streamsOf(transceiver.sender);
+      if (streams) this.#worker.postMessage({ kind: "model", id, ...streams }, [streams.readable, streams.writable]);
+      else transceiver.sender.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: true });
       transceiver.receiver.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: false });
     }
     await connection.setLocalDescription();
     this.#showOffer(connection, id);
+    if (this.#resting.has(connection)) await this.#feed(connection);
   }
 
   /**

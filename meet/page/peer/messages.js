@@ -26,6 +26,7 @@
  *   | {kind: "online"}
  *   | {kind: "view taken"}
  *   | {kind: "device", phone: boolean, hidden: boolean}
+ *   | {kind: "model", id: number, readable: ReadableStream, writable: WritableStream}
  *   | {kind: "offer", id: number, sdp: string}
  *   | {kind: "connected" | "direct" | "failed", id: number}} ToWorker
  */

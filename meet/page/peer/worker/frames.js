@@ -1,7 +1,10 @@
-// The audio frames of the carrier tracks. Outgoing ones are held as blanks until C++ fills them.
+// The audio frames of the carrier tracks. Outgoing ones are held as blanks until C++ fills them, unless copies of one
+// frame, the model, can be sent.
 
 /** @typedef {import("../messages.js").TransformOptions} TransformOptions */
-/** @typedef {{blanks: RTCEncodedAudioFrame[], writer: WritableStreamDefaultWriter}} Track */
+/** @typedef {{blanks: RTCEncodedAudioFrame[], model?: RTCEncodedAudioFrame, writer: WritableStreamDefaultWriter}} Track */
+
+const Copy = /** @type {new (model: RTCEncodedAudioFrame) => RTCEncodedAudioFrame} */ (globalThis.RTCEncodedAudioFrame);
 
 export class Frames {
   /** @type {Map<number, {tracks: Track[], readers: ReadableStreamDefaultReader[]}>} */
@@ -43,6 +46,18 @@ export class Frames {
     }
   }
 
+  /** @param {{id: number, readable: ReadableStream, writable: WritableStream}} streams of the first track's sender */
+  async takeModel({ id, readable, writable }) {
+    const connection = this.#connections.get(id);
+    if (!connection) return;
+    const reader = readable.getReader();
+    connection.readers.push(reader);
+    const { value: model } = await reader.read().catch(() => ({ value: null }));
+    if (!model) return;
+    connection.tracks[0] = { blanks: [], model, writer: writable.getWriter() };
+    this.#input("model", id);
+  }
+
   /**
    * @param {number} id
    * @param {number} track
@@ -50,7 +65,7 @@ export class Frames {
    */
   send(id, track, payload) {
     const own = this.#connections.get(id)?.tracks[track];
-    const frame = own?.blanks.shift();
+    const frame = own?.model ? new Copy(own.model) : own?.blanks.shift();
     if (!own || !frame) return;
     frame.data = payload.slice().buffer;
     own.writer.write(frame).catch(() => this.#input("failed", id));

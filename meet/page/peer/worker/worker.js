@@ -115,6 +115,7 @@ function obey({ data }) {
   if (data.kind === "media") (media = data.port).onmessage = (event) => input("media_message", new Uint8Array(event.data));
   if (data.kind === "device") input("device", Number(data.phone), Number(data.hidden));
   if (data.kind === "online") loading.then(() => input("network_changed"));
+  if (data.kind === "model") frames.takeModel(data);
   if (data.kind === "offer") input("offer", data.id, data.sdp);
   if (data.kind === "connected" || data.kind === "direct" || data.kind === "failed") input(data.kind, data.id);
 }
