@@ -1,61 +1,131 @@
-/* Whether a stranger with altered software can read the chat of a meeting that is over.
+/* Whether a newcomer can read chat that was not meant for whoever is there now, and whether a
+ * mute can end without a cause.
  *
- * The meeting's chat is at all three servers, and none has heard a host for long. The stranger then
- * stands, sends heartbeats, writes and reads in any order, while servers copy each other and restart.
- * A log is reduced to its length, whether it marks a new meeting, and when it listed the stranger.
+ * Ada is in a meeting, and has muted a guest. She may write, be cut off for long, come back, or say
+ * goodbye with or without the keeper. A stranger, whose software may be altered, reads at the keeper,
+ * stands for host, writes and leaves in any order. There is no clock, so no timer can keep a promise.
+ * Chat is reduced to three lines: the meeting's own, one that Ada writes while she is cut off, and
+ * whether a newcomer's backlog still has the first. Pledges make three servers act as one keeper.
  *
- * Each WITHOUT_ switch takes one rule out, and must break the promise.
+ * Each WITHOUT_ switch takes one rule out, and must break a promise.
  */
 
-#ifdef WITHOUT_THE_FIRST_WRITE_MUST_BE_THE_MARK
-#define THE_FIRST_WRITE_MUST_BE_THE_MARK 0
+#ifdef WITHOUT_THE_KEEPER_GIVES_A_STRANGER_NO_TEXT
+#define THE_KEEPER_GIVES_A_STRANGER_NO_TEXT 0
 #else
-#define THE_FIRST_WRITE_MUST_BE_THE_MARK 1
+#define THE_KEEPER_GIVES_A_STRANGER_NO_TEXT 1
 #endif
-#ifdef WITHOUT_ITS_HEARTBEATS_REVIVE_NOTHING
-#define ITS_HEARTBEATS_REVIVE_NOTHING 0
+#ifdef WITHOUT_A_STRANGERS_FIRST_WRITE_CLOSES_THE_BACKLOG
+#define A_STRANGERS_FIRST_WRITE_CLOSES_THE_BACKLOG 0
 #else
-#define ITS_HEARTBEATS_REVIVE_NOTHING 1
+#define A_STRANGERS_FIRST_WRITE_CLOSES_THE_BACKLOG 1
 #endif
-#ifdef WITHOUT_A_SERVER_THAT_LACKS_THE_BASE_WITHHOLDS
-#define A_SERVER_THAT_LACKS_THE_BASE_WITHHOLDS 0
+#ifdef WITHOUT_A_HOST_WHO_WAS_AWAY_CLOSES_THE_BACKLOG
+#define A_HOST_WHO_WAS_AWAY_CLOSES_THE_BACKLOG 0
 #else
-#define A_SERVER_THAT_LACKS_THE_BASE_WITHHOLDS 1
+#define A_HOST_WHO_WAS_AWAY_CLOSES_THE_BACKLOG 1
+#endif
+#ifdef WITHOUT_A_LINE_NAMES_ITS_MEETING
+#define A_LINE_NAMES_ITS_MEETING 0
+#else
+#define A_LINE_NAMES_ITS_MEETING 1
+#endif
+#ifdef WITHOUT_THE_SILENT_OWE_A_GOODBYE
+#define THE_SILENT_OWE_A_GOODBYE 0
+#else
+#define THE_SILENT_OWE_A_GOODBYE 1
 #endif
 
-#define UNLISTED 0
-#define IN_THE_OLD_MEETING 1
-#define IN_A_NEW_MEETING 2
+#define NOBODY 0
+#define ADA 1
+#define STRANGER 2
 
-typedef Server { bool hears_host, must_mark, marked; byte host_term, log_term, length, listed };
-Server server[3];
-byte term, base;
-bool ends_meeting; /* in the stranger's newest certificate */
+/* The log. */
+byte host = ADA, meeting = 1;
+bool backlog_has_chat = true, is_muted = true;
+bool ada_is_listed = true, ada_owes_goodbye, stranger_is_listed, stranger_is_known;
+/* Ada's run. */
+bool is_connected = true, has_kept_company = true, has_gone;
+byte own_meeting = 1, line_is_for; /* a waiting line's meeting, or 0 */
+/* The truth, and what the stranger has been given. */
+bool was_deserted, may_read_chat, has_read_chat, has_read_late_line;
+byte strangers_first_meeting;
 
-#define tip(s) (server[s].log_term * 4 + server[s].length)
-#define lacks_base(s) (server[s].host_term == term && tip(s) < base)
-#define is_over(s) (server[s].listed == UNLISTED && (!server[s].hears_host || \
-    (A_SERVER_THAT_LACKS_THE_BASE_WITHHOLDS && lacks_base(s)) || \
-    (ITS_HEARTBEATS_REVIVE_NOTHING && server[s].must_mark && server[s].log_term < server[s].host_term)))
-#define follows(s) (term > 0 && server[s].host_term == term && tip(s) >= base && server[s].length < 2)
+inline begin_meeting() {
+  ada_owes_goodbye = ada_owes_goodbye || ada_is_listed;
+  ada_is_listed = false; stranger_is_listed = false;
+  backlog_has_chat = false; meeting++
+}
 
-active [3] proctype at_server() {
-  byte s = _pid, other = (_pid + 1) % 3;
+inline end_orders_if_all_said_goodbye() {
+  is_muted = is_muted &&
+      (ada_is_listed || stranger_is_listed || (THE_SILENT_OWE_A_GOODBYE && ada_owes_goodbye))
+}
+
+inline admit_stranger() {
+  if
+  :: !stranger_is_known ->
+     strangers_first_meeting = meeting;
+     may_read_chat = !was_deserted; has_read_chat = backlog_has_chat
+  :: else
+  fi;
+  stranger_is_listed = true; stranger_is_known = true
+}
+
+active proctype ada() {
   do
-  :: d_step { term < 2 -> ends_meeting = is_over(s) || is_over(other);
-       term++; base = (tip(s) > tip(other) -> tip(s) : tip(other)) }
-  :: d_step { term > 0 ->
-       server[s].host_term = term; server[s].must_mark = ends_meeting; server[s].hears_host = true }
-  :: d_step { follows(s) -> server[s].marked = true; server[s].log_term = term; server[s].length++ }
-  :: d_step { follows(s) && server[s].listed == UNLISTED &&
-       !(THE_FIRST_WRITE_MUST_BE_THE_MARK && server[s].must_mark && server[s].log_term < term) ->
-       server[s].listed = (server[s].marked -> IN_A_NEW_MEETING : IN_THE_OLD_MEETING);
-       server[s].log_term = term; server[s].length++ }
-  :: d_step { tip(other) > tip(s) ->
-       server[s].log_term = server[other].log_term; server[s].length = server[other].length;
-       server[s].marked = server[other].marked; server[s].listed = server[other].listed }
-  :: server[s].hears_host = false
-  :: assert(server[s].listed == IN_A_NEW_MEETING ||
-            (server[s].listed == UNLISTED && (is_over(s) || server[s].marked)))
+  :: d_step { !has_gone && is_connected -> /* for so long that she notices */
+       is_connected = false; has_kept_company = false; was_deserted = true;
+       host = (host == ADA -> NOBODY : host) }
+  :: d_step { !has_gone && line_is_for == 0 -> line_is_for = own_meeting }
+  :: d_step { !has_gone && !is_connected -> is_connected = true }
+  :: atomic { !has_gone && is_connected && host == NOBODY && meeting < 4 ->
+       host = ADA;
+       backlog_has_chat = backlog_has_chat &&
+           (has_kept_company || !A_HOST_WHO_WAS_AWAY_CLOSES_THE_BACKLOG);
+       if /* the keeper's count of 30 s, which may come out either way */
+       :: !has_kept_company -> begin_meeting()
+       :: skip
+       fi }
+  :: d_step { !has_gone && is_connected && host != NOBODY && !ada_is_listed ->
+       line_is_for = (A_LINE_NAMES_ITS_MEETING -> 0 : line_is_for);
+       ada_is_listed = true; ada_owes_goodbye = false; own_meeting = meeting }
+  :: d_step { is_connected && host != NOBODY && ada_is_listed && line_is_for != 0 ->
+       has_read_late_line = has_read_late_line ||
+           (stranger_is_known && strangers_first_meeting > line_is_for);
+       line_is_for = 0 }
+  :: d_step { host == ADA && ada_is_listed && !stranger_is_listed -> admit_stranger() }
+  :: d_step { !has_gone ->
+       has_gone = true; was_deserted = true;
+       if
+       :: is_connected && host != NOBODY && ada_is_listed ->
+          ada_is_listed = false; end_orders_if_all_said_goodbye()
+       :: else
+       fi;
+       is_connected = false; host = (host == ADA -> NOBODY : host) }
+  od
+}
+
+active proctype stranger() {
+  do
+  :: d_step { !stranger_is_known && !THE_KEEPER_GIVES_A_STRANGER_NO_TEXT ->
+       has_read_chat = backlog_has_chat }
+  :: atomic { host == NOBODY && meeting < 4 ->
+       host = STRANGER;
+       backlog_has_chat = backlog_has_chat &&
+           (stranger_is_known || !A_STRANGERS_FIRST_WRITE_CLOSES_THE_BACKLOG);
+       if
+       :: begin_meeting()
+       :: skip
+       fi }
+  :: d_step { host == STRANGER && !stranger_is_listed -> admit_stranger() }
+  :: d_step { host == STRANGER && stranger_is_listed ->
+       stranger_is_listed = false; host = NOBODY; end_orders_if_all_said_goodbye() }
+  od
+}
+
+active proctype promises() {
+  do
+  :: assert((may_read_chat || !has_read_chat) && !has_read_late_line && (is_muted || has_gone))
   od
 }

@@ -147,6 +147,7 @@ void LANTERNHALL_EXPORT(media_message)() {
 void LANTERNHALL_EXPORT(device)(bool is_phone, bool is_hidden) {
   worker.tab->on_device(worker.now(), is_phone, is_hidden);
 }
+void LANTERNHALL_EXPORT(closing)() { worker.tab->on_closing(worker.now()); }
 void LANTERNHALL_EXPORT(network_changed)() { worker.tab->on_network_changed(worker.now()); }
 void LANTERNHALL_EXPORT(socket_open)(size_t server) { worker.tab->on_socket_open(server); }
 void LANTERNHALL_EXPORT(socket_closed)(size_t server) {

@@ -335,6 +335,12 @@ void Tab::on_device(Time now, bool is_phone, bool is_hidden) {
   settle(now);
 }
 
+void Tab::on_closing(Time now) {
+  if (stage_ != Stage::kRunning) return;
+  session().peer(now).announce_closing(now);
+  settle(now);
+}
+
 void Tab::on_network_changed(Time now) {
   servers_.reconnect(now);
   if (stage_ != Stage::kRunning) return;

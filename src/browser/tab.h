@@ -69,6 +69,8 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_media_message(Time now, ByteView message);
   void on_device(Time now, bool is_phone, bool is_hidden);
   void on_network_changed(Time now);
+  // The Worker has only milliseconds left.
+  void on_closing(Time now);
 
   void on_socket_open(size_t server) { servers_.on_open(server); }
   void on_socket_closed(Time now, size_t server) { servers_.on_closed(now, server); }

@@ -105,6 +105,7 @@ class CallObserver::Parts {
 
   void on_applied(Seat seat, const Applied& applied) {
     call.members[seat].has_log = true;
+    if (meetings.may_follow_end_of_orders(applied)) log.on_orders_ended(applied.index);
     log.on_applied(seat, applied, meetings.accounts_for(applied));
     hostless.on_applied(seat);
     if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
@@ -191,7 +192,8 @@ void CallObserver::started(Time now, Seat seat, Disk disk) {
 void CallObserver::identify(Seat seat, MemberId id) { parts_->call.members[seat].id = id; }
 
 void CallObserver::leaving(Time now, Seat seat) {
-  parts_->at(now).set(seat, &Member::departed, true);
+  parts_->at(now).meetings.on_leaving(seat);
+  parts_->set(seat, &Member::departed, true);
 }
 
 void CallObserver::stopped(Time now, Seat seat) {
@@ -254,6 +256,8 @@ void CallObserver::on_keeper_forgot(Time now) {
   if (call.last_host != kNoSeat) call.last_hosts_run = call.members[call.last_host].run;
   parts_->log.on_keeper_forgot();
 }
+
+void CallObserver::on_server_lost_disk(Time now) { parts_->at(now).call.server_lost_disk_at = now; }
 
 void CallObserver::published(Time now, const Stamp& stamp) {
   Parts& parts = parts_->at(now);

@@ -359,6 +359,10 @@ void Peer::prepare_to_sleep(Time now) {
   parts_->handle(now, [&] { parts_->log.set_resting(true); });
 }
 
+void Peer::announce_closing(Time now) {
+  parts_->handle(now, [&] { parts_->log.announce_closing(); });
+}
+
 bool Peer::ready_to_sleep() const {
   return parts_->stopped() || (parts_->tree.may_sleep() && parts_->log.released());
 }

@@ -64,6 +64,9 @@ class Peer {
   // again.
   void prepare_to_sleep(Time now);
   bool ready_to_sleep() const;
+  // For a tab that is about to be closed or reloaded, and has no time to leave. It counts as a
+  // goodbye unless the member is back within a few seconds.
+  void announce_closing(Time now);
   void set_local_addresses(std::vector<Address> addresses,
                            const std::array<Address, 2>& default_sources = {});
   // Unlike network_changed(), it ends no sleep: addresses also go as a machine suspends.

@@ -325,9 +325,10 @@ bool CallSession::is_inherited(const Event& event) const {
 
 // Once, though a later run applies the event again: its user may have switched on since.
 bool CallSession::obey(const MicrophoneMuted& mute) {
-  if (mute.is_by_end_of_meeting()) {
+  if (mute.is_by_absence()) {
+    if (devices().microphone || devices().camera || devices().screen)
+      warn("you were away from the meeting, so your microphone, camera and screen are off");
     set_devices(now_, {false, false, false});
-    warn("the meeting ended while you were away, so your microphone, camera and screen are off");
     return true;
   }
   if (mute.index != 0 && mute.index <= saver_.profile().microphone_muted_at) return false;

@@ -144,6 +144,7 @@ TEST_F(ReplacedInvite, LocksOutNoMemberWhoKnowsNobodyWhoIsLeft) {
   call[0].leave();
   call.run_for(10min);
   call[2].offline = false;
+  call.run_for(10s);  // it refuses requests until it is back
   expect_back(call[2]);
 }
 

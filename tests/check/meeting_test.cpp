@@ -22,40 +22,84 @@ class Meetings : public ScriptedCall {
     event.index = event.time_ms = ++index;
     for (Seat seat = 0; seat < kSeats; ++seat) observer.on_event(now, seat, event);
   }
-  void begin_next_meeting() {
+  void begin_next_meeting(bool ends_mute) {
     for (Seat seat = 0; seat < kSeats; ++seat)
       apply({.kind = kLeave, .from = name(seat), .after_meeting = true});
-    apply({.kind = kUnmute, .from = name(4), .target = name(4), .after_meeting = true});
+    if (ends_mute)
+      apply({.kind = kUnmute, .from = name(4), .target = name(4), .after_meeting = true});
     add_peer(kStranger);
     apply({.kind = kJoin, .from = name(kStranger), .begins_meeting = true});
   }
-  void resume_mute() { apply({.kind = kMute, .from = name(4), .target = name(4)}); }
+  void end_for_all() {
+    observer.requested(now, 0, {2, RequestKind::kEnd});
+    apply({.kind = kEnd, .from = name(0)});
+    observer.on_event(now, 0, Acked{.request = 2, .index = index});
+  }
 
   uint64_t index = 0;
 };
 
 TEST_F(Meetings, AnEndUnderAWorkingHostIsCaught) {
   EXPECT_EQ(violations(), Counts{});
-  begin_next_meeting();
+  begin_next_meeting(false);
   EXPECT_EQ(violations(), (Counts{{"order", 1}}));
 }
 
-TEST_F(Meetings, AMuteComesBackOnlyWithOneWhoStayed) {
-  begin_next_meeting();
-  resume_mute();
-  apply({.kind = kJoin, .from = name(1)});
-  EXPECT_EQ(violations(), (Counts{{"order", 1}}));
-  resume_mute();
+TEST_F(Meetings, AMuteThatEndsThoughNobodySaidGoodbyeIsCaught) {
+  begin_next_meeting(true);
   EXPECT_EQ(violations(), (Counts{{"order", 2}}));
 }
 
-TEST_F(Meetings, AndMustHaveByThen) {
-  begin_next_meeting();
-  apply({.kind = kJoin, .from = name(1)});
-  EXPECT_EQ(violations(), (Counts{{"order", 2}}));
+TEST_F(Meetings, AMuteMayEndAtAnEndForAll) {
+  end_for_all();
+  begin_next_meeting(true);
+  EXPECT_EQ(violations(), Counts{});
+}
+
+TEST_F(Meetings, AMuteThatOutlivesAnEndForAllIsCaught) {
+  end_for_all();
+  begin_next_meeting(false);
+  EXPECT_EQ(violations(), (Counts{{"order", 1}}));
+}
+
+TEST_F(Meetings, AMuteThatOutlivesEveryonesGoodbyeIsCaught) {
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    observer.leaving(now, seat);
+    apply({.kind = kLeave, .from = name(seat)});
+  }
+  add_peer(kStranger);
+  apply({.kind = kJoin, .from = name(kStranger), .begins_meeting = true});
+  EXPECT_EQ(violations(), (Counts{{"order", 1}}));
+}
+
+TEST_F(Meetings, ALineThatIsStoredInALaterMeetingIsCaught) {
+  request_chat(3, 1, "for the chair");
+  play(2s);
+  end_for_all();
+  begin_next_meeting(true);
+  apply({.kind = kJoin, .from = name(3)});
+  apply({.kind = kChat, .from = name(3), .text = "for the chair"});
+  observer.on_event(now, 3, Acked{.request = 1, .index = index});
+  EXPECT_EQ(violations(), (Counts{{"outsider", 1}}));
+}
+
+TEST_F(Meetings, EarlierChatForANewcomerWhoFoundNobodyIsCaught) {
+  request_chat(3, 1, "in confidence");
+  const Applied line{
+      .index = index + 1, .kind = kChat, .from = name(3), .text = "in confidence", .time_ms = 1};
+  apply(line);
+  observer.on_event(now, 3, Acked{.request = 1, .index = index});
+  for (Seat seat = 0; seat < kSeats; ++seat) observer.stopped(now, seat);
+  add_peer(kStranger);
+  observer.on_event(now, kStranger, line);
+  observer.on_event(
+      now, kStranger,
+      Applied{.index = ++index, .kind = kJoin, .from = name(kStranger), .time_ms = 2});
+  EXPECT_EQ(violations(), (Counts{{"outsider", 1}}));
 }
 
 TEST_F(Meetings, ANewcomerIsNotBoundByAMuteWhoseEndNobodyWasShown) {
+  end_for_all();
   add_peer(kStranger);
   observer.on_event(now, kStranger,
                     Applied{.index = index + 7,

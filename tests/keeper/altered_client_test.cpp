@@ -103,7 +103,7 @@ TEST_F(AlteredClient, ATrueCertificateAndItsBaseAreTaken) {
 TEST_F(AlteredClient, AStrangerCannotListItselfInAMeetingThatIsOver) {
   const Stamped join = entry(3, Change::admit(bed.add(2).id()));
   expect_no_change({kReign, certificate, certificate.base().link, {join}});
-  for (Vote& vote : certificate.votes) vote.ends_meeting = false;
+  for (Vote& vote : certificate.votes) vote.is_stranger = false;
   expect_no_change({kReign, certificate, certificate.base().link, {join}});
 }
 

@@ -8,16 +8,6 @@ namespace {
 
 using ::testing::ElementsAre;
 
-void cut_power_of(Bed& bed, size_t servers, Duration length, Duration date_lost) {
-  for (size_t server = 0; server < servers; ++server) bed.server(server).lose_power();
-  bed.run_for(length);
-  for (size_t server = 0; server < servers; ++server) {
-    bed.server(server).shift_date(bed.now, -date_lost);
-    bed.restart(server);
-  }
-  bed.run_for(6s);
-}
-
 class Withholding : public ::testing::TestWithParam<size_t> {
  protected:
   void SetUp() override { ASSERT_TRUE(ada.create()); }
@@ -38,10 +28,6 @@ class Withholding : public ::testing::TestWithParam<size_t> {
     return lines;
   }
 
-  void cut_power(Duration length, Duration date_lost) {
-    cut_power_of(bed, GetParam(), length, date_lost);
-  }
-
   Bed bed{GetParam(), 1, {.record_bytes = 200'000, .chat_days = 1}};
   Member& ada = bed.add(1);
 };
@@ -56,7 +42,7 @@ TEST_P(Withholding, EachReaderGetsTextOnlyFromItsFirstMeetingOn) {
   chat(ada, "three");
   EXPECT_THAT(lines_for(2), ElementsAre(">one", ">two", ">three"));
   EXPECT_THAT(lines_for(3), ElementsAre(">", ">two", ">three"));
-  EXPECT_THAT(lines_for(4), ElementsAre(">", ">", ">three"));
+  EXPECT_THAT(lines_for(4), ElementsAre(">", ">", ">")) << "no host has admitted it";
 }
 
 TEST_P(Withholding, AGuestRecallsNobodyToMoreThanItMayReadItself) {
@@ -78,32 +64,16 @@ TEST_P(Withholding, AGuestRecallsNobodyToMoreThanItMayReadItself) {
   EXPECT_THAT(recall_by(ada), ElementsAre(">one", ">two"));
 }
 
-TEST_P(Withholding, AStrangerCannotReviveTheLastMeetingByHostingIt) {
+TEST_P(Withholding, AStrangerGetsNoEarlierTextByHosting) {
   chat(ada, "secret");
   ada.is_up = false;
-  bed.run_for(kMeetingEndsAfter + 1s);
+  bed.run_for(3s);
   Member& stranger = bed.add(2);
   ASSERT_TRUE(stranger.host());
   EXPECT_THAT(lines_for(2), ElementsAre(">"));
   ASSERT_TRUE(stranger.say("join", {Change::admit(stranger.id())}));
   EXPECT_THAT(lines_for(2), ElementsAre(">"));
   EXPECT_THAT(lines_for(1), ElementsAre(">secret"));
-}
-
-TEST_P(Withholding, NorDoesAHeartbeatThatWaitedForAFrozenServer) {
-  chat(ada, "secret");
-  Bytes heartbeat;
-  bed.tap = [&](const Address& from, const Address& to, Bytes& datagram) {
-    if (from == ada.address && to == Bed::address_of(0)) heartbeat = datagram;
-    return from != ada.address;
-  };
-  ASSERT_TRUE(bed.run_until([&] { return !heartbeat.empty(); }));
-  bed.run_for(1s);
-  bed.tap = nullptr;
-  ada.is_up = false;
-  bed.now += kMeetingEndsAfter;
-  bed.server().handle_datagram(bed.now, ada.address, heartbeat);
-  EXPECT_THAT(lines_for(2), ElementsAre(">"));
 }
 
 TEST_P(Withholding, OnlyAModeratorDeletesAndThatMakesRoomOnDisk) {
@@ -185,100 +155,6 @@ TEST_P(Withholding, ExpiryMakesRoomThoughTheServersRestartAtOnce) {
   }
   EXPECT_EQ(bed.texts_on_disks(), 0);
   EXPECT_FALSE(ada.client.view().full);
-}
-
-TEST_P(Withholding, AServerThatBootsWithAnOldDateRevivesNoMeeting) {
-  bed.server().shift_date(bed.now, 48h);
-  chat(ada, "secret");
-  bed.server().lose_power();
-  ada.is_up = false;
-  bed.run_for(45s);
-  bed.server().shift_date(bed.now, -24h);
-  bed.restart();
-  bed.run_for(6s);
-  EXPECT_THAT(lines_for(2), ElementsAre(">"));
-}
-
-TEST_P(Withholding, NorDoesOneThatBootsWithTheDateAtWhichItStopped) {
-  chat(ada, "secret");
-  ada.is_up = false;
-  cut_power(1h, 1h);
-  EXPECT_THAT(lines_for(2), ElementsAre(">"));
-}
-
-TEST_P(Withholding, MembersDatesTellHowLongServersWithAnOldDateWereDown) {
-  Member& bo = bed.add(2);
-  ASSERT_TRUE(ada.say("join", {Change::admit(bo.id())}));
-  bed.run_for(10min);
-  ada.is_up = false;
-  cut_power(5s, 20min);
-  ASSERT_TRUE(bo.look());
-  EXPECT_LT(bo.client.view().host_silence, 15s);
-  cut_power(40s, 20min);
-  Member& later = bed.add(2);
-  ASSERT_TRUE(later.look());
-  EXPECT_GE(later.client.view().host_silence, kMeetingEndsAfter);
-}
-
-TEST_P(Withholding, AHostWhoseDateIsBehindKeepsItsMeetingThroughAPowerCut) {
-  ada.date_ahead = -30min;
-  chat(ada, "decision");
-  bed.run_for(5s);
-  ada.is_up = false;
-  cut_power(5s, 2s);
-  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
-}
-
-TEST_P(Withholding, SoDoesAGuestWhoseDateIsAhead) {
-  Member& bo = bed.add(2);
-  bo.date_ahead = 1min;
-  ASSERT_TRUE(bo.look() && ada.say("join", {Change::admit(bo.id())}));
-  ada.is_up = false;
-  cut_power(3s, 2s);
-  Member& again = bed.add(2);
-  again.date_ahead = bo.date_ahead;
-  ASSERT_TRUE(again.look());
-  EXPECT_LT(again.client.view().host_silence, 15s);
-}
-
-TEST_P(Withholding, NoDateCountsIfOnlyTheProgramWasRestarted) {
-  chat(ada, "decision");
-  ada.is_up = false;
-  cut_power(1s, {});
-  Member& outsider = bed.add(2);
-  outsider.date_ahead = 1min;
-  ASSERT_TRUE(outsider.read());
-  EXPECT_EQ(outsider.texts().back(), ">decision");
-}
-
-// In the other story they were down for a minute longer, and booted with their dates as far behind.
-TEST_P(Withholding, ServersCannotTellAnOutsidersFastClockFromTheirOwnSlowOnes) {
-  chat(ada, "decision");
-  ada.is_up = false;
-  cut_power(3s, 2s);
-  Member& outsider = bed.add(2);
-  outsider.date_ahead = 1min;
-  ASSERT_TRUE(outsider.look());
-
-  Bed other{GetParam()};
-  Member& host = other.add(1);
-  ASSERT_TRUE(host.create() && host.say("decision"));
-  host.is_up = false;
-  cut_power_of(other, GetParam(), 63s, 62s);
-  Member& stranger = other.add(2);
-  ASSERT_TRUE(stranger.look());
-  EXPECT_GT(stranger.client.view().host_silence, 1min);
-  EXPECT_EQ(outsider.client.view().host_silence / 1s, stranger.client.view().host_silence / 1s);
-}
-
-TEST_P(Withholding, AServerThatWasFrozenRevivesNoMeeting) {
-  chat(ada, "secret");
-  bed.run_for(1s);
-  bed.freeze(0, 26s);
-  bed.run_for(1500ms);
-  ada.is_up = false;
-  bed.run_for(50s);
-  EXPECT_THAT(lines_for(2), ElementsAre(">"));
 }
 
 TEST_P(Withholding, MeetingsAloneFillNoRecord) {
@@ -387,50 +263,6 @@ TEST_P(WithholdingAtThree, AServerThatIsFilledCountsTheStopsThatItsPartnersHadBe
   EXPECT_EQ(bed.texts_on_disks(), 3);
   bed.run_for(10min);
   EXPECT_EQ(bed.texts_on_disks(), 0);
-}
-
-TEST_P(WithholdingAtThree, AServerThatWasAwayLearnsThatTheMeetingWentOn) {
-  bed.server(0).stop();
-  bed.run_for(36s);
-  chat(ada, "decision");
-  ada.is_up = false;
-  bed.restart(0);
-  bed.run_for(6s);
-  bed.server(1).stop();
-  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
-  bed.run_for(25s);
-  EXPECT_THAT(lines_for(3), ElementsAre(">"));
-}
-
-TEST_P(WithholdingAtThree, AServerThatWasFrozenRevivesNoMeetingAtItsPartners) {
-  chat(ada, "secret");
-  bed.freeze(0, 25s);
-  bed.run_for(1500ms);
-  ada.is_up = false;
-  bed.run_for(31500ms);
-  bed.server(0).stop();
-  EXPECT_THAT(lines_for(2), ElementsAre(">"));
-}
-
-TEST_P(WithholdingAtThree, AServerThatAQuietHostCannotReachHidesNoChat) {
-  chat(ada, "decision");
-  bed.set_cut(ada.address, Bed::address_of(0));
-  bed.run_for(36s);
-  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
-  bed.run_for(5min);
-  EXPECT_THAT(lines_for(3), ElementsAre(">decision"));
-  ada.is_up = false;
-  bed.run_for(kMeetingEndsAfter + 100ms);
-  EXPECT_THAT(lines_for(4), ElementsAre(">"));
-}
-
-TEST_P(WithholdingAtThree, NorDoesOneThatWasCutOffFromEveryone) {
-  chat(ada, "decision");
-  for (const Address& other : {ada.address, Bed::address_of(1), Bed::address_of(2)})
-    bed.set_cut(Bed::address_of(0), other);
-  bed.run_for(3min);
-  bed.heal();
-  EXPECT_THAT(lines_for(2), ElementsAre(">decision"));
 }
 
 // One server alone has the second snapshot, and the beginning of a third from the next host.

@@ -103,8 +103,8 @@ std::string spell(ByteView message) {
       return "holdings";
     case MessageType::kSalvage:
       return "salvage";
-    case MessageType::kWoken:
-      return "woken";
+    case MessageType::kClosing:
+      return "closing";
     case MessageType::kDeferral:
       return "deferral";
     case MessageType::kLinesHeld:

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "stories/kept_calls.h"
 
 // What may pass from one meeting into the next, and what may not.
@@ -163,7 +161,7 @@ TEST_P(BetweenMeetings, RequestsThatWaitedUnderAShutLidAreRefused) {
   ASSERT_TRUE(call.is_active("bo"));
   call.join("stranger");
   EXPECT_THAT(call.chats("stranger"), ElementsAre("this week's decision", "I am back"));
-  EXPECT_EQ(call.diary("ada").all<MicrophoneMuted>().size(), 1U);
+  EXPECT_EQ(call.diary("ada").all<MicrophoneMuted>().size(), 2U) << "as it woke, and at the end";
 }
 
 TEST_P(BetweenMeetings, ALoneHostsUnsentLineStaysOutOfTheMeetingThatItBegins) {
@@ -230,7 +228,8 @@ TEST_P(BetweenMeetings, TwoWhoWereDroppedTogetherUndoNoOrderOfTheNext) {
   call.heal();
   call.run_for(10s);
   say(call, "di", "we are back");
-  for (const char* name : {"bo", "ed"}) EXPECT_FALSE(is_muted(name, "ada")) << name;
+  EXPECT_FALSE(is_muted("ed", "ada"));
+  EXPECT_TRUE(is_muted("bo", "ada")) << "di and ed said no goodbye";
   EXPECT_THAT(call.diary("di").all<MicrophoneMuted>(), Not(IsEmpty()));
 }
 
@@ -244,80 +243,135 @@ TEST_P(BetweenMeetings, ServersThatRestartWithTheHostEndNoMeeting) {
     call.set_rendezvous_up(true);
     call.run_for(1s);
   }
+  come_back("ada");
   call.join("bo");
   EXPECT_THAT(call.chats("bo"), ElementsAre("in confidence"));
 }
 
-TEST_P(BetweenMeetings, ServersThatWereDownForLongProlongNoMeeting) {
-  meet({"ada", "bo"});
-  ask("ada", kMute, "bo");
-  ask("ada", kWhoMayChat, "moderators");
-  leave_in_turn({"bo"});
-  call.run_for(3s);
+TEST_P(BetweenMeetings, AStrangerWhoFindsNobodyGetsNoChatHoweverSoonHeComes) {
+  meet({"ada"});
+  call.run_for(1s);
   call.kill("ada");
-  call.set_rendezvous_up(false);
-  call.run_for(35s);
-  call.set_rendezvous_up(true);
-  come_back("bo");
-  say(call, "bo", "free again");
-  EXPECT_FALSE(is_muted("bo", "bo"));
+  call.join("stranger");
+  say(call, "stranger", "hello");
+  call.join("second");
+  for (const char* name : {"stranger", "second"})
+    EXPECT_THAT(call.chats(name), ElementsAre("hello")) << name;
 }
 
-TEST_P(BetweenMeetings, ALeapOfEveryClockEndsNoMeetingAndChangesNoHost) {
+TEST_P(BetweenMeetings, OneWhoSaidGoodbyeInAnOutageGivesAStrangerNoChatAsSheReturns) {
+  meet({"ada"});
+  call.set_rendezvous_up(false);
+  leave_in_turn({"ada"});
+  call.set_rendezvous_up(true);
+  come_back("ada");
+  call.join("stranger");
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
+TEST_P(BetweenMeetings, AMemberWhoHearsNobodyForThirtySecondsSwitchesOffAndRefusesRequests) {
+  meet({"ada", "bo", "cy"});
+  call.partition({"cy"});
+  call.run_for(28s);
+  EXPECT_THAT(call.diary("cy").all<MicrophoneMuted>(), IsEmpty());
+  call.run_for(4s);
+  EXPECT_EQ(call.diary("cy").all<MicrophoneMuted>().size(), 1U);
+  EXPECT_EQ(call.await(call.chat("cy", "anyone?"), 100ms), Answer::kRefused);
+  call.run_for(70s);
+  call.heal();
+  ASSERT_TRUE(call.run_until([&] { return call.state("cy") == PeerState::kConnected; }));
+  say(call, "cy", "I am back");
+  EXPECT_EQ(call.diary("cy").all<MicrophoneMuted>().size(), 1U);
+}
+
+TEST_P(BetweenMeetings, LinesOfTwoWhoWereCutOffTogetherStayOutOfTheNextMeeting) {
+  meet({"ada", "bo", "cy", "di", "ed"});
+  call.partition({"di", "ed"});
+  call.run_for(35s);
+  leave_in_turn({"cy", "bo", "ada"});
+  const Ticket line = call.chat("di", "for the chair");
+  call.join("stranger");
+  call.heal();
+  EXPECT_EQ(call.await(line, 20s), Answer::kRefused);
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
+// Ada mutes Bo and limits the chat. Bo says goodbye, and Ada is the last one there.
+class OrdersOfTheLastMeeting : public BetweenMeetings {
+ protected:
+  OrdersOfTheLastMeeting() {
+    meet({"ada", "bo"});
+    ask("ada", kMute, "bo");
+    ask("ada", kWhoMayChat, "moderators");
+    leave_in_turn({"bo"});
+    call.run_for(3s);
+  }
+  bool stand_as_bo_returns() {
+    come_back("bo");
+    call.run_for(1s);
+    EXPECT_EQ(call.peer("bo").meeting().only_moderators_chat, is_muted("bo", "bo"));
+    return is_muted("bo", "bo");
+  }
+  void restart_servers() {
+    call.set_rendezvous_up(false);
+    call.set_rendezvous_up(true);
+  }
+};
+
+TEST_P(OrdersOfTheLastMeeting, EndWhenEveryoneHasSaidGoodbye) {
+  leave_in_turn({"ada"});
+  EXPECT_FALSE(stand_as_bo_returns());
+}
+
+TEST_P(OrdersOfTheLastMeeting, StandThroughAlmostSixHoursWithNoHost) {
+  call.kill("ada");
+  call.run_for(6h - 1min);
+  EXPECT_TRUE(stand_as_bo_returns());
+  EXPECT_TRUE(applied("bo").back().begins_meeting);
+}
+
+TEST_P(OrdersOfTheLastMeeting, EndAfterSixHoursThoughTheServersRestartMeanwhile) {
+  call.kill("ada");
+  call.run_for(3h);
+  restart_servers();
+  call.run_for(3h + 1min);
+  EXPECT_FALSE(stand_as_bo_returns());
+}
+
+TEST_P(OrdersOfTheLastMeeting, StandThoughAnOutsiderComesAndSaysGoodbye) {
+  call.kill("ada");
+  call.run_for(1min);
+  call.join("outsider");
+  leave_in_turn({"outsider"});
+  EXPECT_TRUE(stand_as_bo_returns());
+}
+
+TEST_P(OrdersOfTheLastMeeting, EndOnceTheOneWhoVanishedHasComeBackAndSaidGoodbye) {
+  call.kill("ada");
+  call.run_for(1min);
+  come_back("ada");
+  leave_in_turn({"ada"});
+  EXPECT_FALSE(stand_as_bo_returns());
+}
+
+TEST_P(BetweenMeetings, ASleepOfEveryMachineLiftsNoMuteAndKeepsTheChatFromNewcomers) {
   const Names all{"ada", "bo", "cy"};
   meet(all);
   ask("ada", kMute, "cy");
-  call.run_for(1s);
-  const size_t events = applied("bo").size();
-  const Term term = call.stats("bo").term;
-  for (int leaps = 0; leaps < 3; ++leaps) {
-    for (const std::string& name : all) call.pause(name, 10min);
-    call.pause_servers(10min);
-    call.run_for(10min + 2s);
-  }
-  EXPECT_EQ(applied("bo").size(), events);
-  EXPECT_EQ(call.stats("bo").term, term);
-  call.join("di");
-  EXPECT_THAT(call.chats("di"), ElementsAre("in confidence"));
-  EXPECT_TRUE(is_muted("cy", "di"));
-}
-
-TEST_P(BetweenMeetings, NorDoesAFreezeOfAllFromWhichOneWakesFirst) {
-  const Names all{"ada", "bo", "cy"};
-  meet(all);
-  const Term term = call.stats("bo").term;
-  for (const char* first : {"bo", "ada"}) {
+  // The host wakes with all the rest, then before them, and then after a guest.
+  for (const std::string first : {"", "ada", "bo"}) {
     for (const std::string& name : all) call.pause(name, name == first ? 10min : 10min + 2s);
-    call.pause_servers(10min);
-    call.run_for(10min + 10s);
-    ASSERT_EQ(call.stats("bo").term, term) << first;
+    call.set_rendezvous_up(false);
+    call.run_for(10min + 2s);
+    call.set_rendezvous_up(true);
+    call.run_for(10s);
+    const std::string stranger = "stranger after " + first;
+    call.join(stranger);
+    EXPECT_THAT(call.chats(stranger), IsEmpty());
+    EXPECT_TRUE(is_muted("cy", stranger));
+    leave_in_turn({stranger});
+    say(call, "ada", "in confidence again");
   }
-  call.join("di");
-  EXPECT_THAT(call.chats("di"), ElementsAre("in confidence"));
-}
-
-TEST_P(BetweenMeetings, NorOneFromWhichTheServersWakeLast) {
-  const Names all{"ada", "bo", "cy"};
-  meet(all);
-  const Term term = call.stats("bo").term;
-  for (const std::string& name : all) call.pause(name, 10min);
-  call.pause_servers(10min + 2s);
-  call.run_for(10min + 10s);
-  EXPECT_EQ(call.stats("bo").term, term);
-  call.join("di");
-  EXPECT_THAT(call.chats("di"), ElementsAre("in confidence"));
-}
-
-// It hears nobody for 1.5 s, as if it had slept alone.
-TEST_P(BetweenMeetings, KnownIssueNorOneFromWhichTheHostWakesBeforeAllElse) {
-  meet({"ada", "bo"});
-  call.pause("ada", 10min);
-  call.pause("bo", 10min + 2s);
-  call.pause_servers(10min + 2s);
-  call.run_for(10min + 10s);
-  call.join("di");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call.chats("di"), ElementsAre("in confidence")),
-                          "Actual: {}");
 }
 
 TEST_P(BetweenMeetings, AnHoursSleepOfTheServersAndAllMembersEndsTheirMeeting) {
@@ -361,10 +415,13 @@ TEST_P(BetweenMeetings, NorByAnyoneAfterANight) {
   EXPECT_THAT(call.chats("stranger"), IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(, BetweenMeetings,
-                         testing::Combine(testing::Values(CouncilPolicy::kServers,
-                                                          CouncilPolicy::kMembers),
-                                          testing::Values(1U, 3U)));
+auto every_council() {
+  return testing::Combine(testing::Values(CouncilPolicy::kServers, CouncilPolicy::kMembers),
+                          testing::Values(1U, 3U));
+}
+
+INSTANTIATE_TEST_SUITE_P(, BetweenMeetings, every_council());
+INSTANTIATE_TEST_SUITE_P(, OrdersOfTheLastMeeting, every_council());
 
 }  // namespace
 }  // namespace lanternhall::story

@@ -607,68 +607,51 @@ TEST_P(ACouncilOfMembers, RevivesNoMeetingThatLapsedBeforeTheLoss) {
   EXPECT_THAT(call.chats("stranger"), ElementsAre("hello"));
 }
 
-Names latecomers_chat_after_all_crash(Story& call, Loss loss, Duration lull, Duration gap = {}) {
+bool is_muted(const Story& call, const std::string& name) {
+  return std::ranges::any_of(call.stats("ada").members, [&](const MemberSummary& member) {
+    return member.name == name && member.muted;
+  });
+}
+
+TEST_P(ACouncilOfMembers, LiftsNoMuteIfAllCrashAsTheServerLosesTheCall) {
   const Names all{"ada", "bo", "cy"};
   call.join_all(all);
   call.run_for(50s);
-  say(call, "ada", "before");
-  call.run_for(lull);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "cy")), Answer::kAcked);
+  call.run_for(35s);
   for (const std::string& name : all) call.kill(name);
-  call.run_for(gap);
-  suffer(call, loss);
+  call.run_for(28s);
+  suffer(call, GetParam());
   for (const std::string& name : all) call.restart(name);
   say(call, "ada", "after", 20s);
-  call.join("latecomer");
-  EXPECT_TRUE(call.settle());
-  return call.chats("latecomer");
-}
-
-TEST_P(ACouncilOfMembers, EndsNoMeetingThatWroteJustBeforeAllCrashed) {
-  EXPECT_THAT(latecomers_chat_after_all_crash(call, GetParam(), 0s),
-              ElementsAre("before", "after"));
-}
-
-TEST_P(ACouncilOfMembers, NorOneThatHadLongBeenQuiet) {
-  EXPECT_THAT(latecomers_chat_after_all_crash(call, GetParam(), 35s),
-              ElementsAre("before", "after"));
-}
-
-TEST_P(ACouncilOfMembers, NorOneThatIsBackJustInTime) {
-  EXPECT_THAT(latecomers_chat_after_all_crash(call, GetParam(), 0s, 28s),
-              ElementsAre("before", "after"));
-}
-
-// Folders note their host only every few seconds.
-TEST(KnownIssue, AQuietMeetingHasAllOfItsThirtySecondsAfterSuchACrash) {
-  Story call(with_a_lone_server(CouncilPolicy::kMembers));
-  const Names chat = latecomers_chat_after_all_crash(call, Loss::kLogs, 35s, 28s);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat, Contains("before")), R"({ "after" })");
+  ASSERT_TRUE(call.settle());
+  EXPECT_TRUE(is_muted(call, "cy"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, ACouncilOfMembers, testing::Values(Loss::kLogs, Loss::kRestored));
 
-Names latecomers_chat_after_a_reopening(Loss loss, Duration lull, Duration gap) {
-  Story call(with_a_lone_server());
-  call.join_all({"ada", "bo"});
-  call.run_for(50s);
-  say(call, "ada", "before");
-  call.run_for(lull);
-  for (const char* name : {"ada", "bo"}) call.kill(name);
-  suffer(call, loss);
-  call.run_for(gap);
-  for (const char* name : {"ada", "bo"}) call.restart(name);
-  reopen_when_told(call, "ada");
-  say(call, "ada", "after");
-  call.join("latecomer");
-  EXPECT_TRUE(call.settle());
-  return call.chats("latecomer");
-}
-
-TEST(AReopeningAfterACrashOfAll, EndsOnlyAMeetingThatHasLapsed) {
+// Only a server that still has its backup can tell that the break was short.
+TEST(AReopeningAfterACrashOfAll, LiftsNoMuteAndGivesALatecomerNoChatFromBeforeAnUntimedBreak) {
   for (const Loss loss : {Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored}) {
-    EXPECT_THAT(latecomers_chat_after_a_reopening(loss, 3s, 0s), ElementsAre("before", "after"));
-    EXPECT_THAT(latecomers_chat_after_a_reopening(loss, 0s, 31s), ElementsAre("after"));
+    for (const auto& [lull, gap] : {std::pair(3s, 0s), std::pair(35s, 0s), std::pair(3s, 31s)}) {
+      Story call(with_a_lone_server());
+      call.join_all({"ada", "bo"});
+      call.run_for(50s);
+      say(call, "ada", "before");
+      ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+      call.run_for(lull);
+      for (const char* name : {"ada", "bo"}) call.kill(name);
+      suffer(call, loss);
+      call.run_for(gap);
+      for (const char* name : {"ada", "bo"}) call.restart(name);
+      reopen_when_told(call, "ada");
+      say(call, "ada", "after");
+      call.join("latecomer");
+      EXPECT_TRUE(call.settle());
+      if (loss != Loss::kRestored || gap > 30s)
+        EXPECT_THAT(call.chats("latecomer"), ElementsAre("after"));
+      EXPECT_TRUE(is_muted(call, "bo"));
+    }
   }
 }
 
@@ -682,13 +665,6 @@ TEST(AReopeningAfterAllHaveLeft, RevivesNoMeetingWhoseLastLeaveIsLost) {
   force_reopening_when_told(call, "ada");
   call.join("stranger");
   EXPECT_THAT(call.chats("stranger"), ElementsAre());
-}
-
-// Only voters' folders note their host.
-TEST(KnownIssue, AReopeningEndsNoQuietMeetingWhoseMembersJustCrashed) {
-  const Names chat = latecomers_chat_after_a_reopening(Loss::kLogs, 35s, 0s);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chat, Contains("before")), R"({ "after" })");
 }
 
 TEST(AnUnconfirmedLine, ComesUnderTheHistoryThatConfirmedIt) {

@@ -13,6 +13,17 @@ inline void say(Story& call, const std::string& who, const std::string& text,
   EXPECT_EQ(call.await(call.chat(who, text), within), Answer::kAcked) << who << ": " << text;
 }
 
+// A member who has heard nobody for 30 s refuses the line until it is back.
+inline void say_when_back(Story& call, const std::string& who, const std::string& text,
+                          Duration within = 20s) {
+  const Time ends = call.now() + within;
+  Answer answer = Answer::kNone;
+  while ((answer = call.await(call.chat(who, text), ends - call.now())) == Answer::kRefused &&
+         call.now() + 250ms < ends)
+    call.run_for(250ms);
+  EXPECT_EQ(answer, Answer::kAcked) << who << ": " << text;
+}
+
 inline std::string last_reason(const Story& call, const std::string& who) {
   return call.diary(who).all<StateChanged>().back().why;
 }

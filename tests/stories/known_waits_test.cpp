@@ -6,22 +6,6 @@
 namespace lanternhall::story {
 namespace {
 
-TEST(KnownIssue, ALineFromLateInALongCutStaysOutOfTheNextMeeting) {
-  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
-  call.join_all({"ada", "bo"});
-  call.run_for(3s);
-  call.partition({"bo"});
-  call.leave("ada");
-  call.run_for(35s);
-  const Ticket line = call.chat("bo", "for the chair");
-  call.run_for(7s);
-  call.join("zed");
-  call.heal();
-  const Answer answer = call.await(line, 20s);
-  ASSERT_NE(answer, Answer::kNone);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kRefused), "kRefused");
-}
-
 // Their seats take longer to change hands than a leave may last.
 TEST(LeavingTogether, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
   Story call(seated_members({.video_kbps = 0, .fsync_ms = 1000}));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "stories/kept_calls.h"
 
 // A meeting ends although its last member's program runs on, asleep or offline.
@@ -22,7 +20,7 @@ class MeetingEnds : public testing::TestWithParam<std::tuple<Away, uint32_t>> {
                                                 : call.partition({name}, length);
   }
   Names shown_to_a_stranger_by(const std::string& name) {
-    say(call, name, "later", 20s);
+    say_when_back(call, name, "later");
     call.join("stranger");
     say(call, "stranger", "hello");
     EXPECT_THAT(call.chats(name), testing::Contains("earlier"));
@@ -70,13 +68,15 @@ TEST_P(MeetingEnds, NotInAShortBreak) {
   EXPECT_THAT(shown_to_a_stranger_by("ada"), ElementsAre("earlier", "later", "hello"));
 }
 
-TEST_P(MeetingEnds, NotIfAnotherHostedMeanwhile) {
+TEST_P(MeetingEnds, NotIfAnotherHostedMeanwhileButOneWhoWasAwayGivesNoBacklog) {
   meet({"ada", "bo"});
   go_away("ada", 45s);
   call.run_for(40s);
   call.kill("bo");
   call.run_for(5s);
-  EXPECT_THAT(shown_to_a_stranger_by("ada"), ElementsAre("earlier", "later", "hello"));
+  EXPECT_THAT(shown_to_a_stranger_by("ada"), ElementsAre("later", "hello"));
+  EXPECT_EQ(std::ranges::count(call.diary("ada").all<Applied>(), true, &Applied::begins_meeting),
+            1);
 }
 
 INSTANTIATE_TEST_SUITE_P(, MeetingEnds,
@@ -96,7 +96,7 @@ TEST(MeetingGoesOn, AmongMembersWhoseServersAreDown) {
   EXPECT_THAT(call.chats("di"), ElementsAre("earlier", "later"));
 }
 
-TEST(MeetingGoesOn, ThroughACrashOfAllThoughNoServerKnowsWhoHostedLast) {
+TEST(ACrashOfAll, GivesANewcomerNoChatIfNoServerKnowsWhenThereLastWasAHost) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 3});
   call.join_all({"ada", "bo", "cy"});
   say(call, "ada", "earlier");
@@ -114,7 +114,7 @@ TEST(MeetingGoesOn, ThroughACrashOfAllThoughNoServerKnowsWhoHostedLast) {
   for (const char* name : {"ada", "bo", "cy"}) call.restart(name);
   ASSERT_TRUE(call.settle());
   call.join("di");
-  EXPECT_THAT(call.chats("di"), ElementsAre("earlier"));
+  EXPECT_THAT(call.chats("di"), ElementsAre());
 }
 
 // The returning host logs the newcomer's join, and is outvoted before it can tell the newcomer so.
@@ -184,24 +184,15 @@ TEST(SleepingMeeting, HearsNoGuestWhileItWaitsForAHostThatHasDied) {
   EXPECT_FALSE(is_heard_before_the_next_meeting(call, "bo"));
 }
 
-TEST(SleepingMeeting, NorItsHostWhileTheirNetworkTakesAMomentToReturn) {
+// A program obeys MicrophoneMuted, and so sends nothing until its user switches on again.
+TEST(SleepingMeeting, SwitchesEveryDeviceOffAsItWakesHoweverLateItsNetworkReturns) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
   call.join_all({"ada", "bo", "cy"});
   for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 40s);
   call.partition({"ada", "bo", "cy"}, 42500ms);
-  call.run_for(40s);
-  EXPECT_FALSE(is_heard_before_the_next_meeting(call, "ada"));
-}
-
-// It takes the servers for absent after 1.5 s, and their later answer does not silence it again.
-TEST(KnownIssue, AWokenGuestFallsSilentOnceTheServersSayThatItsMeetingIsOver) {
-  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
-  call.join_all({"ada", "bo", "cy"});
-  for (const char* name : {"ada", "bo", "cy"}) call.pause(name, 40s);
-  call.partition({"ada", "bo", "cy"}, 41800ms);
-  call.run_for(43500ms);
-  const bool is_heard = is_heard_before_the_next_meeting(call, "bo");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_heard), "is_heard");
+  call.run_for(40s + 1ms);
+  for (const char* name : {"ada", "bo", "cy"})
+    EXPECT_EQ(call.diary(name).all<MicrophoneMuted>().size(), 1U) << name;
 }
 
 class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {
@@ -289,7 +280,7 @@ class MeetingOfVoters : public testing::TestWithParam<size_t> {
     say(call, "ada", "earlier");
   }
   Names shown_to_a_stranger() {
-    say(call, "bo", "later", 20s);
+    say_when_back(call, "bo", "later");
     call.join("stranger");
     say(call, "stranger", "hello");
     return call.chats("stranger");
@@ -320,7 +311,7 @@ TEST_P(MeetingOfVoters, EndsWhileEachIsOffline) {
 TEST_P(MeetingOfVoters, GoesOnThoughOneWhoHasJustWokenIsElected) {
   call.pause("ada", 35s);
   call.run_for(35s);
-  say(call, "ada", "awake");
+  say_when_back(call, "ada", "awake", 6s);
   ASSERT_EQ(call.await(call.transfer_host("ada", "ada")), Answer::kAcked);
   EXPECT_THAT(shown_to_a_stranger(), ElementsAre("earlier", "awake", "later", "hello"));
 }

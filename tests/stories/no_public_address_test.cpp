@@ -1,4 +1,4 @@
-#include "support/story.h"
+#include "stories/kept_calls.h"
 
 // Calls in which everyone is behind a NAT, and some behind symmetric ones.
 namespace lanternhall::story {
@@ -53,7 +53,7 @@ TEST_P(NoPublicAddress, APhoneComesBackAfterTheCallHasDroppedIt) {
     call.run_for(5s);
     call.roam("cy", outage);
     call.run_for(outage);
-    EXPECT_EQ(call.await(call.chat("cy", "back"), 15s), Answer::kAcked) << outage.count();
+    say_when_back(call, "cy", "back", 15s);
   }
 }
 

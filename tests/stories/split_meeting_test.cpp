@@ -62,7 +62,7 @@ TEST(SplitMeeting, SoDoesAnUnsavedKick) {
     call.run_for(3s);
     EXPECT_EQ(call.diary("pest").arrivals.size(), heard) << seed;
     EXPECT_EQ(call.chats("pest"), Names{}) << seed;
-    EXPECT_EQ(call.chats("ada").size(), 2U) << seed;
+    EXPECT_EQ(call.chats("outsider"), Names{}) << seed;
   }
 }
 
@@ -94,8 +94,9 @@ TEST(SplitMeeting, ANapDoesNotMakeOneWhoWasAloneVouchForIt) {
   call.kill("ada");
   call.run_for(35s);
   call.join("outsider");
+  const size_t switched_off = call.diary("bo").all<MicrophoneMuted>().size();
   ASSERT_TRUE(call.settle(15s));
-  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), 1U);
+  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), switched_off + 1);
 }
 
 void reload(Story& call, const std::string& name) {
@@ -115,7 +116,7 @@ TEST(ReloadInAnOutage, ByEveryoneEndsNoMeeting) {
   EXPECT_EQ(call.diary("ada").all<Applied>().back().kind, EventKind::kMute);
 }
 
-TEST(ReloadInAnOutage, NorLiftsAMuteForGoodIfAnOutsiderSplitsIt) {
+TEST(ReloadInAnOutage, ByEveryoneLiftsNoMuteThoughAnOutsiderSplitsTheMeeting) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "pest"});
   ASSERT_EQ(call.await(call.order("ada", kMute, "pest")), Answer::kAcked);
@@ -144,7 +145,7 @@ TEST(ReloadInAnOutage, CarriesNoRequestOrMicrophoneIntoTheNextMeeting) {
   call.wake("ada");
   ASSERT_TRUE(call.settle());
   for (const Ticket& request : stale) EXPECT_EQ(call.answer(request), Answer::kRefused);
-  EXPECT_EQ(call.diary("ada").all<MicrophoneMuted>().size(), 1U);
+  EXPECT_EQ(call.diary("ada").all<MicrophoneMuted>().size(), 2U) << "as it woke, and at the end";
   say(call, "ada", "hello");
   ASSERT_TRUE(call.settle());
   EXPECT_EQ(call.chats("outsider"), (Names{"anyone?", "hello"}));

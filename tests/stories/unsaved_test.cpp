@@ -72,7 +72,7 @@ TEST_F(Unsaved, LinesAreShownEverywhereDespiteLossAndThenSavedOnceInOrder) {
 
   call.heal();
   call.set_rendezvous_up(true);
-  say(call, "cy", "back", 15s);
+  say_when_back(call, "cy", "back", 15s);
   ASSERT_TRUE(call.settle());
   said.insert(said.begin(), "ok");
   said.emplace_back("back");
@@ -88,7 +88,7 @@ TEST_F(Unsaved, ADeletionThatWouldSpareAShownLineIsRefused) {
   call.run_for(5s);
   const auto deletion = call.order("bo", RequestKind::kDeleteChat, {});
   call.set_rendezvous_up(true);
-  say(call, "cy", "back", 15s);
+  say_when_back(call, "cy", "back", 15s);
   EXPECT_EQ(call.await(deletion), Answer::kRefused);
   ASSERT_TRUE(call.settle());
   EXPECT_EQ(call.await(call.order("bo", RequestKind::kDeleteChat, {})), Answer::kAcked);
@@ -136,7 +136,7 @@ TEST_F(Unsaved, NobodyIsToldThatALineIsLostWhichItsAuthorComesBackToSave) {
   call.run_for(2s);
   EXPECT_EQ(passed_on.hits(), 0U);
   call.heal();
-  say(call, "cy", "back", 15s);
+  say_when_back(call, "cy", "back", 15s);
   ASSERT_TRUE(call.settle());
   EXPECT_THAT(lines("ed", kLost), IsEmpty());
   EXPECT_THAT(lines("ed", kSaved), testing::Contains("before the tunnel"));
@@ -148,7 +148,7 @@ TEST_F(Unsaved, AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost) {
   call.chat("cy", "from a tunnel");
   call.run_for(40s);
   call.heal();
-  say(call, "cy", "back", 15s);
+  say_when_back(call, "cy", "back", 15s);
   EXPECT_THAT(lines("cy", kLost), IsEmpty());
   EXPECT_THAT(lines("cy", kSaved), testing::Contains("from a tunnel"));
   EXPECT_THAT(call.chats("cy"), ElementsAre("ok", "from a tunnel", "back"));

@@ -75,8 +75,9 @@ class CallState {
   // A lone server has lost events, and nobody has reopened the call since.
   bool awaits_reopening = false;
   Time forgot_at = kLongAgo;
-  Time down_since = kNever;  // every server
-  Seat last_host = kNoSeat;  // at that loss, unless the outage was long
+  Time server_lost_disk_at = kLongAgo;  // any one, also of three
+  Time down_since = kNever;             // every server
+  Seat last_host = kNoSeat;             // at that loss, unless the outage was long
   uint32_t last_hosts_run = 0;
   std::function<void(Violation, std::string_view)> listener;
 

@@ -104,7 +104,6 @@ void LogRules::on_request(Seat seat, const Request& request) {
 
 void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_request) {
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
-  if (applied.begins_meeting) meeting_began_ = std::max(meeting_began_, applied.index);
   // A run that begins from a snapshot is bound by the orders that it stands for.
   if (!seats_[seat].last_index) {
     for (const auto& [index, earlier] : log_) {
@@ -112,7 +111,7 @@ void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_reque
     }
     // Perhaps nobody has been shown the ends of the last meeting's mutes.
     for (const auto& [target, index] : muted_at_) {
-      if (index < meeting_began_ && meeting_began_ <= applied.index)
+      if (index < orders_ended_ && orders_ended_ <= applied.index)
         grown(seats_[seat].silenced, target) &= ~kMuted;
     }
   }

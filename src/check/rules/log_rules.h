@@ -26,6 +26,7 @@ class LogRules {
   void on_acked(Seat seat, const Acked& acked);
   void on_refused(Seat seat, const Refused& refused);
   void on_deleted(uint64_t through) { deleted_through_ = std::max(deleted_through_, through); }
+  void on_orders_ended(uint64_t index) { orders_ended_ = std::max(orders_ended_, index); }
   void on_keeper_forgot() { lost_through_ = log_.empty() ? 0 : log_.rbegin()->first; }
   // The run has said that it is over.
   void on_exit(Seat seat);
@@ -99,7 +100,7 @@ class LogRules {
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
   std::map<Seat, uint64_t> muted_at_;  // the last index
-  uint64_t meeting_began_ = 0;
+  uint64_t orders_ended_ = 0;
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper
 };

@@ -9,6 +9,7 @@ namespace {
 // The promise is 30 s, from a heartbeat. A host that could acknowledge may also have had none
 // through to the servers yet.
 constexpr Duration kVacancyThatEnds = 26s;
+constexpr Duration kVacancyThatEndsOrders = 6h - 4s;
 
 bool is_muting(const Applied& event) {
   return event.kind == EventKind::kMute || event.kind == EventKind::kUnmute;
@@ -22,25 +23,39 @@ void MeetingRules::on_started(Seat seat) {
   state.meeting = state.switched_off_in = 0;
   state.switched_off_at = kLongAgo;
   state.heard_by = kNoSeat;
-  state.has_connected = false;
+  state.has_connected = state.leaves_connected = false;
+  state.lines.clear();
+}
+
+void MeetingRules::on_leaving(Seat seat) {
+  SeatState& state = seats_[seat];
+  if (call_.members[seat].departed) return;
+  ++state.leaves_asked;
+  state.leaves_connected = state.has_connected && !call_.members[seat].disconnected;
 }
 
 void MeetingRules::on_request(Seat seat, const Request& request) {
-  seats_[seat].has_muted_itself |=
-      request.kind == RequestKind::kMute && request.target == call_.members[seat].name;
+  SeatState& state = seats_[seat];
+  if ((request.kind == RequestKind::kChat || request.kind == RequestKind::kPost) &&
+      state.meeting != 0)
+    state.lines[request.id] = {state.meeting, call_.now, state.highest_index};
 }
 
 void MeetingRules::on_event(Seat seat, const Event& event) {
   SeatState& state = seats_[seat];
   if (const auto* applied = std::get_if<Applied>(&event)) {
     on_applied(seat, *applied);
+  } else if (const auto* acked = std::get_if<Acked>(&event)) {
+    check_line(seat, *acked);
+  } else if (const auto* refused = std::get_if<Refused>(&event)) {
+    state.lines.erase(refused->request);
   } else if (const auto* deleted = std::get_if<ChatDeleted>(&event)) {
     deleted_through_ = std::max(deleted_through_, deleted->through);
   } else if (const auto* changed = std::get_if<StateChanged>(&event)) {
     state.has_connected |= changed->state == PeerState::kConnected;
     if (state.has_connected && early_.empty()) state.meeting = state.last_meeting;
   } else if (const auto* mute = std::get_if<MicrophoneMuted>(&event);
-             mute && mute->is_by_end_of_meeting()) {
+             mute && mute->is_by_absence()) {
     state.switched_off_at = call_.now;
     state.switched_off_in = state.meeting;
     if (const Seat listener = std::exchange(state.heard_by, kNoSeat); listener != kNoSeat)
@@ -56,6 +71,10 @@ void MeetingRules::on_applied(Seat seat, const Applied& event) {
                    event.index);
   state.highest_index = std::max(state.highest_index, event.index);
   state.lowest_index = std::min(state.lowest_index, event.index);
+  if (has_text) state.lowest_text = std::min(state.lowest_text, event.index);
+  if (event.kind == EventKind::kLeave && !event.after_meeting && state.leaves_connected &&
+      event.from == call_.members[seat].name)
+    state.saw_own_goodbye = event.index;
   // A server has lost a part of the log, whose indexes may be used again. And events with no time
   // are from before meetings were marked.
   if (call_.forgot_at != kLongAgo || event.time_ms == 0) return;
@@ -85,75 +104,130 @@ void MeetingRules::follow(Seat witness, const Applied& event) {
   const Seat gone = event.kind == EventKind::kLeave  ? author
                     : event.kind == EventKind::kKick ? call_.seat_named(event.target)
                                                      : kNoSeat;
-  if (gone != kNoSeat) seats_[gone].is_present = false;
+  if (gone != kNoSeat) {
+    SeatState& state = seats_[gone];
+    state.is_present = false;
+    state.left_at = event.kind == EventKind::kLeave ? event.index : 0;
+    state.may_have_said_goodbye = state.leaves_asked > 0;
+    state.leaves_asked = std::max(state.leaves_asked - 1, 0);
+  }
   was_ended_ |= event.kind == EventKind::kEnd;
   is_over_ |= was_ended_ || std::ranges::none_of(seats_, &SeatState::is_present);
+  if (is_over_ && ends_.size() < first_indexes_.size()) ends_.emplace_back(event.index, call_.now);
 }
 
 void MeetingRules::follow_join(Seat witness, Seat joiner, const Applied& event) {
-  const auto object = [&](std::string_view what) {
+  note_company();
+  if (event.begins_meeting != is_over_) {
     call_.violated(Violation::kOrder, witness, "applied {}'s join at index {}, {}", event.from,
-                   event.index, what);
-  };
-  if (event.begins_meeting != is_over_) object(is_over_ ? "in no meeting" : "as a meeting's first");
-  if (std::exchange(is_over_, false)) {
-    if (std::ranges::any_of(seats_, &SeatState::is_present))
-      object("beside the last meeting's members");
-    for (Seat seat = 0; seat < call_.seats() && resumed_ == 0; ++seat) {
-      if (seats_[seat].is_muted && !call_.members[seat].kicked)
-        object("under the last meeting's mutes");
-    }
-    first_indexes_.push_back(event.index);
-    was_ended_ = false;
-    longest_vacancy_ = {};
-    hosted_at_ = call_.now;
+                   event.index, is_over_ ? "in no meeting" : "as a meeting's first");
   }
+  if (std::exchange(is_over_, false)) follow_next_meeting(witness, event);
   SeatState& state = seats_[joiner];
-  if (resumed_ != 0 && std::exchange(resumed_, 0) != state.meeting)
-    object("after the mutes of a meeting that this run was not in");
-  const bool has_stayed = state.meeting != 0 && state.switched_off_in != state.meeting;
-  for (const SeatState& other : seats_) {
-    if (has_stayed && other.mute_must_resume && other.mute_lapsed_in == state.meeting)
-      object("without the mutes of the meeting that it has stayed in");
-  }
   state.is_present = true;
+  state.left_at = 0;
   state.heard_by = kNoSeat;
   state.last_meeting = first_indexes_.size();
   if (state.has_connected) state.meeting = state.last_meeting;
-  if (state.first_meeting == 0) state.first_meeting = state.last_meeting;
+  if (state.first_meeting == 0) {
+    state.first_meeting = state.last_meeting;
+    if (!state.has_had_company) backlog_from_ = event.index;
+    state.backlog_from = backlog_from_;
+  }
   check_newcomer(joiner);
 }
 
+void MeetingRules::follow_next_meeting(Seat witness, const Applied& join) {
+  const auto object = [&](std::string_view what) {
+    call_.violated(Violation::kOrder, witness, "applied {}'s join at index {}, {}", join.from,
+                   join.index, what);
+  };
+  if (std::ranges::any_of(seats_, &SeatState::is_present))
+    object("beside the last meeting's members");
+  const bool have_ended = must_end_orders();
+  for (Seat seat = 0; seat < call_.seats() && have_ended; ++seat) {
+    if (seats_[seat].is_muted && !call_.members[seat].kicked)
+      object("under the last meeting's mutes");
+  }
+  // Where it is open whether they have ended, so is whether anyone still owes a goodbye.
+  if (may_end_orders()) {
+    for (SeatState& state : seats_) {
+      if (have_ended) state.left_at = 0;
+      state.may_have_said_goodbye = true;
+    }
+  }
+  first_indexes_.push_back(join.index);
+  was_ended_ = false;
+  longest_vacancy_ = {};
+  hosted_at_ = call_.now;
+}
+
+bool MeetingRules::may_end_orders() const {
+  const auto owes_goodbye = [](const SeatState& state) {
+    return state.is_present || (state.left_at != 0 && !state.may_have_said_goodbye);
+  };
+  return was_ended_ || longest_vacancy_ >= kVacancyThatEndsOrders ||
+         std::ranges::none_of(seats_, owes_goodbye);
+}
+
+// The checker does not know for how long the servers ran, so the stories test the six hours.
+bool MeetingRules::must_end_orders() const {
+  return was_ended_ || std::ranges::all_of(seats_, [](const SeatState& state) {
+           return state.left_at == 0 || state.left_at == state.saw_own_goodbye;
+         });
+}
+
+bool MeetingRules::may_follow_end_of_orders(const Applied& event) const {
+  if (event.kind == EventKind::kEnd) return true;
+  if (!event.begins_meeting || event.index <= followed_) return false;
+  const auto may_be_meeting = [](const SeatState& state) {
+    return state.is_present ? state.leaves_asked == 0
+                            : state.left_at != 0 && !state.may_have_said_goodbye;
+  };
+  return longest_vacancy_ >= kVacancyThatEndsOrders || std::ranges::none_of(seats_, may_be_meeting);
+}
+
+// A log of release 0.5.1 also has mutes that came back unasked, but no simulated call has one.
 bool MeetingRules::accounts_for(const Applied& event) const {
-  const Seat target =
-      is_muting(event) && event.from == event.target ? call_.seat_named(event.target) : kNoSeat;
-  if (target == kNoSeat) return false;
-  if (event.kind == EventKind::kUnmute) return event.after_meeting;
-  if (call_.forgot_at != kLongAgo || event.time_ms == 0) return false;
-  return seats_[target].mute_lapsed_in != 0 || !seats_[target].has_muted_itself;
+  return event.kind == EventKind::kUnmute && event.after_meeting && event.from == event.target &&
+         call_.seat_named(event.target) != kNoSeat;
 }
 
 void MeetingRules::follow_mute(Seat witness, const Applied& event) {
   const Seat target = call_.seat_named(event.target);
   if (target == kNoSeat) return;
   SeatState& state = seats_[target];
-  const bool mutes = event.kind == EventKind::kMute;
-  const bool is_unasked = accounts_for(event);
-  if (is_unasked && (mutes ? state.mute_lapsed_in == 0 : !state.is_muted))
-    call_.violated(Violation::kOrder, witness, "changed a mute for no cause at index {}",
+  if (accounts_for(event) && (!state.is_muted || !may_end_orders()))
+    call_.violated(Violation::kOrder, witness, "saw a mute end for no cause at index {}",
                    event.index);
-  if (is_unasked && mutes) resumed_ = state.mute_lapsed_in;
-  state.is_muted = mutes;
-  state.mute_lapsed_in = is_unasked && !mutes && !was_ended_ ? first_indexes_.size() : 0;
-  state.mute_must_resume = state.meeting == state.mute_lapsed_in && !call_.members[target].departed;
+  state.is_muted = event.kind == EventKind::kMute;
+}
+
+// A line is for the meeting that its author was in, unless the author knew that one to be over.
+void MeetingRules::check_line(Seat seat, const Acked& acked) {
+  const auto line = seats_[seat].lines.extract(acked.request);
+  if (!line || line.mapped().meeting > ends_.size() || call_.forgot_at != kLongAgo) return;
+  const auto [end, shown_at] = ends_[line.mapped().meeting - 1];
+  // A host's mark is no event, and is applied a round trip before the first that follows it.
+  const Time written = line.mapped().written;
+  const bool may_have_known = written <= shown_at && written > shown_at - 1s;
+  if (line.mapped().seen < end && !may_have_known && acked.index > end) {
+    call_.violated(Violation::kOutsider, seat,
+                   "had a line of an earlier meeting stored at index {}", acked.index.value_or(0));
+  }
 }
 
 void MeetingRules::check_newcomer(Seat seat) {
   SeatState& state = seats_[seat];
-  if (state.first_meeting == 0 || state.lowest_index >= first_indexes_[state.first_meeting - 1])
-    return;
-  call_.violated(Violation::kOutsider, seat, "was shown index {}, of a meeting before its first",
-                 std::exchange(state.lowest_index, UINT64_MAX));
+  if (state.first_meeting == 0) return;
+  if (state.lowest_index < first_indexes_[state.first_meeting - 1]) {
+    call_.violated(Violation::kOutsider, seat, "was shown index {}, of a meeting before its first",
+                   std::exchange(state.lowest_index, UINT64_MAX));
+  } else if (state.lowest_text < state.backlog_from) {
+    call_.violated(Violation::kOutsider, seat,
+                   "was given index {}, from before a newcomer found nobody there",
+                   std::exchange(state.lowest_text, UINT64_MAX));
+  }
 }
 
 // Whether the speaker's meeting had ended or was only split shows when it learns of that.
@@ -178,7 +252,22 @@ void MeetingRules::tick() {
     if (state.meeting == 0 && state.is_present && call_.members[seat].joined)
       state.meeting = state.last_meeting;
   }
+  note_company();
   longest_vacancy_ = std::max(longest_vacancy_, call_.now - hosted_at_);
+  // A server with no disk cannot tell when there last was a host, and takes it for long ago.
+  if (call_.server_lost_disk_at > hosted_at_)
+    longest_vacancy_ = std::max(longest_vacancy_, kVacancyThatEnds);
+}
+
+// Anyone who has been in the call, and is awake, may be the host that admits a newcomer.
+void MeetingRules::note_company() {
+  const auto is_there = [](const Member& member) { return member.awake() && member.has_log; };
+  const auto there = std::ranges::count_if(call_.members, is_there);
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    const Member& member = call_.members[seat];
+    if (seats_[seat].first_meeting == 0 && member.running)
+      seats_[seat].has_had_company |= there > (is_there(member) ? 1 : 0);
+  }
 }
 
 }  // namespace lanternhall::check

@@ -8,14 +8,16 @@
 
 namespace lanternhall::check {
 
-// Works out where each meeting ends, and believes no boundary that lacks a cause. A wrong boundary
-// or mute counts as `order`. Whatever crosses a boundary or outlives a deletion is `outsider`.
+// Works out where each meeting ends and where its mutes end, and believes neither without a cause.
+// A wrong boundary or mute counts as `order`. Whatever crosses a boundary, outlives a deletion, or
+// is given to a newcomer who found nobody there, is `outsider`.
 class MeetingRules {
  public:
   explicit MeetingRules(CallState& call) : call_(call) {}
 
   void add_seat() { seats_.emplace_back(); }
   void on_started(Seat seat);
+  void on_leaving(Seat seat);
   void on_request(Seat seat, const Request& request);
   void on_event(Seat seat, const Event& event);
   void on_deliver(Seat seat, Seat speaker, Time captured) {
@@ -24,8 +26,10 @@ class MeetingRules {
   }
   void tick();
 
-  // That event is a mute's end or return which needs no request, and is judged here.
+  // That event is a mute's end which needs no request, and is judged here.
   bool accounts_for(const Applied& event) const;
+  // All mutes from before that event may have ended, in events that nobody was left to be shown.
+  bool may_follow_end_of_orders(const Applied& event) const;
 
  private:
   struct SeatState {
@@ -36,13 +40,25 @@ class MeetingRules {
     uint64_t highest_index = 0;
     bool is_present = false;
     bool is_muted = false;
-    bool has_muted_itself = false;
-    size_t mute_lapsed_in = 0;  // a meeting that nobody ended
-    bool mute_must_resume = false;
+    uint64_t lowest_text = UINT64_MAX;
+    uint64_t backlog_from = 0;  // the first index whose text it may be given
+    bool has_had_company = false;
+    // Its last leave since the mutes ended, or 0, and whether it had been asked to go by then.
+    uint64_t left_at = 0;
+    bool may_have_said_goodbye = false;
+    int leaves_asked = 0;          // for which no leave has been followed
+    uint64_t saw_own_goodbye = 0;  // at that index
     // The rest are of its present run.
     uint64_t deleted_through = 0;  // before it began
     size_t meeting = 0;            // that it was last connected in
     bool has_connected = false;
+    bool leaves_connected = false;
+    struct Line {
+      size_t meeting = 0;
+      Time written;
+      uint64_t seen = 0;  // the run's highest index as it was written
+    };
+    std::map<RequestId, Line> lines;  // that have no answer yet
     Time switched_off_at = kLongAgo;
     size_t switched_off_in = 0;
     Seat heard_by = kNoSeat;  // a newcomer of a later meeting
@@ -51,18 +67,24 @@ class MeetingRules {
   void on_applied(Seat seat, const Applied& event);
   void follow(Seat witness, const Applied& event);
   void follow_join(Seat witness, Seat joiner, const Applied& event);
+  void follow_next_meeting(Seat witness, const Applied& join);
   void follow_mute(Seat witness, const Applied& event);
+  bool may_end_orders() const;
+  bool must_end_orders() const;
+  void note_company();
+  void check_line(Seat seat, const Acked& acked);
   void check_newcomer(Seat seat);
   void check_device(Seat seat, Seat speaker, Time captured);
 
   CallState& call_;
   std::vector<SeatState> seats_;
-  uint64_t followed_ = 0;                // every event up to this index
-  std::map<uint64_t, Applied> early_;    // those past a gap
-  std::vector<uint64_t> first_indexes_;  // of each meeting
+  uint64_t followed_ = 0;                        // every event up to this index
+  std::map<uint64_t, Applied> early_;            // those past a gap
+  std::vector<uint64_t> first_indexes_;          // of each meeting
+  std::vector<std::pair<uint64_t, Time>> ends_;  // the event that showed each to be over
+  uint64_t backlog_from_ = 0;
   bool is_over_ = true;
   bool was_ended_ = false;  // by an order
-  size_t resumed_ = 0;      // a meeting whose mutes have just come back
   uint64_t deleted_through_ = 0;
   bool was_hosted_ = false;
   Time hosted_at_;

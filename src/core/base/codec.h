@@ -3,6 +3,7 @@
 #include <concepts>
 #include <limits>
 #include <optional>
+#include <set>
 #include <utility>
 #include <variant>
 
@@ -127,6 +128,11 @@ class Encoder {
     for (const T& item : list) put(item);
   }
   template <class T>
+  void put(const std::set<T>& items) {
+    out_.varint(items.size());
+    for (const T& item : items) put(item);
+  }
+  template <class T>
   void put(const std::optional<T>& value) {
     out_.flag(value.has_value());
     if (value) put(*value);
@@ -221,6 +227,15 @@ class Decoder {
       T item{};
       get(item);
       list.push_back(item);
+    }
+  }
+  template <class T>
+  void get(std::set<T>& items) {
+    items.clear();
+    for (uint64_t left = in_.varint_up_to(in_.remaining()); left > 0 && in_.ok(); --left) {
+      T item{};
+      get(item);
+      items.insert(item);
     }
   }
   template <class T>

@@ -165,8 +165,9 @@ struct MicrophoneMuted {
   std::string by;
   bool came_ahead = false;  // it was told of then, and only its index is news
 
-  // No moderator asks: the meeting has ended without this member. Camera and screen go off too.
-  bool is_by_end_of_meeting() const { return by.empty(); }
+  // No moderator asks: this member has heard nobody for 30 s, or its meeting has ended without it.
+  // Camera and screen go off too.
+  bool is_by_absence() const { return by.empty(); }
 };
 
 struct Acked {

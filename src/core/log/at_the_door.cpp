@@ -29,6 +29,8 @@ void ControlLog::on_rejected(const Rejection& rejection) {
     const Position last_join =
         std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
     if (last_join > rejection.join) return;
+    // It has just won the newest log, which will judge its join. That member may be of a fork.
+    if (leader() && !replica_.attendance.has_joined()) return;
     if (!stopped() && keeper_election_.forks().appeal(Verdict::kKicked))
       return alarm_.no_later_than(replica_.now());
     stop(Standing::kKicked, explain(Verdict::kKicked), false);

@@ -23,7 +23,6 @@ Time next_turn(Time after) {
 ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
     : replica_(context, transport, stored),
       follower_(replica_, fetcher_, transfers_),
-      election_(replica_, solitude_),
       joiner_(replica_, guests_) {
   replica_.keeper.wall_clock = [this] { return replica_.wall_clock(); };
   if (!failure().empty()) return;
@@ -105,8 +104,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Holdings>(from, body);
     case MessageType::kSalvage:
       return receive<Salvage>(from, body);
-    case MessageType::kWoken:
-      return receive<Woken>(from, body);
+    case MessageType::kClosing:
+      return receive<Closing>(from, body);
     case MessageType::kLinesHeld:
       return receive<LinesHeld>(from, body);
   }
@@ -127,7 +126,6 @@ void ControlLog::receive(const Contact& from, Reader& in) {
 // Votes pass only within a history, and entries never come from an earlier one.
 bool ControlLog::heeds(HistoryId history, MessageType type) {
   using enum MessageType;
-  if (waking_.is_asking() && type != kWoken && type != kAppend) return false;
   LogStore& store = replica_.store;
   if (store.last() == 0) store.follow_history(history);
   if (start_of(history) == start_of(store.history())) return true;
@@ -174,12 +172,6 @@ bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   return true;
 }
 
-bool ControlLog::handle(const Contact& from, const Woken& woken) {
-  if (replica_.ledger().present({from.id, from.boot}))
-    waking_.on_members_leap(from.id, woken.seconds * 1s);
-  return true;
-}
-
 void ControlLog::on_restart(MemberId member) {
   if (leader()) leader()->on_restart(member);
   unsaved_lines_.on_restart(member);
@@ -199,6 +191,10 @@ void ControlLog::on_timer() { settle(); }
 std::string ControlLog::objection_to(const Request& request) const {
   if (stopped() || replica_.attendance.is_leaving()) return "this peer is no longer in the call";
   if (request.kind == RequestKind::kReopen) return {};
+  // It could not tell for whom the request is meant.
+  if (replica_.isolation.is_isolated() && replica_.attendance.has_attended())
+    return "you have been out of touch with the meeting for 30 seconds, so try again once you are "
+           "back";
   if (has_text(request.kind) && !has_room_for_chat()) return std::string(kNoRoomForChat);
   // Whoever lacks a deleted line needs the keeper to get past it.
   if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers)
@@ -293,32 +289,21 @@ void ControlLog::settle() {
   report_unsaved_mutes();
 }
 
-bool ControlLog::review_absence() {
-  const bool has_vouched = solitude_.is_meeting();
-  const bool has_led = leader() || waking_.is_asking();
-  const bool outlasts = solitude_.outlasts_meeting();
-  const bool has_leapt = solitude_.leap() >= keeper::kMeetingEndsAfter;
-  if (has_leapt && leader()) {
-    waking_.ask(solitude_.leap());
-  } else if (has_leapt && replica_.attendance.has_joined()) {
-    waking_.tell(solitude_.leap());
-  }
-  if (waking_.is_asking()) {
-    using enum Waking::Finding;
-    const Waking::Finding finding = leader() ? waking_.poll(alarm_) : kWasAway;
-    if (finding == kNoneYet) return false;
-    waking_.cancel();
-    if (finding == kWentOn) return solitude_.on_going_on(), true;
-  } else if (!outlasts) {
-    return true;
-  }
-  if (leader()) step_down();
-  // One that has only been busy with a long read must not lose it.
+void ControlLog::review_isolation() {
+  using enum Isolation::Finding;
+  const bool had_company = replica_.isolation.has_kept_company();
+  const Isolation::Finding finding = replica_.isolation.review();
+  if (finding == kNothing || stopped()) return;
+  if (finding == kSlept || (finding == kBegan && replica_.attendance.has_attended()))
+    replica_.context.driver.notify(MicrophoneMuted{});
+  const bool has_led = leader() != nullptr;
+  if (has_led) step_down();
+  // What the keeper has said is out of date. But a peer that has only been busy with a long read
+  // must not lose it.
   const keeper::Client* client = replica_.keeper.client();
-  const bool was_away = has_leapt || (client && !client->in_touch());
-  if (has_led || (has_vouched && was_away)) replica_.keeper.close();
+  const bool was_away = finding == kSlept || (client && !client->in_touch());
+  if (has_led || (had_company && was_away)) replica_.keeper.close();
   on_left_over();
-  return true;
 }
 
 void ControlLog::run_roles() {
@@ -327,10 +312,11 @@ void ControlLog::run_roles() {
     joiner_.on_woken();
     replica_.currency.on_woken();
     keeper_election_.on_woken();
+    boundary_.on_woken();
   }
   alarm_.clear();
   // Before any heartbeat or ballot, which would make the keeper take the last meeting to go on.
-  if (!review_absence()) return;
+  review_isolation();
   poll_departure();
   Alarm unused;
   replica_.keeper.poll(unused);
@@ -338,7 +324,7 @@ void ControlLog::run_roles() {
   apply_committed();
   if (stopped()) return;
   poll_roles();
-  if (!stopped()) replica_.currency.review(solitude_.is_meeting(), alarm_);
+  if (!stopped()) replica_.currency.review(replica_.isolation.has_kept_company(), alarm_);
   if (!stopped()) deliver();
   if (stopped()) return;
   if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
@@ -353,7 +339,7 @@ void ControlLog::poll_roles() {
   if (!leader()) follow_keepers_door();
   if (!stopped() && leaves_hosting_to_others()) {
     keeper_election_.give_up_reading();
-  } else if (!stopped() && !leader() && !waking_.awaits_host(alarm_)) {
+  } else if (!stopped() && !leader()) {
     poll_elections();
   }
   if (stopped()) return;
@@ -381,9 +367,10 @@ void ControlLog::poll_roles() {
 }
 
 void ControlLog::poll_elections() {
+  boundary_.review();
   if (std::optional<Mandate> mandate =
           election_.poll(alarm_, keeper_election_.lets_folders_vote())) {
-    keeper_election_.on_elected_by_members(*mandate);
+    keeper_election_.on_elected_by_members();
     return lead(*mandate);
   }
   keeper_election_.want_vote_for(election_.wants_keeper_for());

@@ -12,7 +12,6 @@
 #include "core/log/delivery/waiting_orders.h"
 #include "core/log/election/election.h"
 #include "core/log/election/keeper_election.h"
-#include "core/log/election/waking.h"
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
 #include "core/log/host_role.h"
@@ -63,6 +62,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   void begin_leaving();
   // The last step of leaving. Ends in Standing::kLeft.
   void leave();
+  // See Peer.
+  void announce_closing();
   // This peer rests, and no other member's events depend on it.
   bool released() const;
 
@@ -154,10 +155,10 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::Witness& witness);
   bool handle(const Contact& from, const control::Visit& visit);
   bool handle(const Contact& from, const control::Deferral& deferral);
+  bool handle(const Contact& from, const control::Closing& closing);
   bool handle(const Contact& from, const control::Canvass& canvass);
   bool handle(const Contact& from, const control::Holdings& holdings);
   bool handle(const Contact& from, const control::Salvage& salvage);
-  bool handle(const Contact& from, const control::Woken& woken);
 
   void knock_at_own_door();
   void on_told_to_wait();
@@ -172,7 +173,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool stopped() const { return role_.is_stopped(); }
   control::Leader* leader() const { return role_.leader(); }
   void start();
-  void lead(const control::Mandate& mandate);
+  void lead(control::Mandate mandate);
   void poll_elections();
   void follow_keeper();
   void tell_creator_of(const keeper::View& view);
@@ -192,8 +193,7 @@ class ControlLog final : public HostRole, public HostTrouble {
 
   // Runs every role after an input, and works out the next deadline.
   void settle();
-  // False while a host that has woken must wait.
-  bool review_absence();
+  void review_isolation();
   bool comes_after_own_meeting(MemberId member) const;
   void run_roles();
   // Follows each input, and whatever else changes what the view shows.
@@ -240,11 +240,10 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::FetchServer fetch_server_{replica_};
   control::TransferRecord transfers_{replica_};
   control::Follower follower_;
-  control::Solitude solitude_{replica_};
-  control::Waking waking_{replica_};
   Time switched_off_at_ = kLongAgo;  // by the end of its meeting
-  control::Election election_;
-  control::KeeperElection keeper_election_{replica_, solitude_};
+  control::MeetingBoundary boundary_{replica_};
+  control::Election election_{replica_};
+  control::KeeperElection keeper_election_{replica_, boundary_};
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
   control::Joiner joiner_;

@@ -51,6 +51,17 @@ void ControlLog::leave() {
   settle();
 }
 
+void ControlLog::announce_closing() {
+  if (stopped() || !replica_.attendance.has_joined() || is_signing_off()) return;
+  farewells_.say_closing();
+  settle();
+}
+
+bool ControlLog::handle(const Contact& from, const Closing& /*closing*/) {
+  farewells_.on_closing({from.id, from.boot});
+  return true;
+}
+
 void ControlLog::leave_now() {
   if (stopped()) return;
   farewells_.say();

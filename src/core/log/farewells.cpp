@@ -12,24 +12,40 @@ Bytes packed_leave(const Seat& run, uint64_t number) {
 
 }  // namespace
 
+// A closing tab may be able to send only the first few.
+void Farewells::send_to_all(const auto& message) {
+  const MemberId host = replica_.leader.id();
+  if (host != kNobody && host != replica_.id()) replica_.post.send_urgently(host, message);
+  for (const Contact& contact : replica_.transport.contacts()) {
+    if (contact.path != Path::kNone && contact.id != host)
+      replica_.post.send_urgently(contact.id, message);
+  }
+}
+
 // It has no number, since this peer does not know which of its requests the log will have taken.
 void Farewells::say() {
   const Bytes leave = packed_leave(replica_.seat(), 0);
-  for (const Contact& contact : replica_.transport.contacts()) {
-    if (contact.path != Path::kNone)
-      replica_.post.send_urgently(contact.id, Submit{replica_.commit(), leave, true});
-  }
+  send_to_all(Submit{replica_.commit(), leave, true});
+}
+
+void Farewells::say_closing() {
+  send_to_all(Closing{});
+  on_closing(replica_.seat());
 }
 
 void Farewells::on_submit(const Contact& from, const Submit& submit) {
   const std::optional<Entry> first = decode(Reader(submit.requests).blob());
   const Seat run{from.id, from.boot};
-  if (!first || first->kind != EntryKind::kLeave || first->author != run) return;
-  const auto kept = kept_.find(from.id);
+  if (first && first->kind == EntryKind::kLeave && first->author == run) keep(run, false);
+}
+
+void Farewells::keep(const Seat& run, bool may_reload) {
+  const auto kept = kept_.find(run.member);
   const bool has_room = kept == kept_.end()
                             ? kept_.size() < kMaxMembers
-                            : !replica_.ledger().present({from.id, kept->second.boot});
-  if (has_room || replica_.ledger().present(run)) kept_[from.id] = {from.boot, replica_.now()};
+                            : !replica_.ledger().present({run.member, kept->second.boot});
+  if (has_room || replica_.ledger().present(run))
+    kept_[run.member] = {run.boot, replica_.now(), may_reload};
 }
 
 void Farewells::poll(Leader* leader) {
@@ -41,7 +57,9 @@ void Farewells::poll(Leader* leader) {
   for (const auto& [member, farewell] : kept_) {
     const Seat run{member, farewell.boot};
     if (!replica_.ledger().present(run)) continue;
-    if (const Account* account = replica_.whole_ledger().present(run)) {
+    if (farewell.may_reload) {
+      leader->on_goodbye(run);
+    } else if (const Account* account = replica_.whole_ledger().present(run)) {
       const Bytes leave = packed_leave(run, account->last_request + 1);
       leader->on_submit({.id = member, .boot = farewell.boot}, {0, leave, true});
     }

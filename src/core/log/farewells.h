@@ -7,13 +7,16 @@
 namespace lanternhall::control {
 
 // The leaves of members who could not wait to see them logged. Everyone keeps them, and whoever
-// leads admits them, also where the run's join is committed only after it has gone.
+// leads admits them, also where the run's join is committed only after it has gone. A closing tab
+// may only be reloading, so its word is logged as a goodbye, which leaves it on the roster a while.
 class Farewells {
  public:
   explicit Farewells(Replica& replica) : replica_(replica) {}
 
   // Tells everyone that this run ends now.
   void say();
+  void say_closing();
+  void on_closing(const Seat& run) { keep(run, true); }
   void on_submit(const Contact& from, const Submit& submit);
   bool has(MemberId member) const { return kept_.contains(member); }
   void poll(Leader* leader);
@@ -22,7 +25,11 @@ class Farewells {
   struct Farewell {
     BootId boot{};
     Time heard_at;
+    bool may_reload = false;
   };
+
+  void send_to_all(const auto& message);
+  void keep(const Seat& run, bool may_reload);
 
   Replica& replica_;
   std::map<MemberId, Farewell> kept_;

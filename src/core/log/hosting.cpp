@@ -6,7 +6,8 @@ namespace lanternhall {
 
 using namespace control;
 
-void ControlLog::lead(const Mandate& mandate) {
+void ControlLog::lead(Mandate mandate) {
+  mandate.boundary = boundary_.decide(mandate.is_meeting);
   if (guests().reception == Reception::kWaiting) guests_.on_welcomed();  // the door has been opened
   report_history();
   index_before_history_ = replica_.ledger().last_index();

@@ -132,17 +132,20 @@ void ControlLog::follow_end_of_meeting() {
   }
 }
 
-// Nothing of this run's goes into another meeting by itself, unless its own has only been split.
+// No line of this run's goes into another meeting. If the run was awake and on the roster until its
+// meeting merely lapsed, its waiting orders stand like the stored ones. If it also kept company,
+// the meeting has only been split by an outsider, and its devices stay on.
 void ControlLog::on_left_over() {
   const Ledger& ledger = replica_.ledger();
   if (stopped() || replica_.attendance.is_leaving() || !is_left_over()) return;
   Rejoin rejoin = joiner_.rejoin().value_or(
       Rejoin{.stayed = true, .lines = caught_up_ ? ledger.account(replica_.id())->lines : 0});
   rejoin.ended = ledger.meeting_ended();
-  rejoin.stayed &= solitude_.is_meeting();
-  const bool is_split = rejoin.stayed && ledger.roster().find(replica_.id());
-  if (!is_split) {
-    requests_.give_up_for_next_meeting(rejoin.stayed ? kNever : solitude_.outlasted_at(), rejoin);
+  const bool has_company = replica_.isolation.has_kept_company();
+  rejoin.stayed &= ledger.roster().find(replica_.id()) && ledger.owes_goodbye(replica_.id()) &&
+                   (has_company || replica_.isolation.woke_at() == kLongAgo);
+  requests_.give_up_for_next_meeting(rejoin);
+  if (!rejoin.stayed || !has_company) {
     replica_.context.driver.notify(MicrophoneMuted{});
     switched_off_at_ = replica_.now();
   }
@@ -153,7 +156,11 @@ void ControlLog::on_left_over() {
 bool ControlLog::comes_after_own_meeting(MemberId member) const {
   constexpr Duration kMediaLingersFor = 600ms;  // sound stays playable for 400 ms of that
   const Account* account = replica_.ledger().account(member);
-  if (!account) return !solitude_.is_meeting();
+  // After so long with no host, this peer cannot know that a newcomer has not come to a later
+  // meeting.
+  if (!account)
+    return !replica_.isolation.has_kept_company() ||
+           replica_.host.age() > keeper::kMeetingEndsAfter;
   return replica_.now() - kMediaLingersFor < switched_off_at_ &&
          account->reads_after >= replica_.ledger().meeting_ended();
 }
@@ -161,15 +168,11 @@ bool ControlLog::comes_after_own_meeting(MemberId member) const {
 void ControlLog::on_join_applied(const Seat& run) {
   const Position position = replica_.ledger().applied();
   if (run == replica_.seat()) {
-    // It was started for an earlier meeting, and slept before that could let it in.
-    if (!caught_up_ && !replica_.attendance.has_reentered() && solitude_.woke_at() != kLongAgo &&
-        held_at_start_.position > 0 && held_at_start_.position < replica_.ledger().meeting_ended())
-      replica_.context.driver.notify(MicrophoneMuted{});
     caught_up_ = true;
     replica_.attendance.on_joined(position);
     if ((replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term()) ||
-        switched_off_at_ > solitude_.outlasted_at())
-      solitude_.on_joined();
+        switched_off_at_ > replica_.isolation.found_at())
+      replica_.isolation.on_joined();
     // A host writes only to its roster, and those whom it has signed off may knock but seldom.
     for (const Contact& contact : replica_.transport.contacts()) {
       if (leader() && replica_.ledger().is_left_over({contact.id, contact.boot}))

@@ -23,6 +23,9 @@ class Leader {
     return !handing_over() && admission_.take_carried(order);
   }
   void on_visit(const Seat& run, const Visit& visit);
+  void on_goodbye(const Seat& run) {
+    if (!handing_over()) admission_.on_goodbye(run);
+  }
   void begin_meeting() { admission_.begin_meeting(); }
   void on_restart(MemberId member);
   void on_applied(const Entry& entry, const Outcome& outcome);

@@ -40,11 +40,6 @@ void ControlLog::write_view(CallView& view) const {
   view.ledger = &replica_.ledger();
   view.shows_roster = shows_roster();
   view.silenced_ahead = waiting_orders_.silenced();
-  // They stand again with this run's join.
-  const bool has_stayed = joiner_.rejoin() && joiner_.rejoin()->stayed;
-  if (const auto* orders = has_stayed ? replica_.ledger().suspended_for(replica_.id()) : nullptr) {
-    for (const auto& mute : orders->mutes) view.silenced_ahead.push_back(mute.member);
-  }
   event_push_.add_muted_to(view.silenced_ahead);
 }
 

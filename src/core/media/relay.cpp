@@ -32,7 +32,7 @@ Relay::Relay(Context& context, const Transport& transport, const CallView& call,
 // its own log may be behind, and only its application goes without.
 Stream* Relay::open_stream(const StreamName& name, Stage stage) {
   Stream* stream = streams_.find_live(name);
-  const bool silenced = stream != nullptr ? stream->silenced : call_.silences(name.speaker);
+  const bool silenced = stream != nullptr ? stream->silenced : is_silenced(name.speaker);
   if (silenced && stage == Stage::kHeld) return nullptr;
   if (stream != nullptr) return stream;
   stream = streams_.open(name);
@@ -40,12 +40,16 @@ Stream* Relay::open_stream(const StreamName& name, Stage stage) {
   return stream;
 }
 
+bool Relay::is_silenced(MemberId speaker) const {
+  return call_.silences(speaker) || call_.is_of_earlier_meeting(speaker, transport_.self().id);
+}
+
 void Relay::update_silenced() {
   for (Stream* stream : streams_.live()) follow_log(*stream);
 }
 
 void Relay::follow_log(Stream& stream) const {
-  stream.silenced = call_.silences(stream.name().speaker);
+  stream.silenced = is_silenced(stream.name().speaker);
   if (stream.name().track == VideoTrack::kScreen)
     stream.succession = call_.succession_of(stream.name().speaker, stream.name().run);
   stream.last_mute = call_.last_mute(stream.name().speaker, stream.name().run,

@@ -44,6 +44,7 @@ class Relay final : private PacketSink {
 
  private:
   void on_rebuilt(Stream& stream, const Packet& packet, Stage stage) override;
+  bool is_silenced(MemberId speaker) const;
   void follow_log(Stream& stream) const;
   // False for a duplicate, and for an upload from the time of a mute.
   bool take(Stream& stream, const Packet& packet, Stage stage);

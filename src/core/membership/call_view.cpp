@@ -42,6 +42,14 @@ bool CallView::silences(MemberId member) const {
   return ledger->roster().silenced(member) || std::ranges::count(silenced_ahead, member) > 0;
 }
 
+bool CallView::is_of_earlier_meeting(MemberId speaker, MemberId listener) const {
+  const control::Position ended = ledger->meeting_ended();
+  const control::Account* theirs = ended != 0 ? ledger->account(speaker) : nullptr;
+  if (!theirs || !theirs->may_be_running() || theirs->incarnation > ended) return false;
+  const control::Account* own = ledger->account(listener);
+  return !own || own->incarnation > ended;
+}
+
 Succession CallView::succession_of(MemberId member, uint32_t run) const {
   return ledger->succession_of(member, run);
 }

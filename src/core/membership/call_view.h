@@ -80,6 +80,9 @@ struct CallView {
   bool awaits_join(const control::Seat& run) const;
   // Muted or kicked.
   bool silences(MemberId member) const;
+  // It has yet to come back from an earlier meeting than `listener`'s, so its media is for that
+  // one.
+  bool is_of_earlier_meeting(MemberId speaker, MemberId listener) const;
   // Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
   // The position at which that run of the member was last muted, or 0. A mute of its microphone

@@ -84,11 +84,11 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
       return event(EventKind::kMuteAll);
     case EntryKind::kWhoMayChat:
       proceedings_.only_moderators_chat = on;
-      for (SuspendedOrders& older : suspended_) older.only_moderators_chat = false;
+      for (SuspendedLimits& older : suspended_) older.only_moderators_chat = false;
       return event(EventKind::kWhoMayChat, kWhoMayWords[request.setting]);
     case EntryKind::kWhoMayShare:
       proceedings_.only_moderators_share = on;
-      for (SuspendedOrders& older : suspended_) older.only_moderators_share = false;
+      for (SuspendedLimits& older : suspended_) older.only_moderators_share = false;
       return event(EventKind::kWhoMayShare, kWhoMayWords[request.setting]);
     case EntryKind::kEnd:
       end_meeting(Sitting::kEnded);

@@ -264,6 +264,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (entry.kind == EntryKind::kMuteEnded) return apply_end_of_mute(entry.author.member);
   if (entry.kind == EntryKind::kMuteResumed)
     return apply_resumed_mute(entry.author.member, entry.number == 1);
+  if (entry.kind == EntryKind::kGoodbye) return apply_goodbye(entry.author);
   if (entry.kind == EntryKind::kNextMeeting) return apply_next_meeting();
   if (entry.kind == EntryKind::kCrowned) return apply_crown(entry);
   if (entry.kind == EntryKind::kTransferred) return apply_transfer(entry);
@@ -284,6 +285,8 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   }
   if (entry.number != author->incarnation) return {Verdict::kOutOfTurn};
   Account& expired = accounts_[entry.author.member];
+  if (rules_ >= Rules::kThird && in_session() && !has_said_goodbye(expired.member.id))
+    owe_goodbye_.insert(expired.member.id);
   remove(expired, Presence::kExpired);
   return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
 }
@@ -297,6 +300,7 @@ void Ledger::apply_council(const Entry& entry) {
   if (entry.rules > rules_) {
     if (rules_ < Rules::kThird && entry.rules >= Rules::kThird) forget_keys_of_the_absent();
     rules_ = entry.rules;
+    suspended_.clear();
     end_meeting_if_empty();
   }
   if (entry.begins_meeting) apply_mark(entry);
@@ -316,6 +320,8 @@ Outcome Ledger::apply_join(const Entry& join) {
     if (account(id) && !roster_.find(id)) lost_their_names_.insert(id);
   }
   lost_their_names_.erase(join.author.member);
+  owe_goodbye_.erase(join.author.member);
+  said_goodbye_.erase(join.author.member);
   joined.member.moderator |= creator;
   joined.member.muted |= join.follows_name;
   if (join.binds) bound_.insert(joined.member.id);
@@ -413,7 +419,11 @@ void Ledger::remove(Account& account, Presence why) {
   if (account.member.stand_in) end_stand_in();
   if (secret_ && roster_.find(account.member.id)) gone_since_replacement_.insert(account.member.id);
   proceedings_.set_hand(account.member.id, false);
-  if (why != Presence::kExpired) proceedings_.set_recording(account.member.id, false);
+  if (why != Presence::kExpired) {
+    proceedings_.set_recording(account.member.id, false);
+    owe_goodbye_.erase(account.member.id);
+  }
+  said_goodbye_.erase(account.member.id);
   account.presence = why;
   publish(account);
   end_meeting_if_empty();
@@ -517,11 +527,6 @@ void Ledger::apply_muting(const Entry& order, const Account& author, Account& su
     if (order.binds && member.stand_in) end_stand_in();
   } else {
     unmute_namesakes(order, author);
-    for (SuspendedOrders& older : suspended_) {
-      std::erase_if(older.mutes, [&](const SuspendedOrders::Mute& mute) {
-        return mute.member == member.id && &subject != &author;
-      });
-    }
   }
   for (FormerName& former : former_names_) {
     if (former.member == member.id && former.name == order.name) former.muted = member.muted;
@@ -599,6 +604,7 @@ MemberId Ledger::forget_longest_gone() {
   gone_since_replacement_.erase(weakest->first);
   last_mutes_.erase(weakest->first);
   crowns_.erase(weakest->first);
+  owe_goodbye_.erase(weakest->first);
   proceedings_.set_recording(weakest->first, false);
   return accounts_.extract(weakest).key();
 }
@@ -606,8 +612,7 @@ MemberId Ledger::forget_longest_gone() {
 StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
   size_t items = accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4;
-  for (const SuspendedOrders& orders : suspended_) items += 1 + orders.mutes.size();
-  items += warrants().size() + judged_orders_.encode().size() / kRoomForEach;
+  items += suspended_.size() + warrants().size() + judged_orders_.encode().size() / kRoomForEach;
   StoredSnapshot snapshot{
       applied_,
       Bytes(items * kRoomForEach + retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
@@ -658,7 +663,7 @@ void Ledger::write_additions(Writer& out) const {
   if (rules_ == Rules::kFirst) return out.fixed(ordered_door_);
   out.fixed(static_cast<uint8_t>(static_cast<uint8_t>(ordered_door_) | kRulesFollow));
   Encoder{out}(rules_, sitting_, meeting_ended_, uint64_t{suspended_.size()});
-  for (const SuspendedOrders& orders : suspended_) orders.write(out);
+  for (const SuspendedLimits& limits : suspended_) limits.write(out);
   warrants_.write(out);
   for (const auto& [id, account] : accounts_) Encoder{out}(account.microphone_muted);
   Encoder{out}(chat_days_);
@@ -666,7 +671,8 @@ void Ledger::write_additions(Writer& out) const {
   const Bytes orders = judged_orders_.encode();
   const Bytes keys = keys_of_absent_moderators();
   const std::array<ByteView, 2> blobs{orders, keys};
-  Encoder{out}.extensions(extension<25>(blobs[0]), extension<26>(blobs[1]));
+  Encoder{out}.extensions(extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
+                          extension<25>(blobs[0]), extension<26>(blobs[1]));
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -718,8 +724,8 @@ void Ledger::read_additions(Reader& in) {
   if ((door & kRulesFollow) == 0) return;
   Decoder{in}(rules_, sitting_, meeting_ended_);
   if (rules_ == Rules::kFirst || rules_ > Rules::kLatest || sitting_ > Sitting::kLapsed) in.fail();
-  suspended_.resize(in.varint_up_to(SuspendedOrders::kMostMeetings));
-  for (SuspendedOrders& orders : suspended_) orders.read(in);
+  suspended_.resize(in.varint_up_to(SuspendedLimits::kMostMeetings));
+  for (SuspendedLimits& limits : suspended_) limits.read(in);
   warrants_.read(in);
   for (auto& [id, account] : accounts_) Decoder{in}(account.microphone_muted);
   Decoder{in}(chat_days_);
@@ -727,7 +733,8 @@ void Ledger::read_additions(Reader& in) {
   if (in.remaining() == 0) in.fail();
   ByteView orders;
   ByteView keys;
-  Decoder{in}.extensions(extension<25>(orders), extension<26>(keys));
+  Decoder{in}.extensions(extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
+                         extension<25>(orders), extension<26>(keys));
   if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }
 

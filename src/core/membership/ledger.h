@@ -158,8 +158,10 @@ class Ledger {
   Position meeting_ended() const { return meeting_ended_; }
   // The meeting that this run last joined is over.
   bool is_left_over(const Seat& run) const;
-  // Those of the meeting that the member last joined. Null if there are none, or it said goodbye.
-  const SuspendedOrders* suspended_for(MemberId member) const;
+  // It went silent, or was signed off, under the orders that still stand.
+  bool owes_goodbye(MemberId member) const { return owe_goodbye_.contains(member); }
+  // It is on the roster only because its tab may be reloading.
+  bool has_said_goodbye(MemberId member) const { return said_goodbye_.contains(member); }
   Position deleted_through() const { return deleted_through_; }
   // No member sends that one an entry up to here. It may be chat that it must not read, or whose
   // text this peer lacks. The keeper can send those without their text.
@@ -244,7 +246,7 @@ class Ledger {
   const Lobby& lobby() const { return lobby_; }
   bool may_chat(MemberId member) const;
   bool may_share(MemberId member) const;
-  // Those whose mutes are from a meeting that has ended. The host lifts them.
+  // Those whose mutes have ended with all other orders. The host logs the end of each.
   const std::set<MemberId>& outdated_mutes() const { return outdated_mutes_; }
   MeetingState meeting() const;
 
@@ -281,7 +283,11 @@ class Ledger {
   void set_door(DoorState door);
   void apply_mark(const Entry& council);
   void end_meeting(Sitting how);
+  void end_orders();
   void end_meeting_if_empty();
+  void suspend_limits();
+  void resume_limits(const Account& account);
+  Outcome apply_goodbye(const Seat& run);
   Outcome apply_next_meeting();
   void apply_rejoin(Account& account, const Rejoin& rejoin);
   Outcome apply_end_of_mute(MemberId member);
@@ -315,7 +321,10 @@ class Ledger {
   JudgedOrders judged_orders_;
   Roster roster_;
   Proceedings proceedings_;
-  std::vector<SuspendedOrders> suspended_;  // oldest first
+  std::vector<SuspendedLimits> suspended_;  // oldest first. Empty from Rules::kThird on
+  // Those who have gone silent since the orders last ended. They may be meeting out of reach.
+  std::set<MemberId> owe_goodbye_;
+  std::set<MemberId> said_goodbye_;  // of those on the roster
   Sitting sitting_ = Sitting::kInSession;
   Lobby lobby_;
   DoorState ordered_door_ = DoorState::kOpen;

@@ -1,4 +1,10 @@
 // The part of Ledger that ends one meeting and begins the next. Nothing else does either.
+//
+// A meeting ends at `end`, when its roster is empty, or at a new host's mark. Its members can then
+// only leave, and whoever comes back must name that end, so no request passes into the next one.
+// Mutes and limits have a life of their own, because a meeting that has only fallen silent may be
+// going on out of reach. They end at `end`, when everyone has said goodbye, or at a mark that says
+// that the call has had no host for six hours.
 
 #include <algorithm>
 #include <utility>
@@ -12,48 +18,53 @@ bool Ledger::is_left_over(const Seat& run) const {
   return found && found->boot == run.boot && found->incarnation < meeting_ended_;
 }
 
-const SuspendedOrders* Ledger::suspended_for(MemberId member) const {
-  const Account* found = account(member);
-  if (!found || found->presence == Presence::kLeft) return nullptr;
-  const auto orders = std::ranges::find_if(suspended_, [&](const SuspendedOrders& each) {
-    return each.began < found->incarnation && found->incarnation < each.ended;
-  });
-  return orders == suspended_.end() ? nullptr : &*orders;
-}
-
 void Ledger::apply_mark(const Entry& council) {
-  if (!council.servers_are_fresh || roster_.members().empty()) end_meeting(Sitting::kLapsed);
+  if (!council.only_closes_backlog || roster_.members().empty()) end_meeting(Sitting::kLapsed);
+  if (council.ends_orders && !in_session()) end_orders();
   if (rules_ == Rules::kFirst) proceedings_.first_index = last_index_ + 1;
   meeting_began_ = applied_;
 }
 
 void Ledger::end_meeting(Sitting how) {
   if (!in_session()) return;
-  SuspendedOrders orders{meeting_ended_, applied_,
-                         std::exchange(proceedings_.only_moderators_chat, false),
-                         std::exchange(proceedings_.only_moderators_share, false)};
   lobby_.clear();
-  outdated_mutes_ = bound_;
+  for (const Member& member : roster_.members()) {
+    if (!has_said_goodbye(member.id)) owe_goodbye_.insert(member.id);
+  }
+  if (rules_ == Rules::kSecond && how == Sitting::kLapsed) suspend_limits();
+  if (rules_ < Rules::kThird || how == Sitting::kEnded) end_orders();
   if (rules_ == Rules::kFirst) return;
+  // The root then takes none of a run's media from before that run learnt of this.
   for (const auto& [id, account] : accounts_) {
-    // The root then takes none of that run's media from before it learnt of this.
     if (account.may_be_running() && account.incarnation > meeting_ended_)
       last_mutes_[id] = applied_;
-    if (!account.member.muted) continue;
-    outdated_mutes_.insert(id);
-    if (account.may_be_running()) orders.mutes.push_back({id, bound_.contains(id)});
   }
-  if (how == Sitting::kEnded || roster_.members().empty()) judged_orders_.cut_off(applied_);
   sitting_ = how;
   meeting_began_ = meeting_ended_ = applied_;
-  if (how == Sitting::kEnded || orders.empty()) return;
-  if (suspended_.size() == SuspendedOrders::kMostMeetings) suspended_.erase(suspended_.begin());
-  suspended_.push_back(std::move(orders));
+}
+
+// The host then logs the end of each mute.
+void Ledger::end_orders() {
+  proceedings_.only_moderators_chat = proceedings_.only_moderators_share = false;
+  judged_orders_.cut_off(applied_);
+  owe_goodbye_.clear();
+  outdated_mutes_ = bound_;
+  for (const auto& [id, account] : accounts_) {
+    if (rules_ > Rules::kFirst && account.member.muted) outdated_mutes_.insert(id);
+  }
 }
 
 void Ledger::end_meeting_if_empty() {
-  if (rules_ > Rules::kFirst && !accounts_.empty() && roster_.members().empty())
-    end_meeting(Sitting::kLapsed);
+  if (rules_ == Rules::kFirst || accounts_.empty() || !roster_.members().empty()) return;
+  end_meeting(Sitting::kLapsed);
+  if (rules_ >= Rules::kThird && owe_goodbye_.empty()) end_orders();
+}
+
+Outcome Ledger::apply_goodbye(const Seat& run) {
+  if (!present(run)) return {Verdict::kOutOfTurn};
+  said_goodbye_.insert(run.member);
+  owe_goodbye_.erase(run.member);
+  return {};
 }
 
 Outcome Ledger::apply_next_meeting() {
@@ -66,29 +77,14 @@ Outcome Ledger::apply_next_meeting() {
 void Ledger::apply_rejoin(Account& account, const Rejoin& rejoin) {
   account.last_request = std::max(account.last_request, rejoin.last_request);
   account.lines = std::max(account.lines, rejoin.lines);
+  if (rejoin.stayed) resume_limits(account);
   if (rules_ >= Rules::kThird && !rejoin.stayed)
     judged_orders_.cut_off({account.member.id, account.boot}, meeting_ended_);
-  const SuspendedOrders* orders = rejoin.stayed ? suspended_for(account.member.id) : nullptr;
-  if (!orders) return;
-  proceedings_.only_moderators_chat |= orders->only_moderators_chat;
-  proceedings_.only_moderators_share |= orders->only_moderators_share;
-  suspended_.erase(suspended_.begin() + (orders - suspended_.data()));
 }
 
 Outcome Ledger::apply_end_of_mute(MemberId member) {
   if (outdated_mutes_.erase(member) == 0 || !account(member)) return {Verdict::kOutOfTurn};
   return set_muted_unasked(accounts_[member], false);
-}
-
-Outcome Ledger::apply_resumed_mute(MemberId member, bool binds) {
-  if (!in_session() || !account(member)) return {Verdict::kOutOfTurn};
-  if (binds) bound_.insert(member);
-  outdated_mutes_.erase(member);
-  Account& muted = accounts_[member];
-  if (muted.member.muted) return {};
-  last_mutes_[member] = applied_;
-  if (muted.member.stand_in) end_stand_in();
-  return set_muted_unasked(muted, true);
 }
 
 Outcome Ledger::set_muted_unasked(Account& account, bool muted) {
@@ -101,6 +97,41 @@ Outcome Ledger::set_muted_unasked(Account& account, bool muted) {
   event.target = account.member.name;
   event.subject = member;
   return {Verdict::kAccepted, member, event};
+}
+
+// The rest only replays the logs of release 0.5.1. There every meeting's end lifted its orders, and
+// they were put back if a member returned who had stayed with others.
+
+void Ledger::suspend_limits() {
+  const SuspendedLimits limits{meeting_ended_, applied_, proceedings_.only_moderators_chat,
+                               proceedings_.only_moderators_share};
+  const bool has_mutes = std::ranges::any_of(accounts_, [](const auto& each) {
+    return each.second.member.muted && each.second.may_be_running();
+  });
+  if (!limits.only_moderators_chat && !limits.only_moderators_share && !has_mutes) return;
+  if (suspended_.size() == SuspendedLimits::kMostMeetings) suspended_.erase(suspended_.begin());
+  suspended_.push_back(limits);
+}
+
+void Ledger::resume_limits(const Account& account) {
+  const auto limits = std::ranges::find_if(suspended_, [&](const SuspendedLimits& each) {
+    return each.began < account.incarnation && account.incarnation < each.ended;
+  });
+  if (limits == suspended_.end() || account.presence == Presence::kLeft) return;
+  proceedings_.only_moderators_chat |= limits->only_moderators_chat;
+  proceedings_.only_moderators_share |= limits->only_moderators_share;
+  suspended_.erase(limits);
+}
+
+Outcome Ledger::apply_resumed_mute(MemberId member, bool binds) {
+  if (!in_session() || !account(member)) return {Verdict::kOutOfTurn};
+  if (binds) bound_.insert(member);
+  outdated_mutes_.erase(member);
+  Account& muted = accounts_[member];
+  if (muted.member.muted) return {};
+  last_mutes_[member] = applied_;
+  if (muted.member.stand_in) end_stand_in();
+  return set_muted_unasked(muted, true);
 }
 
 }  // namespace lanternhall::control

@@ -37,15 +37,17 @@ void Proceedings::read(Reader& in) {
   }
 }
 
-void SuspendedOrders::write(Writer& out) const {
-  Encoder{out}(began, ended, only_moderators_chat, only_moderators_share, uint64_t{mutes.size()});
-  for (const Mute& mute : mutes) Encoder{out}(mute.member, mute.binds);
+// That release also listed the meeting's mutes, which no verdict needs.
+void SuspendedLimits::write(Writer& out) const {
+  Encoder{out}(began, ended, only_moderators_chat, only_moderators_share, uint64_t{0});
 }
 
-void SuspendedOrders::read(Reader& in) {
+void SuspendedLimits::read(Reader& in) {
   Decoder{in}(began, ended, only_moderators_chat, only_moderators_share);
-  mutes.resize(in.varint_up_to(in.remaining() / sizeof(MemberId)));
-  for (Mute& mute : mutes) Decoder{in}(mute.member, mute.binds);
+  for (uint64_t mutes = in.varint_up_to(in.remaining() / sizeof(MemberId)); mutes > 0; --mutes) {
+    in.fixed<MemberId>();
+    in.flag();
+  }
 }
 
 }  // namespace lanternhall::control

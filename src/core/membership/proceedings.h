@@ -7,7 +7,7 @@
 
 namespace lanternhall::control {
 
-// The part of the ledger that keeps order within one meeting.
+// The part of the ledger that keeps order in a meeting. See meetings.cpp for when the limits end.
 struct Proceedings {
   uint64_t first_index = 1;     // of the meeting's events
   std::vector<MemberId> hands;  // in the order of their raising
@@ -24,22 +24,15 @@ struct Proceedings {
   void read(Reader& in);
 };
 
-// The orders of a meeting that nobody ended. Its members may only have been out of reach.
-struct SuspendedOrders {
+// Only in the logs of release 0.5.1: the limits of a meeting that nobody ended.
+struct SuspendedLimits {
   static constexpr size_t kMostMeetings = 4;
-
-  struct Mute {
-    MemberId member = kNobody;
-    bool binds = false;
-  };
 
   Position began = 0;
   Position ended = 0;
   bool only_moderators_chat = false;
   bool only_moderators_share = false;
-  std::vector<Mute> mutes;
 
-  bool empty() const { return !only_moderators_chat && !only_moderators_share && mutes.empty(); }
   void write(Writer& out) const;
   void read(Reader& in);
 };

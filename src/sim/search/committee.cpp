@@ -173,7 +173,7 @@ void Committee::on_event(Seat seat, const Event& event) {
     if (std::ranges::count(secrets_, invite->call_secret) == 0)
       secrets_.push_back(invite->call_secret);
   } else if (const auto* mute = std::get_if<MicrophoneMuted>(&event)) {
-    if (mute->is_by_end_of_meeting()) switched_off_at_[seat] = call_.now();
+    if (mute->is_by_absence()) switched_off_at_[seat] = call_.now();
   }
 }
 

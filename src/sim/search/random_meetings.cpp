@@ -21,6 +21,8 @@ class Episodes : private Committee {
     constexpr std::array kEpisodes{std::pair("end", &Episodes::end_for_all),
                                    std::pair("leave", &Episodes::leave_together),
                                    std::pair("vanish", &Episodes::vanish_together),
+                                   std::pair("find_nobody", &Episodes::find_nobody),
+                                   std::pair("long_cut", &Episodes::write_in_a_long_cut),
                                    std::pair("oversleep", &Episodes::sleep_through_the_end),
                                    std::pair("shut_lids", &Episodes::shut_all_lids),
                                    std::pair("offline", &Episodes::meet_offline),
@@ -34,6 +36,7 @@ class Episodes : private Committee {
       const auto& [name, episode] = kEpisodes[random_.below(kEpisodes.size())];
       ++results.paths[fmt::format("meetings.{}", name)];
       before_ = meetings();
+      standing_ = orders();
       (this->*episode)();
     }
     return flaw();
@@ -83,11 +86,13 @@ class Episodes : private Committee {
     run_for(3s);
   }
 
-  void expect_next_meeting() {
+  enum class Orders : uint8_t { kEnd, kStand };
+  void expect_next_meeting(Orders fate) {
     gather();
     expect(meetings() > before_, "a meeting outlasts its end");
     expect(meetings() <= before_ + 1, "a live meeting is split");
-    expect(orders().empty(), "an order outlives its meeting");
+    if (fate == Orders::kEnd) expect(orders().empty(), "an order outlives its meeting");
+    if (fate == Orders::kStand) expect(orders() == standing_, "an order is lost");
   }
   void expect_same_meeting(const std::vector<std::string>& standing, bool may_split = false) {
     gather();
@@ -109,7 +114,7 @@ class Episodes : private Committee {
     pass({}, 5s);
     if (sleeps) cast().resume(absent);
     for (const Seat seat : present) await_exit(seat);
-    expect_next_meeting();
+    expect_next_meeting(Orders::kEnd);
   }
 
   void leave_together() {
@@ -121,18 +126,52 @@ class Episodes : private Committee {
     }
     see_off(members());
     stranger();
-    expect_next_meeting();
+    expect_next_meeting(Orders::kEnd);
   }
 
   void vanish_together() {
     for (const Seat seat : members()) cast().kill(seat);
     pass({}, 35s);
     perhaps_restart_servers();
-    run_for(35s);
+    const bool is_for_hours = random_.chance(0.15);
+    run_for(is_for_hours ? 6h + 10s : 35s);
     perhaps_restart_servers();
     stranger();
     pass({}, 3s);
-    expect_next_meeting();
+    expect_next_meeting(is_for_hours ? Orders::kEnd : Orders::kStand);
+  }
+
+  // A stranger comes just after all have gone unseen. The checker sees to it that he reads nothing.
+  void find_nobody() {
+    const bool is_in_outage = random_.chance(0.5);
+    if (is_in_outage) call_.set_rendezvous_up(false);
+    for (const Seat seat : members()) cast().kill(seat);
+    pass({}, 5s);
+    if (is_in_outage) call_.set_rendezvous_up(true);
+    stranger();
+    pass(8s, 12s);
+    stranger();
+    expect_same_meeting(standing_, true);
+  }
+
+  // A guest is cut off, and the others leave. Nothing that she writes may reach the next meeting.
+  void write_in_a_long_cut() {
+    const Seat guest = one_of(guests());
+    const Duration length = random_.between(55s, 65s);
+    const Time ends = call_.now() + length;
+    cut_off({guest}, length);
+    const Ticket early = chat(guest);
+    run_for(35s);
+    const Ticket late = chat(guest);
+    expect(switched_off_at(guest) > call_.now() - 10s, "a device stays on", guest);
+    Seats others = members();
+    std::erase(others, guest);
+    see_off(others);
+    stranger();
+    run_for(std::max(ends - call_.now(), {}));
+    expect_next_meeting(Orders::kStand);
+    for (const Ticket& line : {early, late})
+      expect(answer(line) == Answer::kRefused, "a request outlives its meeting", guest);
   }
 
   void sleep_through_the_end() {
@@ -146,7 +185,7 @@ class Episodes : private Committee {
     pass({}, 5s);
     const Time woke_at = call_.now();
     cast().resume(kChair);
-    expect_next_meeting();
+    expect_next_meeting(Orders::kStand);
     expect(switched_off_at(kChair) >= woke_at, "a device stays on");
     for (const Ticket& request : stale)
       expect(answer(request) == Answer::kRefused, "a request outlives its meeting");
@@ -168,14 +207,13 @@ class Episodes : private Committee {
     call_.set_rendezvous_up(true);
     pass(36s, 48s);
     stranger();
-    expect_next_meeting();
+    expect_next_meeting(Orders::kStand);
     for (const Seat seat : sleepers)
       expect(switched_off_at(seat) > began, "a device stays on", seat);
   }
 
   // An outsider who reaches the servers long before the members cannot tell them from the dead.
   void meet_offline() {
-    const std::vector<std::string> standing = orders();
     const Duration length = random_.between(32s, 50s);
     const bool is_servers_outage = random_.chance(0.5);
     cut_off(members(), length);
@@ -184,16 +222,15 @@ class Episodes : private Committee {
     const Seat outsider = stranger();
     if (is_servers_outage) cut_off({outsider}, ends - call_.now() - random_.between({}, 3s));
     run_for(ends - call_.now());
-    expect_same_meeting(standing, !is_servers_outage);
+    expect_same_meeting(standing_, !is_servers_outage);
   }
 
   void cut_the_power() {
-    const std::vector<std::string> standing = orders();
     for (const Seat seat : members()) cast().kill(seat);
     call_.set_rendezvous_up(false);
     pass({}, 15s);
     call_.set_rendezvous_up(true);
-    expect_same_meeting(standing);
+    expect_same_meeting(standing_);
   }
 
   void sit_through_an_outage() {
@@ -234,12 +271,13 @@ class Episodes : private Committee {
     pass({}, 1s);
     cast().resume(sleeper);
     run_for(2s);
-    expect_next_meeting();
+    expect_next_meeting(sleeper == absent ? Orders::kEnd : Orders::kStand);
   }
 
   SimulatedCall& call_;
   Random random_;
-  size_t before_ = 0;  // meetings, as the episode began
+  size_t before_ = 0;                  // meetings, as the episode began
+  std::vector<std::string> standing_;  // orders, likewise
 };
 
 }  // namespace

@@ -102,7 +102,7 @@ void Appender::open(Opening opening) {
 void Appender::append(Entry entry) {
   LANTERNHALL_REQUIRE(!is_mute_ && entry.term <= reign().term &&
                       entry.changes.size() < kMaxChangesPerEntry);
-  if (certificate_.ends_meeting() && last_index() == certificate_.base().link.index)
+  if (certificate_.closes_backlog() && last_index() == certificate_.base().link.index)
     entry.changes.insert(entry.changes.begin(), Change::meeting());
   end_ = {entry.term, end_.position + 1};
   wrap_keys(entry.changes);
@@ -285,7 +285,7 @@ std::optional<uint64_t> Appender::held_by(const Following& server) const {
 }
 
 void Appender::serve(Connection& server, Alarm& alarm) {
-  if (!server.can_send() || context_.doubts_meeting) return;
+  if (!server.can_send()) return;
   Following& following = server.following;
   const bool follows = following.state == kFollows;
   const std::optional<uint64_t> served_from = held_by(following);

@@ -320,12 +320,6 @@ Time Client::deadline() const { return parts_->alarm.due(); }
 
 void Client::stay_connected(bool wanted) { parts_->stays_connected = wanted; }
 
-void Client::doubt_meeting(bool doubts) {
-  parts_->context.doubts_meeting = doubts;
-  if (!doubts) return;
-  for (Connection& server : parts_->quorum.all()) server.close();
-}
-
 void Client::refresh() { parts_->refresh(); }
 
 void Client::set_servers(const std::vector<Address>& servers) {
@@ -384,7 +378,9 @@ Refusal Client::refusal() const { return parts_->refusal; }
 
 LogEnd Client::base() const { return parts_->base; }
 
-Duration Client::vacancy() const { return parts_->vacancy; }
+Duration Client::vacancy() const {
+  return office() == Office::kElected ? parts_->vacancy : Duration{};
+}
 
 void Client::disown_base() { parts_->base = {}; }
 

@@ -80,7 +80,7 @@ struct View {
   uint64_t history = 0;       // of the newest log
   LogEnd end;                 // of that log
   Position kept = 0;          // that log is committed at least so far
-  Duration host_silence{};    // since a server heard the host. A day, if it was long ago
+  Duration host_silence{};    // since a server heard the host. A day, if none has timed it
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
@@ -90,7 +90,7 @@ struct View {
   MemberId founder = kNobody;   // who that was, or else who created it
   MemberId kicker = kNobody;    // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
-  bool has_missed_host = false;               // see Report. Of any server
+  bool is_dormant = false;                    // see Report. A quorum says so
   bool is_closed = false;                     // see Report
 };
 
@@ -176,7 +176,7 @@ class Client {
   Refusal refusal() const;
   // From kElected on: the log that this reign must build on.
   LogEnd base() const;
-  // From kElected on: how long the servers that voted had heard no host. view() may be older.
+  // While kElected: how long the servers that voted had heard no host. view() may be older.
   Duration vacancy() const;
   // For a reopener that takes the record back: base() is then empty.
   void disown_base();
@@ -189,8 +189,6 @@ class Client {
   void open(Opening opening);
   // A server has voted in a later term, or cannot follow this one. The host should stand again.
   bool is_outbid() const;
-  // For a host that has slept: it forgets view(), and meanwhile sends no heartbeat or entry.
-  void doubt_meeting(bool doubts);
 
   // The next entry. Its term may be an earlier one than the reign's.
   void append(Entry entry);

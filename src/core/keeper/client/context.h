@@ -24,7 +24,6 @@ struct ClientContext {
   }
 
   ClientConfig config;
-  bool doubts_meeting = false;  // see Client
   const CipherSuite& suite = *config.suite;
   Client::Listener& listener;
   Time now = kLongAgo;

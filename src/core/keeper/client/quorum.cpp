@@ -115,7 +115,7 @@ void Quorum::review_log() {
   view_.host = {};
   view_.host_silence = 24h;
   view_.uptime = {};
-  view_.has_missed_host = false;
+  size_t dormant = 0;
   for (const Connection* member : members_) {
     if (!member->report()) continue;
     const Report& report = *member->report();
@@ -130,12 +130,13 @@ void Quorum::review_log() {
       if (report.host != Holder{}) view_.host = report.host;
       view_.host_silence = std::min(view_.host_silence, report.host_silence);
     }
-    view_.has_missed_host |= report.has_missed_host;
+    dormant += report.is_dormant;
     view_.uptime = std::max(view_.uptime, report.uptime);
     view_.minutes_behind = std::max(newest ? view_.minutes_behind : 0, report.minutes_behind);
     view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;
   }
+  view_.is_dormant = dormant > 0 && dormant >= needed();
   if (!newest) return;
   if (view_.history != newest->tip.reign.history) view_.kept = 0;
   view_.history = newest->tip.reign.history;

@@ -44,17 +44,15 @@ void Calendar::start(Duration date, Duration boot_clock, RowId last_row, uint32_
     return;
   }
   untimed_ = now_;
-  if (seems <= -kLeastStep) undated_ = now_;
   if (last_row == 0) return;
   drop_shortest_unstated_stop();
   stops_.push_back({.id = id, .seems = std::max(seems, {}), .last_row = last_row});
   last_stop_seems_ = seems;
 }
 
-void Calendar::advance(Duration time, Duration asleep) {
+void Calendar::advance(Duration time) {
   now_ += time;
   boot_clock_ += time;
-  slept_ += asleep;
   if (date_) *date_ += time;
 }
 

@@ -45,12 +45,8 @@ class Calendar {
 
   // Nothing for a stamp of this run, or of many runs ago.
   std::optional<Duration> end_of_run_at(Duration stamp) const;
-  // False if the server has since started with its date behind, after a stop of unknown length.
-  bool has_dated(Duration stamp) const { return stamp > undated_; }
   // The boot clock has timed every stop since.
   bool has_timed(Duration stamp) const { return stamp > untimed_; }
-  // How much of this run has passed while the server was frozen or its machine slept.
-  Duration slept() const { return slept_; }
   Duration date() const { return date_.value_or(Duration{}); }
 
   // Oldest first.
@@ -60,14 +56,13 @@ class Calendar {
 
   // `id` names the stop that this ends, if it must be listed.
   void start(Duration date, Duration boot_clock, RowId last_row, uint32_t id);
-  void advance(Duration time, Duration asleep);
+  void advance(Duration time);
   // False if the date is as expected.
   bool set_date(Duration date);
 
   static void fields(auto& self, auto& codec) {
     Duration retired{};
-    codec(self.now_, self.date_, retired, self.doubted_, self.undated_, self.untimed_,
-          self.boot_clock_);
+    codec(self.now_, self.date_, retired, self.doubted_, retired, self.untimed_, self.boot_clock_);
     list(codec, self.dated_stops_, kMostDatedStops);
     list(codec, self.ends_, kMostEnds);
   }
@@ -100,10 +95,8 @@ class Calendar {
 
   Duration now_ = 30 * 365 * 24h;  // so that what is copied from a partner can be older
   std::optional<Duration> date_;
-  Duration undated_{};
   Duration untimed_{};
   Duration boot_clock_{};
-  Duration slept_{};
   std::vector<Duration> ends_;  // of the latest runs, as far as they were written
   Stops stops_;
   // Of the stop before this run, if that is listed. It is negative if the date was behind.

@@ -64,10 +64,10 @@ struct Promises {
     Tip base;
     bool opens = false;
     Founding founding;
-    bool ends_meeting = false;  // see Vote
+    bool closes_backlog = false;  // see Certificate
 
     static void fields(auto& self, auto& codec) {
-      codec(self.reign, self.holder, self.base, self.opens, self.founding, self.ends_meeting);
+      codec(self.reign, self.holder, self.base, self.opens, self.founding, self.closes_backlog);
     }
   };
 
@@ -135,13 +135,12 @@ inline constexpr Reign kLastReign{uint64_t{1} << 56, uint64_t{1} << 56};  // the
 
 // A host has begun to be heard, or has fallen silent. So heartbeats need not be written.
 struct Hosting {
-  Duration heard{};        // see Calendar. 0 if never
-  bool goes_on = false;    // until another such row, or the end of the server's run
-  Duration hosts_date{};   // at that time
-  Duration latest_date{};  // by any clock of the server or of a guest
+  Duration heard{};                 // see Calendar. 0 if never
+  bool goes_on = false;             // until another such row, or the end of the server's run
+  std::array<Duration, 2> dates{};  // only store 3 used these
 
   static void fields(auto& self, auto& codec) {
-    codec(self.heard, self.goes_on, self.hosts_date, self.latest_date);
+    codec(self.heard, self.goes_on, self.dates[0], self.dates[1]);
   }
 };
 

@@ -121,7 +121,6 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
                                .source = source,
                                .shown = *shown,
                                .holder = holder,
-                               .arrived = context_.now,
                                .date = shown->date * 1s},
                               {suite, secrets.to_client, sealed_},
                               opener,

@@ -19,10 +19,7 @@ struct Visitor {
   Duration round_trip{};
   std::optional<bool> has_true_passes;
   Record* record = nullptr;  // once it has been found. It stays in memory while it has visitors
-  Time arrived;
-  Duration date{};  // of its last request
-
-  Asker asker() const { return {holder.member, date}; }
+  Duration date{};           // of its last request
 };
 
 // A server's side of the handshake, and its table of connections. Those of outsiders, whom no

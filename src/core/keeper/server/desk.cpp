@@ -132,8 +132,8 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
       report.host = record->promises().host.holder;
     }
     report.founder = record->log().summary.founding.by;
-    report.host_silence = record->host_silence(visitor.asker());
-    report.has_missed_host = record->has_missed_host();
+    report.host_silence = record->host_silence();
+    report.is_dormant = record->is_dormant(report.uptime);
     report.tip = record->tip();
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);
@@ -150,7 +150,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     report.kicker = record->access().kicker_of(visitor.holder.member);
   // Voters may have lifted the ban since the last host.
   if (record && report.standing == Standing::kBanned)
-    report.host_silence = std::min(record->host_silence(visitor.asker()), kMeetingEndsAfter);
+    report.host_silence = std::min(record->host_silence(), kMeetingEndsAfter);
   if (record && (admitted || report.standing == Standing::kBanned))
     report.is_closed = record->access().additions.is_closed;
   if (record && admitted) report.key = record->access().key_for(visitor.shown);
@@ -184,7 +184,7 @@ void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, 
     page.start = start.tip.link;
   }
   page.previous = page.start;
-  const Position withheld = record->withheld_from(visitor.asker());
+  const Position withheld = record->withheld_from(visitor.holder.member);
   for (std::vector<Stamped>& items : chain.pages(last, page.start.index, read.pages, withheld)) {
     page.items = std::move(items);
     connections_.send_after(record->batch(), visitor.id, page);

@@ -90,7 +90,7 @@ bool Elections::awaits_opening(const Visitor& visitor, const Record& record) con
   const Promises::Host& host = record.promises().host;
   if (!host.opens || host.reign != record.promises().promised || record.tip().reign >= host.reign ||
       host.holder.member == visitor.holder.member || record.has_refused(host.holder.member) ||
-      record.host_silence(visitor.asker()) >= kOpenerIsGoneAfter)
+      record.host_silence() >= kOpenerIsGoneAfter)
     return false;
   const std::vector<Visitor*> present = connections_.of(record.id());
   const auto opener = std::ranges::find(present, host.holder, &Visitor::holder);
@@ -126,7 +126,7 @@ Verdict Elections::verdict_on(const Bid& bid, Visitor& visitor, const Record* re
       vote.proof = std::max(vote.proof, std::optional(visitor.shown.receipt->tip));
     }
   }
-  vote.ends_meeting = record->comes_after_meeting(visitor.asker());
+  vote.is_stranger = record->is_stranger(visitor.holder.member);
   vote.tag = context_.notary.tag_of(vote, record->id(), bid.holder, ballot.purpose, ballot.reign);
   verdict.vote = vote;
   return verdict;

@@ -1,6 +1,7 @@
-// The part of Record that knows how long its call has been without a host. No sign of a host counts
-// for later than it can be shown to be, so any server's count holds for all three. See
-// journal/how-long-without-a-host.md.
+// The part of Record that knows how long its call has been without a host. It counts only by the
+// server's own running time. A row is written when a host begins to be heard and when it falls
+// silent, so heartbeats cost no disk. Each server speaks only for itself: a working host reaches a
+// quorum, so one server of any other quorum has heard it. See journal/how-long-without-a-host.md.
 
 #include <algorithm>
 
@@ -9,88 +10,43 @@
 namespace lanternhall::keeper {
 namespace {
 
-constexpr Duration kSilentAfter = 3s;  // three heartbeats
-constexpr Duration kLongSilence = 24h;
+constexpr Duration kSilentAfter = 12s;  // which allows for a host that writes only every 5 s
+constexpr Duration kUnknownSilence = 24h;
 
 }  // namespace
 
-void Record::hear_host(Duration age, Duration hosts_date) {
+void Record::hear_host(Duration age) {
+  const Duration sent = journal_.meta().calendar.now() - age;
+  if (host_heard_ && sent < *host_heard_) return;
+  const bool is_first = !std::exchange(host_heard_, sent);
+  const bool goes_on = age <= kSilentAfter;
+  if (is_first || (goes_on && !head_.hosting.goes_on)) set_hosting({sent, goes_on});
+}
+
+// A host that was being heard when the server stopped counts as heard until then.
+std::optional<Duration> Record::host_last_heard() const {
+  if (host_heard_) return host_heard_;
+  const Hosting& noted = head_.hosting;
+  if (noted.heard == Duration{}) return std::nullopt;
+  return noted.goes_on ? journal_.meta().calendar.end_of_run_at(noted.heard) : noted.heard;
+}
+
+Duration Record::host_silence() const {
   const Calendar& calendar = journal_.meta().calendar;
-  const Duration sent = calendar.now() - age;
-  if (host_heard_ && sent < host_heard_->heard) return;
-  const bool is_first = !host_heard_;
-  const Duration latest =
-      host_heard_ ? host_heard_->latest_date + (sent - host_heard_->heard) : Duration{};
-  host_heard_ = {sent, age <= kSilentAfter, hosts_date, std::max(calendar.date() - age, latest)};
-  if (host_heard_->goes_on) slept_before_host_ = calendar.slept();
-  if (is_first || (host_heard_->goes_on && !head_.hosting.goes_on)) set_hosting(*host_heard_);
+  const std::optional<Duration> heard = host_last_heard();
+  if (!heard || !(host_heard_ || calendar.has_timed(*heard))) return kUnknownSilence;
+  return std::min(calendar.since(*heard), kUnknownSilence);
 }
 
-void Record::hear_date(Duration date) {
-  if (!host_heard_) return;
-  const Duration then = date - (journal_.meta().calendar.now() - host_heard_->heard);
-  host_heard_->latest_date = std::max(host_heard_->latest_date, then);
-  review_hosting();
-}
-
-void Record::hear_of_host(const HostHeard& word) {
-  const Duration heard = journal_.meta().calendar.ago(word.silence);
-  host_told_ = std::max(host_told_, {word.reign, heard});
-}
-
-std::optional<HostHeard> Record::host_heard() const {
-  const Calendar& calendar = journal_.meta().calendar;
-  Duration heard = host_heard_ ? host_heard_->heard : Duration{};
-  // A log that has nothing of that reign may lack the mark of a new meeting.
-  if (tip().reign >= host_told_.first) heard = std::max(heard, host_told_.second);
-  const Duration silence = calendar.since(heard);
-  if (heard == Duration{} || silence >= kMeetingEndsAfter) return std::nullopt;
-  return HostHeard{id_, certified(), silence};
-}
-
-Duration Record::host_silence(const Asker& asker) const {
-  const Duration own = host_heard_ ? journal_.meta().calendar.since(host_heard_->heard)
-                                   : silence_through_stop(asker);
-  const std::optional<HostHeard> known = host_heard();
-  return std::min(own, known ? known->silence : kLongSilence);
-}
-
-// Only dates tell how long a machine was off, and it may boot with the one at which it stopped.
-Duration Record::silence_through_stop(const Asker& asker) const {
-  const Calendar& calendar = journal_.meta().calendar;
-  const auto [heard, goes_on, hosts_date, latest_date] = head_.hosting;
-  const Duration stopped = calendar.end_of_run_at(heard).value_or(heard);
-  if (heard == Duration{} || (!goes_on && stopped - heard >= kMeetingEndsAfter))
-    return kLongSilence;
-  const Duration last = goes_on ? stopped : heard;
-  const Duration went_on_for = last - heard;
-  if (calendar.has_timed(last)) return calendar.since(last);
-  const auto since = [&](Duration date) { return asker.date - (date + went_on_for); };
-  if (calendar.has_dated(last))
-    return std::max(calendar.since(last), since(std::max(hosts_date, latest_date)));
-  // A stranger's date can show that a meeting is over, but not that it goes on.
-  if (!access().reads_after(asker.member) || since(hosts_date) < -kSilentAfter) return kLongSilence;
-  return std::max(calendar.since(last), since(hosts_date));
-}
-
-bool Record::has_missed_host() const {
-  const Calendar& calendar = journal_.meta().calendar;
-  const Duration slept = calendar.slept() - slept_before_host_;
-  return !host_heard_ || calendar.since(host_heard_->heard) - slept >= kMeetingEndsAfter;
+bool Record::is_dormant(Duration uptime) const {
+  const std::optional<Duration> heard = host_last_heard();
+  return (heard ? journal_.meta().calendar.since(*heard) : uptime) >= kOrdersEndAfter;
 }
 
 bool Record::review_hosting() {
-  const Calendar& calendar = journal_.meta().calendar;
-  const Hosting& noted = head_.hosting;
-  if (!host_heard_ || !noted.goes_on) return false;
-  Hosting last = *host_heard_;
-  last.goes_on = calendar.since(last.heard) <= kSilentAfter;
-  const auto has_stepped = [&](Duration Hosting::*date) {
-    return std::chrono::abs(last.*date - noted.*date - (last.heard - noted.heard)) > kSilentAfter;
-  };
-  if (!last.goes_on || has_stepped(&Hosting::hosts_date) || has_stepped(&Hosting::latest_date))
-    set_hosting(last);
-  return last.goes_on;
+  if (!hears_host()) return false;
+  if (journal_.meta().calendar.since(*host_heard_) > kSilentAfter) set_hosting({*host_heard_});
+  return hears_host();
 }
 
 void Record::set_hosting(const Hosting& hosting) {

@@ -11,7 +11,6 @@ constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up or pledges
 // By then the host's own copy has usually arrived, and nothing need be fetched.
 constexpr Duration kTellAfter = 50ms;
 constexpr Duration kSaveCursorsWithin = 1s;
-constexpr Duration kTellHostsEvery = 2s;
 constexpr size_t kMostNoticesAtOnce = 32;
 constexpr RowId kMostRowsAtOnce = 2048;
 
@@ -71,7 +70,6 @@ void Partner::on_datagram(const Header& header, ByteView datagram) {
     taken_ = stored().copied;
     catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
     unanswered_.reset();
-    tell_hosts_at_ = kLongAgo;
     vouches_ = false;
     era_ = 0;
     hurry();
@@ -111,31 +109,7 @@ void Partner::on(const Follow& follow) {
   if (!unanswered_) answer(follow);
 }
 
-void Partner::answer(const Follow& follow) {
-  tell(follow.after, follow.third);
-  if (hosts_to_tell_.empty() && context_.now >= tell_hosts_at_) {
-    tell_hosts_at_ = context_.now + kTellHostsEvery;
-    hosts_to_tell_ = context_.records.meetings();
-  }
-  for (size_t sent = 0; sent < kMostNoticesAtOnce && !hosts_to_tell_.empty(); ++sent) {
-    Hosts hosts{follow.uptime};
-    for (; hosts.heard.size() < Hosts::kMost && !hosts_to_tell_.empty();
-         hosts_to_tell_.pop_back()) {
-      const Record* record = context_.records.find(hosts_to_tell_.back(), context_.now);
-      if (const auto word = record ? record->host_heard() : std::nullopt)
-        hosts.heard.push_back(*word);
-    }
-    link_.send(hosts);
-  }
-}
-
-void Partner::on(const Hosts& hosts) {
-  for (HostHeard word : hosts.heard) {
-    word.silence += std::max(context_.now - context_.started - hosts.your_uptime, {});
-    if (Record* record = context_.records.find(word.record, context_.now))
-      record->hear_of_host(word);
-  }
-}
+void Partner::answer(const Follow& follow) { tell(follow.after, follow.third); }
 
 void Partner::tell(const Cursor& asked, Run third) {
   Journal& journal = context_.journal;
@@ -172,10 +146,7 @@ void Partner::tell(const Cursor& asked, Run third) {
   tell_at_ = kNever;
 }
 
-bool Partner::has_told_of_hosts() const { return answered_at_ > context_.now - kTellHostsEvery; }
-
 void Partner::on(const Notices& notices) {
-  answered_at_ = context_.now;
   const Run run = this->run();
   // Later rows will never be confirmed in the name of an earlier run. See Connections::poll().
   if (!catch_up_through_) catch_up_through_ = notices.synced;
@@ -226,8 +197,7 @@ void Partner::follow(Alarm& alarm) {
     asked_ = taken_;
     const Meta& meta = context_.journal.meta();
     link_.send(Follow{taken_, stored().seen, third_, context_.config.custody,
-                      meta.custodies.of[index()], context_.is_resuming,
-                      context_.now - context_.started});
+                      meta.custodies.of[index()], context_.is_resuming});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
     const bool is_pledging = is_heard() && pledge().binds() &&
                              !(pledge().is_given() && pledge().is_held() && third().is_silent());

@@ -52,9 +52,6 @@ class Partner {
   // Frees the partner of its pledge to this server.
   void release();
 
-  // Lately. See Hosts.
-  bool has_told_of_hosts() const;
-
   // See Follow::third.
   void ask_on_behalf_of(Run third);
   bool has_answered_for_third() const { return has_copied(third_through_); }
@@ -67,7 +64,6 @@ class Partner {
   void on(const Greeting& /*greeting*/) {}
   void on(const Follow& follow);
   void on(const Notices& notices);
-  void on(const Hosts& hosts);
   void on(const Fetch& fetch) { copier_.on(fetch, is_relayed_); }
   void on(const auto& message) { copier_.on(message); }
   void take(const Notices::Notice& notice);
@@ -99,7 +95,6 @@ class Partner {
   Run third_ = 0;
   bool caught_up_ = false;
   Time follow_at_ = kLongAgo;
-  Time answered_at_ = kLongAgo;
   Time save_at_ = kNever;
 
   // Of this server's.
@@ -108,8 +103,6 @@ class Partner {
   std::optional<Follow> unanswered_;  // while nothing may be sent
   std::optional<RowId> told_;  // while the partner is at its end, and is told of new rows unasked
   Time tell_at_ = kNever;
-  std::vector<RecordId> hosts_to_tell_;
-  Time tell_hosts_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::keeper

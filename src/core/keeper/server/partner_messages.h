@@ -20,10 +20,9 @@ struct Follow {
   uint64_t custody = 0;  // see ServerConfig
   uint64_t your_custody = 0;
   bool is_resuming = false;  // so it may be on a machine that the server had left
-  Duration uptime{};
 
   static void fields(auto& self, auto& codec) {
-    codec(self.after, self.seen, self.third, self.is_resuming, self.uptime);
+    codec(self.after, self.seen, self.third, self.is_resuming);
     codec.fixed(self.custody, self.your_custody);
   }
 };
@@ -53,19 +52,6 @@ struct Notices {
     codec(self.asked, self.after, self.through, self.synced, self.last, self.third);
     codec.flags(self.more_follow, self.vouches);
     list(codec, self.records, kMost);
-  }
-};
-
-// The meetings that go on. A quiet one adds no row, and its host may not reach every server.
-struct Hosts {
-  static constexpr size_t kMost = 20;
-
-  Duration your_uptime{};  // from the last Follow, so this is no older than that
-  std::vector<HostHeard> heard;
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.your_uptime);
-    list(codec, self.heard, kMost);
   }
 };
 
@@ -121,7 +107,7 @@ struct Posture {
 };
 
 struct PartnerMessage {
-  using Body = std::variant<Greeting, Follow, Notices, Fetch, Fetched, Unfetched, Hosts>;
+  using Body = std::variant<Greeting, Follow, Notices, Fetch, Fetched, Unfetched>;
 
   Run run = 0;
   Run your_run = 0;

@@ -92,7 +92,7 @@ bool Record::host_may_add(const Link& previous, const Item& item) const {
   const Promises::Host& host = promises().host;
   if (item.kind == Item::Kind::kSpent) return false;
   const bool is_first = tip().reign != host.reign && !hosts_draft_;
-  if (is_first && host.ends_meeting &&
+  if (is_first && host.closes_backlog &&
       (item.kind != Item::Kind::kEntry ||
        std::ranges::count(item.changes, Change::Kind::kMeeting, &Change::kind) == 0)) {
     return false;
@@ -147,17 +147,8 @@ void Record::write(const Link& previous, std::span<const Stamped> items, Latitud
   }
 }
 
-bool Record::comes_after_meeting(const Asker& asker) const {
-  const Promises::Host& host = promises().host;
-  if (access().reads_after(asker.member)) return false;
-  // A server that lacks the host's base may lack the mark of a new meeting.
-  return host_silence(asker) >= kMeetingEndsAfter ||
-         (tip().reign < host.reign && (host.ends_meeting || !holds(host.base.link)));
-}
-
-Position Record::withheld_from(const Asker& asker) const {
-  if (comes_after_meeting(asker)) return log().node.end.position;
-  return std::max(access().reads_after(asker.member).value_or(access().meeting_began()),
+Position Record::withheld_from(MemberId member) const {
+  return std::max(access().reads_after(member).value_or(log().node.end.position),
                   access().deleted_through());
 }
 

@@ -62,20 +62,6 @@ struct Copy {
   }
 };
 
-// How long ago a server last knew a call to have a host, at the most.
-struct HostHeard {
-  RecordId record{};
-  Reign reign;
-  Duration silence{};
-
-  static void fields(auto& self, auto& codec) { codec(self.record, self.reign, self.silence); }
-};
-
-struct Asker {
-  MemberId member = kNobody;
-  Duration date{};  // by its own clock
-};
-
 // What an opening may replace of a record that has a log.
 enum class Latitude : uint8_t {
   kNothing,  // it appends, and shows a warrant for whatever only a moderator may do
@@ -120,23 +106,21 @@ class Record {
   // Where the host's next item must follow. Nothing if the server lacks the base.
   std::optional<Link> reached() const;
 
-  void hear_host(Duration age, Duration hosts_date);
-  // Of a guest, whose clock must not later pass for a sign of a long stop.
-  void hear_date(Duration date);
-  void hear_of_host(const HostHeard& word);
-  // For partners. Nothing if the meeting is over, or if only a date says that it is not.
-  std::optional<HostHeard> host_heard() const;
-  // A day, if it is unknown or the meeting was over before the server last stopped.
-  Duration host_silence(const Asker& asker) const;
+  // A heartbeat that was sent so long ago.
+  void hear_host(Duration age);
+  bool hears_host() const { return host_heard_ && head_.hosting.goes_on; }
+  // A day, if no host was heard, or the server has since had a stop that it could not time.
+  Duration host_silence() const;
   // See Report.
-  bool has_missed_host() const;
+  bool is_dormant(Duration uptime) const;
   // Notes a silence. True while the host is heard.
   bool review_hosting();
 
-  // It was never admitted, and the last meeting is over though the log does not say so yet.
-  bool comes_after_meeting(const Asker& asker) const;
-  // It gets the entries up to here without their text.
-  Position withheld_from(const Asker& asker) const;
+  // No host has ever admitted that member.
+  bool is_stranger(MemberId member) const { return !access().reads_after(member); }
+  // It gets the entries up to here without their text. A stranger gets no text at all, since only
+  // the host that admits it can know whether the meeting that wrote it is still there.
+  Position withheld_from(MemberId member) const;
 
   Copy own_copy() const;
   // Follows that server's removal, or takes back one that its log disproves.
@@ -186,7 +170,7 @@ class Record {
   void spend_snapshots();
   void shorten(const ItemRow& row, const ItemRow& left);
   void count_row(RowId id, size_t bytes);
-  Duration silence_through_stop(const Asker& asker) const;
+  std::optional<Duration> host_last_heard() const;
   void set_hosting(const Hosting& hosting);
   void append_row(const Row& row);
 
@@ -198,9 +182,7 @@ class Record {
   std::unique_ptr<AccessList> warranted_;  // the list, as the warrants in that draft change it
   MemberId refused_ = kNobody;
   std::pair<Reign, std::weak_ptr<Draft>> copied_draft_;
-  std::optional<Hosting> host_heard_;     // since it was loaded
-  Duration slept_before_host_{};          // see Calendar::slept()
-  std::pair<Reign, Duration> host_told_;  // by a partner, with the stamp
+  std::optional<Duration> host_heard_;  // a stamp of the calendar, since the record was loaded
   BatchId batch_ = 0;
   BatchId fate_batch_ = 0;
   std::array<Copy, kMaxServers> copies_;  // as the others last told

@@ -124,14 +124,6 @@ void Records::expire(Time now, Alarm& alarm) {
   alarm.no_later_than(expire_at_ = now + (is_done ? kReviewEvery : kBetweenReviews));
 }
 
-std::vector<RecordId> Records::meetings() const {
-  std::vector<RecordId> ids;
-  for (const auto& [id, loaded] : loaded_) {
-    if (loaded.record.host_heard()) ids.push_back(id);
-  }
-  return ids;
-}
-
 void Records::review_hosting(Time now, Alarm& alarm) {
   if (now < review_hosting_at_) return alarm.no_later_than(review_hosting_at_);
   review_hosting_at_ = now + kReviewHostingEvery;
@@ -163,7 +155,7 @@ void Records::poll(Time now, Alarm& alarm, const std::function<bool(const Record
     reviews_.pop_front();
     const bool is_saved = loaded.saved_in <= journal_.durable_batch();
     if (is_saved) never_saved_.erase(id);
-    if (is_saved && !is_in_use(id) && !record.host_heard()) {
+    if (is_saved && !is_in_use(id) && !record.hears_host()) {
       loaded_.erase(id);
     } else {
       reviews_.push_back({now + kReviewEvery, id, journal_.meta().last});

@@ -32,8 +32,6 @@ class Records {
   void tidy(Record& record);
   // While any host is heard the calendar is written often, so that a crash can be dated.
   void review_hosting(Time now, Alarm& alarm);
-  // Those that are known to go on.
-  std::vector<RecordId> meetings() const;
   // Of one that is loaded, with the next batch.
   void save(const RecordId& id);
   // At a start, once the calendar has counted the stop.

@@ -11,7 +11,6 @@
 namespace lanternhall::keeper {
 namespace {
 
-constexpr Duration kReadsAwaitPartnersFor = 1s;
 // An idle server's time would otherwise count as a stop.
 constexpr Duration kSaveCalendarEvery = 1h;
 constexpr RowId kRowsUnderWay = 512;
@@ -78,7 +77,7 @@ class Server::Parts {
   void set_time(Time now) {
     Meta& meta = journal.edit_meta();
     const Time before = std::exchange(context.now, now);
-    meta.calendar.advance(now - before, now - std::min(now, std::max(before, alarm.due())));
+    meta.calendar.advance(now - before);
     meta.minute = meta.calendar.now() / 1min;
   }
 
@@ -190,20 +189,12 @@ class Server::Parts {
       journal.commit_meta().distrusted = true;
   }
 
-  // A server that has been cut off may be reached by a newcomer just before its partners reach it.
-  bool awaits_word_of_host(const Visitor& visitor) const {
-    return !partners_.empty() && context.now < visitor.arrived + kReadsAwaitPartnersFor &&
-           std::ranges::none_of(partners_, &Partner::has_told_of_hosts) && visitor.record &&
-           visitor.record->comes_after_meeting(visitor.asker());
-  }
-
   // A call that is under way needs neither to be created nor to be read from its start.
   bool must_wait(const Visitor& visitor, const Request& request) {
     if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
         connections.held_replies() > kMostHeldReplies)
       return true;
     if (const auto* read = std::get_if<Read>(&request.body)) {
-      if (awaits_word_of_host(visitor)) return true;
       return (context.is_behind && read->after == 0 && !read->from) ||
              !quotas.take_read(visitor.source);
     }
@@ -261,8 +252,6 @@ class Server::Parts {
       answer = on_append(visitor, *append, request.sent);
     }
     Record* record = record_of(visitor);
-    if (record && request.serial == 0 && desk_.standing_of(visitor, record) == Standing::kAdmitted)
-      record->hear_date(visitor.date);
     if (const auto* read = std::get_if<Read>(&request.body)) {
       return desk_.answer_read(visitor, record, request.serial, *read);
     }
@@ -293,7 +282,7 @@ class Server::Parts {
                      certificate.base(),
                      opens(certificate.purpose),
                      certificate.founding(visitor.holder.member),
-                     certificate.ends_meeting()};
+                     certificate.closes_backlog()};
     promises.raise_to(certificate.reign);
     record.set_promises(promises);
     if (journal.meta().left_three) journal.edit_meta().went_on_alone = true;
@@ -323,8 +312,8 @@ class Server::Parts {
       return {reign, kUnseated};
     const bool is_outbid = record->promises().promised > reign;
     // A host that cannot mark a new meeting must not revive the last.
-    if (sent && (!is_outbid || record->host_silence(visitor.asker()) < kMeetingEndsAfter))
-      record->hear_host(std::max(context.now - context.started - *sent, {}), visitor.date);
+    if (sent && (!is_outbid || record->host_silence() < kMeetingEndsAfter))
+      record->hear_host(std::max(context.now - context.started - *sent, {}));
     if (is_outbid) return {reign, kOutbid};
     // A host that a quorum tells so gives way, or no moderator could get in to make room.
     const bool has_room = quotas.has_room(*record, visitor.holder.member);

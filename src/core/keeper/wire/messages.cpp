@@ -19,8 +19,8 @@ Founding Certificate::founding(MemberId holder) const {
           std::ranges::max(votes, {}, &Vote::proof).proof};
 }
 
-bool Certificate::ends_meeting() const {
-  return !opens(purpose) && std::ranges::any_of(votes, &Vote::ends_meeting);
+bool Certificate::closes_backlog() const {
+  return !opens(purpose) && std::ranges::max(votes, {}, &Vote::tip).is_stranger;
 }
 
 void BanFilter::add(MemberId member) {

@@ -26,13 +26,13 @@ struct Runs {
 struct Vote {
   Runs runs;
   Run era = 0;
-  Tip tip;                    // the voter's
-  std::optional<Tip> proof;   // see Founding
-  bool ends_meeting = false;  // the candidate is new, and must begin a meeting of its own
-  Digest tag{};               // also covers the record, the candidate and its ballot
+  Tip tip;                   // the voter's
+  std::optional<Tip> proof;  // see Founding
+  bool is_stranger = false;  // that log has never admitted the candidate
+  Digest tag{};              // also covers the record, the candidate and its ballot
 
   static void fields(auto& self, auto& codec) {
-    codec(self.runs, self.era, self.tip, self.proof, self.ends_meeting, self.tag);
+    codec(self.runs, self.era, self.tip, self.proof, self.is_stranger, self.tag);
   }
 };
 
@@ -44,7 +44,8 @@ struct Certificate {
   // The newest of the voters' logs, which holds all that any earlier host has acknowledged.
   Tip base() const;
   Founding founding(MemberId holder) const;
-  bool ends_meeting() const;
+  // Its holder is a stranger to that log, and must first close the chat so far to all newcomers.
+  bool closes_backlog() const;
 
   static void fields(auto& self, auto& codec) {
     codec(self.purpose, self.reign, self.votes);
@@ -237,7 +238,7 @@ struct Report {
   Holder host;
   MemberId founder = kNobody;  // of the history
   MemberId kicker = kNobody;   // of one who is banned
-  Duration host_silence{};
+  Duration host_silence{};     // a day, if the server has not timed it
   Tip tip;
   LogEnd end;
   bool full = false;
@@ -249,10 +250,9 @@ struct Report {
   uint32_t chat_days = 0;       // see Limits
   uint32_t minutes_behind = 0;  // is the client's date
   bool may_take_back = false;   // the record, from whoever reopened it
-  // Since it last heard the host, the server has itself been awake for as long as ends a meeting.
-  bool has_missed_host = false;
-  bool is_closed = false;      // nobody has joined since the log ended a meeting
-  bool wants_recalls = false;  // see Change::Kind::kRecall
+  bool is_dormant = false;      // the server has run for kOrdersEndAfter since it last heard a host
+  bool is_closed = false;       // nobody has joined since the log ended a meeting
+  bool wants_recalls = false;   // see Change::Kind::kRecall
   // For one who is shut out: its link was the call's once, and is not just newer than this log.
   bool link_was_replaced = false;
 
@@ -260,7 +260,7 @@ struct Report {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
           self.answer, self.uptime, self.chat_days, self.minutes_behind);
-    codec.flags(self.may_take_back, self.has_missed_host, self.is_closed, self.wants_recalls);
+    codec.flags(self.may_take_back, self.is_dormant, self.is_closed, self.wants_recalls);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
     if (self.standing == Standing::kBanned) codec(self.kicker);

@@ -22,8 +22,10 @@ constexpr size_t quorum_of(size_t servers) { return servers / 2 + 1; }
 inline constexpr size_t kMaxEntryBytes = 960;
 inline constexpr size_t kMaxSnapshotBytes = 1 << 20;
 
-// A call that nobody has hosted for so long has ended its meeting.
+// After so long with no host, whoever comes begins another meeting. That lifts no order.
 inline constexpr Duration kMeetingEndsAfter = 30s;
+// Mutes and limits end after so much of the servers' running time with no host.
+inline constexpr Duration kOrdersEndAfter = 6h;
 // A lone server gives live hosts this long to show their receipts.
 inline constexpr Duration kReceiptsWithin = 4s;
 

@@ -122,18 +122,18 @@ void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
   });
 }
 
-void RequestQueue::give_up_for_next_meeting(Time since, Rejoin& rejoin) {
+void RequestQueue::give_up_for_next_meeting(Rejoin& rejoin) {
   const std::string_view why = explain(Verdict::kMeetingOver);
   rejoin.last_request = last_number_;
   for (const Numbered& request : std::exchange(numbered_, {})) {
-    if (!request.id || request.made_at >= since) {
+    if (!request.id) {  // the leave
       enqueue(request, decode_trusted(request.body));
     } else {
       answers_.refuse(*request.id, why);
       rejoin.lines += request.kind == EntryKind::kChat;
     }
   }
-  for (; !unnumbered_.empty() && unnumbered_.front().made_at < since; unnumbered_.pop_front()) {
+  for (; !unnumbered_.empty(); unnumbered_.pop_front()) {
     answers_.refuse(unnumbered_.front().request.id, why);
     rejoin.lines += unnumbered_.front().request.kind == RequestKind::kChat;
   }

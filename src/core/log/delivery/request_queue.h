@@ -36,9 +36,8 @@ class RequestQueue {
   void refuse_for_want_of_room(size_t shown);
   // The log has ended this run's requests at that number.
   void refuse_after(uint64_t last_request, std::string_view why);
-  // Refuses all that was asked before `since`, and notes the numbers that it has given up. What
-  // stays gets new ones, so that no late copy of the rest can take effect.
-  void give_up_for_next_meeting(Time since, Rejoin& rejoin);
+  // Refuses all that waits, and notes the numbers that it has given up.
+  void give_up_for_next_meeting(Rejoin& rejoin);
   // Answers every request. Unless this peer has applied its own departure, those that it has
   // offered may still take effect.
   void close(std::string_view why, bool saw_departure);

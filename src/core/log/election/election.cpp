@@ -77,7 +77,8 @@ void Election::on_ballot(const Contact& from, const Ballot& ballot) {
     vote_for(ballot.term, from.id);
   } else if (!writing_vote_) {
     const bool granted = eligible && store.voted_for() == from.id && store.vote_is_durable();
-    replica_.post.send(from.id, Vote{store.term(), store.end(), granted, solitude_.is_meeting()});
+    replica_.post.send(
+        from.id, Vote{store.term(), store.end(), granted, replica_.isolation.has_kept_company()});
   }
 }
 
@@ -101,8 +102,8 @@ void Election::see_to_vote() {
   writing_vote_ = false;
   replica_.leader.suspect_after(kPatience / 2 + replica_.slowest_round_trip());
   if (store.voted_for() != kNobody && store.voted_for() != replica_.id()) {
-    replica_.post.send_urgently(store.voted_for(),
-                                Vote{store.term(), store.end(), true, solitude_.is_meeting()});
+    replica_.post.send_urgently(store.voted_for(), Vote{store.term(), store.end(), true,
+                                                        replica_.isolation.has_kept_company()});
   }
 }
 
@@ -279,8 +280,7 @@ std::optional<Mandate> Election::count_votes() const {
   }
   if (!tally.elects()) return std::nullopt;
   Mandate mandate{store.seating(), candidacy_->backers};
-  mandate.begins_meeting =
-      !solitude_.is_meeting() && std::ranges::none_of(mandate.backers, &Backer::is_meeting);
+  mandate.is_meeting = std::ranges::any_of(mandate.backers, &Backer::is_meeting);
   Council& council = mandate.seating.council;
   std::erase_if(mandate.backers, [&](const Backer& backer) {
     const bool counted = !tally.seated_majority() && stands_in(backer.run);

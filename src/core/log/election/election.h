@@ -2,9 +2,8 @@
 
 #include <vector>
 
-#include "core/log/election/upgraded_meeting.h"
+#include "core/log/election/meeting_boundary.h"
 #include "core/log/replica/replica.h"
-#include "core/log/replica/solitude.h"
 
 namespace lanternhall::control {
 
@@ -20,14 +19,9 @@ struct Mandate {
   std::vector<Backer> backers;  // the winner is one, unless the keeper alone elected it
   // If the keeper has elected it, and waits for its first write.
   std::optional<keeper::Purpose> by_keeper;
-  bool begins_meeting = false;
-  Duration silence{};         // for which every member on the roster is taken to have been missed
-  bool keeps_orders = false;  // though it begins a meeting
-
-  void carry_over(Carryover what) {
-    begins_meeting &= what != Carryover::kOrdersAndChat;
-    keeps_orders = what == Carryover::kOrders;
-  }
+  bool is_meeting = false;  // another member who backs it has been with the meeting throughout
+  Duration silence{};       // for which every member on the roster is taken to have been missed
+  Boundary boundary = Boundary::kNone;  // decided as it takes office
 };
 
 // Raft's election. Voters that miss the host tell each other unasked, which is the pre-vote, and
@@ -35,7 +29,7 @@ struct Mandate {
 // it lasts until a majority has tired of it and a later term begins, or until the log changes.
 class Election {
  public:
-  Election(Replica& replica, const Solitude& solitude) : replica_(replica), solitude_(solitude) {}
+  explicit Election(Replica& replica) : replica_(replica) {}
 
   void on_suspicion(const Contact& from, const Suspicion& suspicion);
   // These two come after any newer term in the message has been adopted.
@@ -85,7 +79,6 @@ class Election {
   std::optional<Mandate> count_votes() const;
 
   Replica& replica_;
-  const Solitude& solitude_;
   std::vector<Suspecter> suspecters_;
   Time next_repeat_ = kLongAgo;
   Time electable_since_ = kNever;

@@ -5,7 +5,6 @@
 namespace lanternhall::control {
 namespace {
 
-using keeper::kMeetingEndsAfter;
 using keeper::Office;
 using keeper::Purpose;
 using keeper::Refusal;
@@ -52,10 +51,8 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
     refusals_ = 0;
     next_try_ = kLongAgo;
     obstacle_ = Obstacle::kNone;
-    meeting_is_over_ = false;
     keepers_ledger_.reset();
   }
-  note_outage();
   if (const keeper::Client* client = replica_.keeper.client();
       client && client->view().standing == keeper::Standing::kRemoved)
     return Verdict::kCallRemoved;
@@ -210,7 +207,7 @@ KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& 
   const keeper::View& view = client.view();
   const bool is_kept = !replica_.store.seats_members();
   const bool is_of_use = catch_up_.is_trusted() && !(is_kept && catch_up_.drop_late_snapshot());
-  if (is_of_use && is_kept && !reads_as_latecomer() && catch_up_.may_skip() &&
+  if (is_of_use && is_kept && !boundary_.has_read_as_stranger() && catch_up_.may_skip() &&
       view.standing == keeper::Standing::kAdmitted && !catch_up_.skip_what_the_keeper_lacks()) {
     alarm.no_later_than(replica_.now() + kDiskTurn);
     return {};
@@ -218,7 +215,7 @@ KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& 
   catch_up_.read_again_after(kBetweenReads);
   state_ = Waiting{};
   alarm.no_later_than(replica_.now());
-  if (reads_as_latecomer()) {
+  if (boundary_.has_read_as_stranger()) {
     replica_.keeper.take_reading();
     read_through_ = {view.history, view.end};
     return {};
@@ -286,6 +283,23 @@ KeeperElection::Outcome KeeperElection::step(const Preparing& /*preparing*/, Ala
   return {};
 }
 
+bool KeeperElection::awaits_last_host(Alarm& alarm) {
+  const Time turn = boundary_.last_host_awaited_until();
+  if (replica_.now() >= turn) return false;
+  replica_.keeper.open().refresh();
+  alarm.no_later_than(next_try_ = std::min(turn, replica_.now() + kBetweenBallots / 2));
+  return true;
+}
+
+bool KeeperElection::lets_members_go_first() {
+  const Time turn = replica_.store.seats_members() ? kLongAgo : boundary_.members_awaited_until();
+  if (replica_.now() >= turn) return false;
+  replica_.keeper.take_reading();
+  replica_.keeper.open().stay_connected(true);
+  wait(Obstacle::kNone, turn - replica_.now());
+  return true;
+}
+
 void KeeperElection::stand_now() {
   if (!is_reopening() && !std::holds_alternative<Standing>(state_))
     stand(Purpose::kElect, replica_.now() + 2 * kPatience);
@@ -319,7 +333,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                              ? catch_up_.resume_after()
                          : is_shorter ? view.end.position - 1
                                       : catch_up_.read_after();
-  client.stand({purpose, reign, after, turns_.supporters(), solitude_.is_meeting(),
+  client.stand({purpose, reign, after, turns_.supporters(), replica_.isolation.has_kept_company(),
                 turns_.longest_burst(), reopening_.examined_history()});
   if (purpose != Purpose::kReopen) reopening_.end();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
@@ -509,15 +523,10 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
   store.set_vote(standing.reign.term, replica_.id());
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
-  const Ledger& ledger = replica_.whole_ledger();
-  // Whoever logged this run's join has hosted since the run began.
-  const bool was_just_let_in =
-      ledger.present(replica_.seat()) && replica_.now() - replica_.started < kMeetingEndsAfter;
-  const bool begins_meeting = !ledger.accounts().empty() &&
-                              ((finds_meeting_over() && !was_just_let_in) || !ledger.in_session());
-  const Carryover carryover = opens ? Carryover::kNothing : carryover_at_upgrade(replica_);
-  if (begins_meeting && was_empty && !ledger.account(replica_.id()))
-    skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
+  if (was_empty)
+    boundary_.skip_earlier_events(client.view().servers == 1 ? base.position : client.view().kept);
+  const Gathering* gathering = reopening_.gathering();
+  const auto is_meeting = [](const auto& answer) { return answer.second.is_meeting; };
   const Position confirmed =
       store.imported() ? store.last()
                        : std::max({replica_.settled(), std::min(base.position, client.view().kept),
@@ -530,9 +539,8 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
                   .history_follows = standing.purpose == Purpose::kReopen ? confirmed : 0,
                   .permit = opens ? replica_.keeper.permit() : store.seating().permit},
       .by_keeper = standing.purpose,
-      .begins_meeting = begins_meeting,
+      .is_meeting = gathering && std::ranges::any_of(gathering->answers(), is_meeting),
       .silence = std::min(silence, client.view().uptime)};
-  mandate.carry_over(carryover);
   state_ = Waiting{};
   reopening_.end();
   obstacle_ = Obstacle::kNone;

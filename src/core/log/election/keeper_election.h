@@ -4,7 +4,6 @@
 #include "core/log/election/holdup.h"
 #include "core/log/election/turns.h"
 #include "core/log/recovery/reopening.h"
-#include "core/log/replica/solitude.h"
 
 namespace lanternhall::control {
 
@@ -25,8 +24,8 @@ class KeeperElection {
   // With a verdict, this peer has no place in the call.
   using Outcome = std::variant<std::monostate, Mandate, KeepersVote, Verdict>;
 
-  KeeperElection(Replica& replica, const Solitude& solitude)
-      : replica_(replica), solitude_(solitude) {}
+  KeeperElection(Replica& replica, MeetingBoundary& boundary)
+      : replica_(replica), boundary_(boundary) {}
 
   Turns& turns() { return turns_; }
   ForkCheck& forks() { return forks_; }
@@ -45,10 +44,10 @@ class KeeperElection {
   bool suspects(MemberId member);
   // It waits for a moderator to replace the keeper's branch.
   bool holds_out() const { return obstacle_ == Obstacle::kForked; }
-  void on_woken();
+  void on_woken() { woke_at_ = replica_.now(); }
   // Its meeting has gone on without a break since it last had a host.
   bool knows_no_other_host() const {
-    return solitude_.is_meeting() && replica_.host.able_at() >= woke_at_;
+    return replica_.isolation.has_kept_company() && replica_.host.able_at() >= woke_at_;
   }
   // Fetches from the keeper what no member has given this peer. With `may_skip`, it goes on
   // without whatever the keeper lacks too.
@@ -62,7 +61,7 @@ class KeeperElection {
   // These three are for a log whose council seats members. See Election::wants_keeper_for().
   void want_vote_for(Term term) { wanted_term_ = term; }
   bool lets_folders_vote() const;
-  void on_elected_by_members(Mandate& mandate);
+  void on_elected_by_members();
 
   // For a peer that does not lead.
   Outcome poll(Alarm& alarm);
@@ -116,19 +115,14 @@ class KeeperElection {
   Outcome on_refusal(const Standing& standing);
   Outcome take_office(const Standing& standing);
   Mandate begin_reign(const Standing& standing, const LogEnd& base, bool was_empty);
-  void note_outage();
-  bool had_host_lately() const;
-  bool finds_meeting_over() const;
   bool awaits_last_host(Alarm& alarm);
   bool lets_members_go_first();
-  bool reads_as_latecomer();
-  void skip_earlier_meetings(Position committed);
   void read_at_other_keeper();
   Outcome take_log();
   void wait(Obstacle obstacle, Duration before_next_try);
 
   Replica& replica_;
-  const Solitude& solitude_;
+  MeetingBoundary& boundary_;
   Turns turns_{replica_};
   CatchUp catch_up_{replica_};
   ForkCheck forks_{replica_, catch_up_};
@@ -146,11 +140,7 @@ class KeeperElection {
   Term wanted_term_ = 0;
   Time next_look_ = kLongAgo;
   std::pair<HistoryId, keeper::LogEnd>
-      read_through_;  // the keeper's log, when it was last of no use
-  bool meeting_is_over_ = false;
-  Time unanswered_since_ = kNever;  // by the keeper
-  Time first_answered_at_ = kNever;
-  Time outage_ended_at_ = kLongAgo;
+      read_through_;                        // the keeper's log, when it was last of no use
   std::unique_ptr<Ledger> keepers_ledger_;  // while this peer waits as a stranger
 };
 

@@ -49,13 +49,9 @@ bool KeeperElection::lets_folders_vote() const {
   return !has_news();
 }
 
-void KeeperElection::on_elected_by_members(Mandate& mandate) {
+void KeeperElection::on_elected_by_members() {
   const auto* claiming = std::get_if<Claiming>(&state_);
   if (!claiming || claiming->term != replica_.store.term()) replica_.keeper.open().resign();
-  // No voter vouches for the meeting. A new run knows only from the keeper how long that has been.
-  mandate.begins_meeting &=
-      std::exchange(meeting_is_over_, false) || replica_.attendance.has_joined();
-  mandate.carry_over(carryover_at_upgrade(replica_));
   state_ = Waiting{};
   obstacle_ = Obstacle::kNone;
   wanted_term_ = 0;
@@ -99,9 +95,6 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
     return Verdict::kKicked;
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
   const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
-  if (!has_joined && (is_admitted || (may_be_reopened(view) && !had_host_lately())) &&
-      view.host_silence >= keeper::kMeetingEndsAfter)
-    meeting_is_over_ = true;
   if (is_admitted && wanted_term_ != 0 && now >= next_try_) {
     stand(keeper::Purpose::kElect, kLongAgo);
   } else if (has_news() && read_through_ != std::pair(view.history, view.end)) {

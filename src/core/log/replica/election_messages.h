@@ -34,19 +34,18 @@ struct Vote {
   Term term = 0;
   LogEnd log;
   bool granted = false;
-  bool is_meeting = false;  // the voter knows that the last meeting has not ended
+  bool is_meeting = false;  // the voter has been with the meeting throughout
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.log, self.granted, self.is_meeting);
   }
 };
 
-// Member to leader: its clock has just leapt by as much as ends a meeting.
-struct Woken {
-  static constexpr MessageType kType = MessageType::kWoken;
-  uint32_t seconds = 0;
+// To everyone: the sender's tab is closing or reloading.
+struct Closing {
+  static constexpr MessageType kType = MessageType::kClosing;
 
-  static void fields(auto& self, auto& codec) { codec(self.seconds); }
+  static void fields(auto& /*self*/, auto& /*codec*/) {}
 };
 
 // Member to leader: its least round trips, from which failure domains are inferred.

@@ -32,7 +32,7 @@ enum class MessageType : uint8_t {
   kCanvass,
   kHoldings,
   kSalvage,
-  kWoken,
+  kClosing,
 };
 
 // A member that the hosts have missed. Each host goes on counting where the last one stopped.

@@ -228,8 +228,7 @@ void Replica::poll_store(Alarm& alarm) {
     take_tenancy();
   }
   note_kept();
-  if (has_seat(id()) && attendance.has_joined() && host.age() < kHostIsGoneAfter)
-    store.set_hosted_at(wall_clock() - host.age());
+  if (attendance.has_joined()) store.set_in_meeting(!attendance.is_leaving());
   if (attendance.is_leaving()) store.hurry();
   store.poll(alarm);
 }

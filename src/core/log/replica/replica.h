@@ -6,6 +6,7 @@
 #include "core/log/replica/currency.h"
 #include "core/log/replica/delivery_messages.h"
 #include "core/log/replica/election_messages.h"
+#include "core/log/replica/isolation.h"
 #include "core/log/replica/keeper_link.h"
 #include "core/log/replica/known_host.h"
 #include "core/log/replica/known_leader.h"
@@ -117,6 +118,7 @@ class Replica {
   Post post{context, transport, store};
   KeeperLink keeper{context, transport, store, [this] { return whole_ledger().retired_secrets(); }};
   Currency currency{*this};
+  Isolation isolation{*this, started};
 
  private:
   void build_whole_ledger();

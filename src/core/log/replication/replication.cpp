@@ -34,15 +34,11 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       term_(replica.store.term()),
       first_position_(replica.store.last() + 1),
       keeper_(replica, mandate) {
-  // A server has stored no silence of a call that it is only now given.
-  const bool may_go_on =
-      mandate.begins_meeting &&
-      (mandate.keeps_orders ||
-       (replica.store.imported() && keeper().view().uptime < keeper::kMeetingEndsAfter));
   append(Entry{.kind = EntryKind::kCouncil,
                .seating = mandate.seating,
-               .begins_meeting = mandate.begins_meeting,
-               .servers_are_fresh = may_go_on});
+               .begins_meeting = mandate.boundary != Boundary::kNone,
+               .only_closes_backlog = mandate.boundary == Boundary::kBacklog,
+               .ends_orders = mandate.boundary == Boundary::kOrders});
   const Position inherited = first_position_ - 1;
   // What the winner had to read from the keeper, the others lack too.
   const Position shared =

@@ -74,12 +74,13 @@ enum class EntryKind : uint8_t {
   kEnd,
   kDoor,
   // Made by the host.
-  kMuteEnded,       // its subject's mute is from an earlier meeting
+  kMuteEnded,       // its subject's mute has ended with all other orders
   kWaiting,         // its subject's run is in the lobby, and is silent if the number is 1
   kStoppedWaiting,  // and has gone from there
   kNextMeeting,     // all of the last one are signed off, so the next may begin
-  kMuteResumed,     // its subject's mute stands again, and binds it if the number is 1
-  kChatDays,        // the keeper erases each line after this number of days, or never if it is 0
+  kMuteResumed,  // only in stored logs: its subject's mute stands again, and binds if number is 1
+  kChatDays,     // the keeper erases each line after this number of days, or never if it is 0
+  kGoodbye,      // made by the host: its subject's run has said that it ends, and sends no leave
 
   kCount,  // not a kind: new ones go above it
 };
@@ -148,7 +149,8 @@ struct Consent {
 // What a run says as it comes back from a meeting that has ended.
 struct Rejoin {
   Position ended = 0;  // the last end of a meeting that it has applied
-  // It has heard other members all along, so that meeting's orders stand again.
+  // It was there until the meeting lapsed. Under Rules::kSecond that brings its meeting's orders
+  // back.
   bool stayed = false;
   // It has given up its requests, and its lines of chat, as far as these numbers.
   uint64_t last_request = 0;
@@ -171,10 +173,10 @@ struct Entry {
   PublicKey key{};        // the newcomer's
   Secret secret{};
   Signature signature{};
-  // In a council entry: the call had gone without a host for as long as ends a meeting.
+  // In a council entry: its host cannot vouch that the meeting has gone on. See Boundary.
   bool begins_meeting = false;
-  // They had just started, and knew nothing of the last host, so the mark ends no mute.
-  bool servers_are_fresh = false;
+  // With that: the meeting goes on after all, and only its chat so far is kept from newcomers.
+  bool only_closes_backlog = false;
   Rules rules = Rules::kFirst;  // in a council entry: those that hold from here on
   uint8_t setting = 0;
   uint64_t time_ms = 0;  // Unix time at the host that took it in. No signature covers it
@@ -215,11 +217,12 @@ struct Entry {
   UnknownExtensions unknown_extensions;
   // In an entry with text: the minutes by which `time_ms` was behind the keeper's date.
   uint32_t date_lag = 0;
+  bool ends_orders = false;  // with `begins_meeting`: the call has had no host for six hours
 
   static void extensions(auto& self, auto& codec) {
     codec.extensions(self.unknown_extensions, extension<10>(self.date_lag),
-                     extension<25>(self.seen), extension<26>(self.seen_index),
-                     extension<27>(self.is_carried));
+                     extension<15>(self.ends_orders), extension<25>(self.seen),
+                     extension<26>(self.seen_index), extension<27>(self.is_carried));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }
@@ -236,7 +239,7 @@ struct Entry {
       codec(self.seating);
       if (self.seating.is_imported()) return;
       bool names_rules = self.rules != Rules::kFirst;
-      codec.flags(self.begins_meeting, self.servers_are_fresh, names_rules);
+      codec.flags(self.begins_meeting, self.only_closes_backlog, names_rules);
       if (names_rules) codec(self.rules);
       return;
     }

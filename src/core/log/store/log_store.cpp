@@ -9,7 +9,6 @@ namespace {
 constexpr uint64_t kFormatVersion = 5;
 constexpr uint64_t kLastWithoutExtensions = 4;
 constexpr Duration kGatherFor = 2s;
-constexpr Duration kNoteHostEvery = 5s;
 constexpr Duration kWorthWaitingFor = 100ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kLongestWrite = 1s;  // more is a sleep
@@ -86,16 +85,15 @@ std::optional<OldHeader> LogStore::load_header(ByteView header) {
     const ByteView receipt = in.blob();
     receipt_.assign(receipt.begin(), receipt.end());
     if (in.remaining() > 0) Decoder{in}(reentry_);
-    // Format 4 has mutes up to its last four bytes, which are a date.
+    // Format 4 has mutes up to its last four bytes, which are a date that is no longer used.
     const bool is_extended = version > kLastWithoutExtensions;
     Reader mutes(is_extended ? in.blob() : in.rest());
     while (mutes.remaining() > (is_extended ? 0 : sizeof(uint32_t))) {
       auto& [author, number] = mutes_ahead_.emplace_back();
       Decoder{mutes}(author, number);
     }
-    if (mutes.remaining() > 0) hosted_at_ = int64_t{mutes.fixed<uint32_t>()} * 1s;
     if (!mutes.ok()) in.fail();
-    if (is_extended) Decoder{in}.extensions(extension<1>(hosted_at_));
+    if (is_extended) Decoder{in}.extensions(extension<15>(is_in_meeting_));
   }
   if (!in.ok()) note_damage("its header cannot be read");
   return old;
@@ -109,7 +107,7 @@ Bytes LogStore::encode_header() const {
   const size_t mutes = out.size();
   for (const auto& [author, number] : mutes_ahead_) Encoder{out}(author, number);
   out.close_blob(mutes);
-  Encoder{out}.extensions(extension<1>(hosted_at_));
+  Encoder{out}.extensions(extension<15>(is_in_meeting_));
   header.resize(out.size());
   return header;
 }
@@ -166,9 +164,8 @@ void LogStore::set_reentry(uint64_t number) {
   note_change();
 }
 
-void LogStore::set_hosted_at(Duration date) {
-  if (date < Duration{} || std::chrono::abs(date - hosted_at_) < kNoteHostEvery) return;
-  hosted_at_ = date;
+void LogStore::set_in_meeting(bool is_in_meeting) {
+  if (std::exchange(is_in_meeting_, is_in_meeting) == is_in_meeting) return;
   ++header_;
   note_change();
 }

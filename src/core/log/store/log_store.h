@@ -44,9 +44,9 @@ class LogStore {
   // Rises with each run that comes back while no host can admit it.
   uint64_t reentry() const { return reentry_; }
   void set_reentry(uint64_t number);
-  // A date at which this or an earlier run held a seat under a host, within seconds of the last.
-  Duration hosted_at() const { return hosted_at_; }
-  void set_hosted_at(Duration date);
+  // The last run to join from this folder did not begin to leave, so it crashed or is this one.
+  bool was_in_meeting() const { return is_in_meeting_; }
+  void set_in_meeting(bool is_in_meeting);
   // The last of that run's orders that muted this member's microphone before it was saved, or 0.
   uint64_t last_mute_ahead(BootId author) const;
   // Is stored at leisure, and so after the switch that it has turned off.
@@ -167,7 +167,7 @@ class LogStore {
   HistoryId followed_ = 0;
   uint64_t join_offset_ = 0;
   uint64_t reentry_ = 0;
-  Duration hosted_at_{};
+  bool is_in_meeting_ = false;
   std::vector<std::pair<BootId, uint64_t>> mutes_ahead_;  // oldest first
   Tenants tenants_;
 

@@ -29,6 +29,7 @@ class Admission {
     return join_policy_.on_knock(from, knock);
   }
   void on_visit(const Seat& run, const Visit& visit) { join_policy_.on_visit(run, visit); }
+  void on_goodbye(const Seat& run) { join_policy_.on_goodbye(run); }
   void begin_meeting() { join_policy_.begin_meeting(); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Position kMostUncommitted = 1024;
 constexpr Duration kSweepInterval = 1s;
+// A tab cannot tell whether it closes or reloads. One that is back by then keeps its place.
+constexpr Duration kReloadWithin = 5s;
 
 }  // namespace
 
@@ -55,7 +57,6 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   if (verdict == Verdict::kAccepted) {
     note_last_holder(join);
     if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
-    if (join.rejoin && join.rejoin->stayed) resume_mutes_for(from.id);
     replication_.append(join);
     return std::nullopt;
   }
@@ -224,13 +225,6 @@ void JoinPolicy::end_mutes(const std::set<MemberId>& members) {
     replication_.append({.kind = EntryKind::kMuteEnded, .author = {member}});
 }
 
-void JoinPolicy::resume_mutes_for(MemberId member) {
-  const SuspendedOrders* orders = replica_.ledger().suspended_for(member);
-  if (!orders || any_uncommitted(EntryKind::kMuteResumed)) return;
-  for (const auto& [muted, binds] : orders->mutes)
-    replication_.append({.kind = EntryKind::kMuteResumed, .author = {muted}, .number = binds});
-}
-
 // A voter may be among them. It goes on voting, as no run stops for being dropped.
 void JoinPolicy::begin_meeting() {
   if (replica_.whole_ledger().in_session()) return;
@@ -240,13 +234,22 @@ void JoinPolicy::begin_meeting() {
   replication_.append({.kind = EntryKind::kNextMeeting});
 }
 
+void JoinPolicy::on_goodbye(const Seat& run) {
+  const Ledger& ledger = replica_.whole_ledger();
+  if (ledger.present(run) && !ledger.has_said_goodbye(run.member))
+    replication_.append({.kind = EntryKind::kGoodbye, .author = run});
+}
+
 void JoinPolicy::drop_leavers() {
   std::vector<Account> leavers;
   for (const Progress& member : replication_.members()) {
     const Account* account = replica_.whole_ledger().present(member.run);
     if (account && member.fitness == Fitness::kLeaving) leavers.push_back(*account);
   }
-  for (const Account& account : leavers) append_expiry(account);
+  for (const Account& account : leavers) {
+    on_goodbye({account.member.id, account.boot});
+    append_expiry(account);
+  }
 }
 
 void JoinPolicy::expire(const Progress& member) {
@@ -277,7 +280,8 @@ void JoinPolicy::poll(Alarm& alarm) {
     next_sweep_ = now + kSweepInterval;
     waiting_list_.review_silence();
     for (const Progress& member : replication_.members()) {
-      if (member.absence(now) <= kExpireAfter) continue;
+      const bool has_closed = ledger.has_said_goodbye(member.run.member);
+      if (member.absence(now) <= (has_closed ? kReloadWithin : kExpireAfter)) continue;
       if (now - replication_.confirmed_at() >= kPatience) {
         // A keeper confirms its host once a second, and every sweep could come just before that.
         next_sweep_ = now + kSweepInterval / 4;

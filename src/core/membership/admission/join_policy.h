@@ -34,6 +34,8 @@ class JoinPolicy {
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   // If the last meeting is over: signs off whoever is left of it, so that anyone may join again.
   void begin_meeting();
+  // That run has said that it ends. It is dropped unless its member is soon back.
+  void on_goodbye(const Seat& run);
   // Drops those who are leaving, and whose leaves have not come.
   void drop_leavers();
   // Also changes the invite's code, so that the target cannot come back as a stranger.
@@ -54,7 +56,6 @@ class JoinPolicy {
   bool any_uncommitted(EntryKind kind) const;
   void append_new_code();
   void end_mutes(const std::set<MemberId>& members);
-  void resume_mutes_for(MemberId member);
   void expire(const Progress& member);
   void append_expiry(const Account& account);
 

@@ -1,0 +1,128 @@
+#include "core/log/election/meeting_boundary.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Duration kOutageAfter = 2s;
+// After an outage, those who have gone on meeting reach the keeper by then. With more, recovery
+// could pass its 6 s.
+constexpr Duration kMembersReturnWithin = 4500ms;
+constexpr Duration kHostReturnsWithin = 2s;  // it calls again each second while it has no answer
+constexpr Duration kLongestOutage = 1h;      // so that the first to come next week does not wait
+
+}  // namespace
+
+void MeetingBoundary::review() {
+  const keeper::Client* client = replica_.keeper.client();
+  const Time now = replica_.now();
+  if (unanswered_since_ < now - kOutageAfter) outage_ended_at_ = now;
+  if (client && client->in_touch()) first_answered_at_ = std::min(first_answered_at_, now);
+  unanswered_since_ = client && !client->in_touch() ? std::min(unanswered_since_, now) : kNever;
+
+  // One whom the keeper shuts out is told nothing of hosts.
+  const keeper::Standing standing = client ? client->view().standing : keeper::Standing::kUnknown;
+  const bool has_answer =
+      standing == keeper::Standing::kNoRecord || standing >= keeper::Standing::kInDoubt;
+  const bool hears_host = replica_.host.age() < kHostIsGoneAfter;
+  if (hears_host || (has_answer && client->view().end != keepers_end_))
+    has_answer_ = is_vacant_ = is_dormant_ = false;
+  if (hears_host || !has_answer) return;
+  const keeper::View& view = client->view();
+  keepers_end_ = view.end;
+  has_answer_ = true;
+  is_vacant_ |= view.host_silence >= keeper::kMeetingEndsAfter;
+  // A server that has lost a part of the log may have lost its word of later hosts too.
+  is_dormant_ = standing == keeper::Standing::kAdmitted && (is_dormant_ || view.is_dormant);
+}
+
+// It may not be polled for a while, and would then take its sleep for an outage that had gone on.
+void MeetingBoundary::on_woken() {
+  if (unanswered_since_ != kNever) unanswered_since_ = outage_ended_at_ = replica_.now();
+}
+
+// A host may have logged this run's join, and been replaced before it could say so.
+bool MeetingBoundary::has_stayed(const Ledger& ledger) const {
+  return replica_.isolation.has_kept_company() ||
+         (ledger.present(replica_.seat()) && replica_.isolation.found_at() == kLongAgo);
+}
+
+// A member that restarts within 30 s has never left the roster, and that is how a page reloads. It
+// counts as having stayed if the keeper has timed the break, and its folder shows no goodbye.
+bool MeetingBoundary::has_restarted_in_time(const Ledger& ledger) const {
+  return has_answer_ && !is_vacant_ && replica_.store.was_in_meeting() &&
+         ledger.roster().find(replica_.id()) && replica_.isolation.found_at() == kLongAgo;
+}
+
+Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
+  review();
+  const Ledger& ledger = replica_.whole_ledger();
+  if (ledger.accounts().empty()) return Boundary::kNone;
+  const bool goes_on = is_vouched_for_by_backer || has_stayed(ledger);
+  if (!goes_on && is_dormant_) return Boundary::kOrders;
+  if (!ledger.in_session()) return Boundary::kMeeting;
+  // The company that it has kept is that of an earlier meeting.
+  if (goes_on) return ledger.is_left_over(replica_.seat()) ? Boundary::kBacklog : Boundary::kNone;
+  // Voters elect without the keeper, and none of them has had a host for 30 s.
+  const bool voters_were_away = !replica_.store.is_kept() && replica_.attendance.has_joined();
+  const keeper::Client* client = replica_.keeper.client();
+  if (is_vacant_ || voters_were_away || (client && client->vacancy() >= keeper::kMeetingEndsAfter))
+    return Boundary::kMeeting;
+  if (has_restarted_in_time(ledger)) return Boundary::kNone;
+  // Everyone on the roster may have left since, in entries that the keeper has lost.
+  const bool is_lost = client && client->view().standing == keeper::Standing::kForgotten;
+  const bool all_have_gone = std::ranges::all_of(ledger.roster().members(), [&](const Member& one) {
+    return ledger.has_said_goodbye(one.id);
+  });
+  return is_lost || all_have_gone ? Boundary::kMeeting : Boundary::kBacklog;
+}
+
+// Servers cannot tell that their own network was down, as it may have been until this run came.
+Time MeetingBoundary::last_host_awaited_until() {
+  const keeper::View& view = replica_.keeper.open().view();
+  const bool is_current =
+      replica_.store.last() >= view.end.position || view.host_silence < keeper::kMeetingEndsAfter;
+  const bool is_listed = is_current && replica_.whole_ledger().roster().find(replica_.id());
+  if (view.is_closed || view.host_silence >= kLongestOutage || is_listed) return kLongAgo;
+  return std::min(first_answered_at_, replica_.now()) + kHostReturnsWithin;
+}
+
+Time MeetingBoundary::members_awaited_until() {
+  if (replica_.isolation.has_kept_company()) return kLongAgo;
+  const keeper::View& view = replica_.keeper.open().view();
+  const Ledger ledger =
+      replica_.store.last() == 0 ? replica_.ledger_of_reading() : replica_.whole_ledger();
+  if (has_stayed(ledger) || has_restarted_in_time(ledger)) return kLongAgo;
+  const auto is_other = [this](const Member& member) { return member.id != replica_.id(); };
+  if (ledger.applied() >= view.end.position &&
+      (!ledger.in_session() || std::ranges::none_of(ledger.roster().members(), is_other)))
+    return kLongAgo;
+  const bool has_restarted = view.uptime < 2 * kMembersReturnWithin;
+  // A lone server holds all ballots for a while after its start, and takes those members' first.
+  if (has_restarted && view.servers == 1) return kLongAgo;
+  const Time back = has_restarted ? replica_.now() - view.uptime : outage_ended_at_;
+  return std::max(back, replica_.isolation.woke_at()) + kMembersReturnWithin;
+}
+
+bool MeetingBoundary::has_read_as_stranger() {
+  const KeeperLink::Reading& reading = replica_.keeper.reading();
+  const auto is_own_join = [this](const keeper::Entry& read) {
+    const std::optional<Entry> entry = decode(read.body);
+    return entry && entry->kind == EntryKind::kJoin && entry->author.member == replica_.id();
+  };
+  return !replica_.whole_ledger().account(replica_.id()) &&
+         !(reading.snapshot && replica_.ledger_of_reading().account(replica_.id())) &&
+         std::ranges::none_of(reading.entries, is_own_join);
+}
+
+void MeetingBoundary::skip_earlier_events(Position committed) {
+  const Ledger& whole = replica_.whole_ledger();
+  if (whole.accounts().empty() || whole.account(replica_.id())) return;
+  LogStore& store = replica_.store;
+  Ledger ledger = replica_.ledger();
+  while (ledger.applied() < std::min(committed, store.last()))
+    ledger.apply(store.entry_at(ledger.applied() + 1));
+  const StoredSnapshot snapshot = ledger.snapshot(store.term_at(ledger.applied()));
+  if (snapshot.covers > store.base() && replica_.restore(snapshot)) store.start_from(snapshot);
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/log/replica/replica.h"
+
+namespace lanternhall::control {
+
+// What the first entry of a new host's term ends. Each value includes those before it.
+enum class Boundary : uint8_t {
+  kNone,
+  kBacklog,  // newcomers from here on are given no earlier chat
+  kMeeting,  // everyone is signed off, and the next join begins a meeting
+  kOrders,   // mutes and limits end
+};
+
+// Decides what the winner of an election ends. A winner ends nothing if it, or one of its backers,
+// has been with the meeting throughout. Any other cannot know who is still there, so it closes the
+// backlog. If the keeper has not heard a host in the last 30 s it also begins a new meeting, which
+// is a label for the minutes and lifts no order. Orders end here only if a quorum of servers has
+// run for six hours with no host. No date is ever read. See journal/meeting-boundary.md.
+class MeetingBoundary {
+ public:
+  explicit MeetingBoundary(Replica& replica) : replica_(replica) {}
+
+  // Follows what the keeper says, and whether it answers. For a peer that does not lead.
+  void review();
+  void on_woken();
+
+  // For a winner whose log is complete.
+  Boundary decide(bool is_vouched_for_by_backer);
+
+  // To the keeper, members who meet out of its reach look like members who have gone. So a peer
+  // that would end something first gives them time to reach it. Each of these two gives a time in
+  // the past if there is nobody to wait for. The first is for a peer that is about to stand.
+  Time last_host_awaited_until();
+  // The second is for one that has won, and has read the keeper's log but not yet taken it.
+  Time members_awaited_until();
+
+  // The keeper gives no text to someone whom no host has admitted, so a log that such a peer has
+  // read must not be stored, unless it is about to host.
+  bool has_read_as_stranger();
+  // A newcomer who hosts needs the roster that the log adds up to, but neither shows nor stores
+  // the events before its own term.
+  void skip_earlier_events(Position committed);
+
+ private:
+  bool has_stayed(const Ledger& ledger) const;
+  bool has_restarted_in_time(const Ledger& ledger) const;
+
+  Replica& replica_;
+  // What the keeper has said since its log last grew or a host was last heard. A later report is no
+  // proof to the contrary, since a ballot or a rival who stored nothing also counts as a host
+  // there.
+  keeper::LogEnd keepers_end_;
+  bool has_answer_ = false;
+  bool is_vacant_ = false;
+  bool is_dormant_ = false;
+  Time unanswered_since_ = kNever;  // by the keeper
+  Time first_answered_at_ = kNever;
+  Time outage_ended_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control
