@@ -13,6 +13,8 @@
 
 These were reasoned, and only the choice was built.
 
+A store of 46 MB with 2,000 live calls and 2,000 writes a second was copied in 0.23 to 0.39 s, in three runs of the development build on three shared cores. A write's p99 was 28 ms in the seven seconds around those, and 34 ms before them, so the backups were lost in the machine's noise. None of 207,458 stored entries was lost.
+
 The purge of erased text truncates the write-ahead log, and for that SQLite waits up to 10 s for readers, on the thread that commits. So purges are skipped during a backup, and the server gives up on a caller that takes nothing for a minute.
 
 ## The mark

@@ -13,3 +13,5 @@
 **Tests.** `WrongDate.*` and `test_setting_the_clock_makes_no_call_idle`.
 
 **Cost.** Store 3. Each shard reads the date once a second, and commits once an hour. A stop that ends in a boot with an old date does not count, so chat then expires that much later.
+
+**Since 0.6.** [Proven time](../proven-time.md) has replaced this fix.

@@ -11,3 +11,5 @@
 **Test.** `WithholdingAtThree.AServerThatIsFilledJustAfterALongStopCountsThatStop`.
 
 **Cost.** None.
+
+**Since 0.6.** [Proven time](../proven-time.md) has replaced this fix.

@@ -21,3 +21,5 @@ A doubt can now last, so it covers only the lines from before the stop. Otherwis
 **Cost.** After a true stop, a lone server keeps expired text on its disk until a member calls, or until its running time alone has expired it. Two members with slow clocks can read, and keep stored, chat that expired in that stop. While its date stays ahead, or if that is set between two runs, a later true stop may not count, so chat can be read for as much longer. A cure would store which stop was disputed.
 
 **One slow first caller.** A test from outside, of that fix, found that a first caller whose date was five days behind kept expired chat on the disk, whoever came later. The largest dispute was never forgotten. What stays in doubt is now weighed anew for another 100 s: `Leap.ATrueStopCountsWholeThoughItsFirstCallerIsSlow`.
+
+**Since 0.6.** [Proven time](../proven-time.md) has replaced this fix.

@@ -13,3 +13,5 @@
 **Test.** `WithholdingAtThree.AServerWhoseDateStaysAheadNeitherErasesNorHidesChat`.
 
 **Cost.** Three bytes in a message between partners.
+
+**Since 0.6.** [Proven time](../proven-time.md) has replaced this fix.
