@@ -16,6 +16,9 @@ A moderator may no longer lift a mute that another put on it. Stored logs hold s
 The same mark ends a stand-in's rights at the mute's own position, so there is no second in which a muted guest can still kick.
 A moderator that has muted itself may undo that. Otherwise a call's only moderator could be silenced for good by one slip.
 
+## A mute switches devices off
+A program that meant to switch off at a mute was heard if the unmute came first. Its peer used to hold media until 300 ms after the program had read the event, but a pipe shows only that a line was read, and not that it was acted on. Any such time is a guess. The session now switches the devices off itself, as the page did, and the hold is gone. The price is that an unmute alone no longer brings a program back. Sparing programs that had never used `devices` was considered, but a program's first use of it may be the very reaction that comes too late.
+
 ## Unban
 It is a signed order that applications see no event for, as with `promote`, so programs that know only the released kinds go on working.
 A stand-in may not give it: a kicked person could come back under a new identity, stand in, and free the old one.

@@ -126,8 +126,10 @@ struct CallEvent {
     kAdmit,           // target
     kTurnAway,        // target
 
-    kMeeting,        // meeting() has changed
-    kMicrophoneOff,  // name: the moderator, whose order has switched this member's microphone off
+    kMeeting,  // meeting() has changed
+    // name: the moderator, whose order has switched this member's microphone off. With
+    // since_switched_on it was a kMute, which switches camera and screen off too.
+    kMicrophoneOff,
 
     kUnknown,     // request, text: it was sent, and this member cannot learn whether it took effect
     kMaybeSaved,  // the line's fate may never be known. If it is, kSaved or kNeverSaved still comes

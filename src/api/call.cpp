@@ -96,14 +96,7 @@ class Call::Engine final : CallSession::Listener {
     });
   }
   std::optional<CallEvent> next_event(std::chrono::milliseconds timeout) {
-    std::optional<CallEvent> event = events_.pop(timeout);
-    if (!event || !event->is_logged() || !is_past_own_mute(event->index)) return event;
-    tell([this, index = event->index, read_at = boot_time()] {
-      if (!is_past_own_mute(index)) return;
-      own_mute_ = 0;
-      session_.hold_media_until(std::min(read_at, muted_at_ + kReadsMuteWithin));
-    });
-    return event;
+    return events_.pop(timeout);
   }
   void switch_device(bool Devices::*device, bool on) {
     tell([this, device, on, since = boot_time()] {
@@ -138,20 +131,10 @@ class Call::Engine final : CallSession::Listener {
     loop_.post([this] { session_.leave(boot_time()); });
   }
 
-  bool is_past_own_mute(uint64_t index) const {
-    const uint64_t mute = own_mute_;
-    return mute != 0 && index > mute;
-  }
   void on_event(const Event& event) override {
     if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
     CallEvent outer = translated(event, session_);
     const bool changes_members = may_change_members(outer);
-    // A mute may come together with its unmute, and the application may switch devices off for it.
-    if (outer.since_switched_on) {
-      own_mute_ = outer.index;
-      muted_at_ = boot_time();
-      session_.hold_media_until(muted_at_ + kReadsMuteWithin);
-    }
     if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
     if (outer.state == CallState::kLeft && !is_leaving_ && why_ended_.empty())
       why_ended_ = kMeetingEnded;
@@ -211,8 +194,6 @@ class Call::Engine final : CallSession::Listener {
   std::vector<ShownTrack> showing_;
   Codecs codecs_;
   RequestId last_request_ = 0;
-  std::atomic<uint64_t> own_mute_ = 0;  // its index, until the application has read past it
-  Time muted_at_ = kLongAgo;
   std::optional<std::promise<bool>> sleep_ready_;
   std::shared_future<bool> sleep_future_;
   std::string why_ended_;

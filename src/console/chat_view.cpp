@@ -271,8 +271,10 @@ void ChatView::show(const MeetingState& event) {
   }
 }
 
-void ChatView::show(const MicrophoneMuted& /*event*/) {
-  notice("your microphone is off; /mic on switches it on again");
+void ChatView::show(const MicrophoneMuted& event) {
+  notice(event.is_whole_mute ? "your microphone, camera and screen are off, and stay off after an "
+                               "unmute; /mic on, /camera on and /screen on switch them on again"
+                             : "your microphone is off; /mic on switches it on again");
 }
 
 void ChatView::show(const UnsavedLine& event) {

@@ -171,16 +171,6 @@ int Output::failure() const {
   return backlog_->failure;
 }
 
-uint64_t Output::bytes_given() const {
-  const std::lock_guard lock(backlog_->mutex);
-  return backlog_->written + backlog_->bytes;
-}
-
-uint64_t Output::bytes_taken() const {
-  const std::lock_guard lock(backlog_->mutex);
-  return backlog_->written - std::min(backlog_->written, unread_in(fd_));
-}
-
 void Output::mark(uint64_t name) {
   const std::lock_guard lock(backlog_->mutex);
   if (overflowed_ || backlog_->failure != 0) return;

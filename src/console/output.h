@@ -40,10 +40,6 @@ class Output {
   // What is written from now on is not read.
   bool has_lost_reader() const;
 
-  // Of all that has been written so far, and that the reader has surely taken.
-  uint64_t bytes_given() const;
-  uint64_t bytes_taken() const;
-
   // Names the place that the text has reached.
   void mark(uint64_t name);
   // A mark up to which the reader has taken all, or 0. It may lag by what the system buffers.

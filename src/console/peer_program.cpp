@@ -20,8 +20,6 @@ constexpr size_t kMaxStderrBacklogBytes = 1 << 20;
 constexpr Duration kPatienceWithReader = 3s;
 constexpr Duration kLookAtReaderEvery = 10ms;
 constexpr Duration kForOneWrite = 100ms;
-// A pipe shows that a line has been read, but not that it has been acted on.
-constexpr Duration kForReaderToReact = 300ms;
 
 enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
 
@@ -64,8 +62,6 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
     reader_went_first_ |= !leaving_ && out_.has_lost_reader();
     session_.leave(boot_time());
   }
-  bool is_new_own_mute(const Event& event) const;
-  void hold_media_for_reader();
   void leave_if_unread();
   void on_output_failed(int cause, bool for_good);
   void fail(std::string_view why);
@@ -87,10 +83,6 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   std::unique_ptr<View> view_;
   std::optional<Input> input_;
   Timer reader_{loop_, [this] { on_ended(); }};
-  bool is_json_;
-  uint64_t mute_ends_at_byte_ = 0;  // of the output
-  Time muted_at_ = kLongAgo;
-  Timer mute_reader_{loop_, [this] { hold_media_for_reader(); }};
   bool leaving_ = false;
   bool reader_went_first_ = false;
   bool output_failed_ = false;
@@ -99,8 +91,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
 PeerProgram::PeerProgram(const PeerProgramOptions& options)
     : metrics_(serve_metrics(options.metrics)),
       ports_(loop_, options.rtp, *this),
-      native_(loop_, options.call, *this, options.council),
-      is_json_(options.json) {
+      native_(loop_, options.call, *this, options.council) {
   ports_.attach(session_, [this](Time arrived) {
     if (input_) input_->catch_up_to(arrived);
   });
@@ -151,32 +142,10 @@ void PeerProgram::on_event(const Event& event) {
   view_->on_event(event);
   out_.set_inheriting(false);
   if (const auto* applied = std::get_if<Applied>(&event)) out_.mark(applied->index);
-  if (is_json_ && is_new_own_mute(event)) {
-    mute_ends_at_byte_ = out_.bytes_given();
-    muted_at_ = boot_time();
-    hold_media_for_reader();
-  }
   leave_if_unread();
   if (const auto* refusal = std::get_if<JoinRefused>(&event)) fail("cannot join: " + refusal->why);
   const auto* change = std::get_if<StateChanged>(&event);
   if (change != nullptr && change->state == PeerState::kKicked) exit_.set_code(kKicked);
-}
-
-bool PeerProgram::is_new_own_mute(const Event& event) const {
-  if (const auto* waiting = std::get_if<UnsavedMutes>(&event)) return waiting->mutes_self;
-  const auto* applied = std::get_if<Applied>(&event);
-  return applied != nullptr && session_.is_mute_since_switched_on(*applied) &&
-         !session_.is_inherited(event);
-}
-
-// A mute may come together with its unmute, and the reader may switch devices off for it.
-void PeerProgram::hold_media_for_reader() {
-  const Time now = boot_time();
-  const Time latest = muted_at_ + kReadsMuteWithin;
-  if (out_.bytes_taken() >= mute_ends_at_byte_ || now >= latest)
-    return session_.hold_media_until(std::min(latest, now + kForReaderToReact));
-  session_.hold_media_until(latest);
-  mute_reader_.set(now + kLookAtReaderEvery);
 }
 
 // Dropping events and carrying on would hand the reader a log with gaps.

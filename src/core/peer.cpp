@@ -329,8 +329,6 @@ void Peer::sift_screen(Time now, const std::function<bool(ByteView)>& stays) {
   parts_->handle(now, [&] { parts_->media.sift_screen(stays); });
 }
 
-void Peer::hold_media_until(Time time) { parts_->context.gate.hold_until(time); }
-
 void Peer::expect_voice() {
   parts_->context.voice = std::max(parts_->context.voice, Voice::kUnused);
 }

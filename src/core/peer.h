@@ -46,9 +46,6 @@ class Peer {
   // Withdraws part of what is kept of this peer's screen for those who lack it. Asks of each packet
   // in turn, and the first that stays must open a keyframe.
   void sift_screen(Time now, const std::function<bool(ByteView)>& stays);
-  // Until then all counts as behind a mute. A later call replaces the time. The driver may call
-  // this from within notify().
-  void hold_media_until(Time time);
   // Meanwhile no further request goes to the log.
   void hold_requests(Time now, bool holds);
   // A person or an encoder is attached, so this member is no mere listener though it is quiet.

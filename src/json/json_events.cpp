@@ -81,7 +81,9 @@ Json json_of(const MeetingState& event) {
 }
 
 Json json_of(const MicrophoneMuted& event) {
-  return {{"event", "microphone_off"}, {"by", event.by}};
+  return {{"event", "microphone_off"},
+          {"by", event.by},
+          {"all_devices", event.is_whole_mute || event.by.empty()}};
 }
 
 Json json_of(const UnsavedLine& event) {

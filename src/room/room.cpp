@@ -124,7 +124,8 @@ void Room::on_event(const CallEvent& event) {
       follow_meeting();
       break;
     case Type::kMicrophoneOff:
-      if (event.name.empty()) {  // the meeting has ended without this member
+      if (event.since_switched_on) break;  // a whole mute, which follow_members() has shown
+      if (event.name.empty()) {            // the meeting has ended without this member
         switch_off();
         perform(Record{false});
         break;

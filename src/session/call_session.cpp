@@ -323,6 +323,18 @@ bool CallSession::is_inherited(const Event& event) const {
   return applied != nullptr && applied->index <= inherited_through_;
 }
 
+// A mute switches every device off until its owner asks again. If an unmute made them live, it
+// could do so before the application had read of the mute.
+std::optional<MicrophoneMuted> CallSession::whole_mute_in(const Event& event) const {
+  if (const auto* waiting = std::get_if<UnsavedMutes>(&event);
+      waiting != nullptr && !waiting->self_muted_by.empty()) {
+    return MicrophoneMuted{.by = waiting->self_muted_by, .is_whole_mute = true};
+  }
+  const auto* applied = std::get_if<Applied>(&event);
+  if (applied == nullptr || !is_mute_since_switched_on(*applied)) return std::nullopt;
+  return MicrophoneMuted{applied->index, applied->from, applied->was_foretold, true};
+}
+
 // Once, though a later run applies the event again: its user may have switched on since.
 bool CallSession::obey(const MicrophoneMuted& mute) {
   if (mute.is_by_absence()) {
@@ -333,7 +345,9 @@ bool CallSession::obey(const MicrophoneMuted& mute) {
   }
   if (mute.index != 0 && mute.index <= saver_.profile().microphone_muted_at) return false;
   const bool is_news = !mute.came_ahead && !precedes_switching_on(mute.index);
-  if (is_news) set_devices(now_, {false, devices().camera, devices().screen});
+  const bool keeps_video = !mute.is_whole_mute;
+  if (is_news)
+    set_devices(now_, {false, keeps_video && devices().camera, keeps_video && devices().screen});
   StoredProfile profile = saver_.profile();
   profile.microphone_muted_at = std::max(profile.microphone_muted_at, mute.index);
   saver_.set_profile(std::move(profile));
@@ -342,9 +356,12 @@ bool CallSession::obey(const MicrophoneMuted& mute) {
 
 void CallSession::announce(const Event& event) {
   if (const auto* mute = std::get_if<MicrophoneMuted>(&event); mute && !obey(*mute)) return;
+  // Before the listener hears of it, so that a request which it makes in answer counts.
+  const std::optional<MicrophoneMuted> whole_mute = whole_mute_in(event);
+  const bool switches_off = whole_mute && obey(*whole_mute);
   incoming_.on_event(event);
   if (const auto* applied = std::get_if<Applied>(&event)) announced_through_ = applied->index;
-  if (const auto* mutes = std::get_if<UnsavedMutes>(&event); mutes && mutes->mutes_self)
+  if (const auto* mutes = std::get_if<UnsavedMutes>(&event); mutes && !mutes->self_muted_by.empty())
     switched_on_since_foretold_ = false;
   if (const auto* refused = std::get_if<Refused>(&event))
     has_said_unknown_ |= refused->may_have_applied;
@@ -358,6 +375,7 @@ void CallSession::announce(const Event& event) {
   }
   if (ends_session(event) && !std::exchange(ended_, true)) end(event);
   listener_.on_event(event);
+  if (switches_off) listener_.on_event(*whole_mute);
 }
 
 void CallSession::end(const Event& last) {

@@ -11,9 +11,6 @@
 
 namespace lanternhall {
 
-// An application that has not read of its mute by then is taken not to act on events.
-inline constexpr Duration kReadsMuteWithin = 3s;
-
 // With its pins trimmed. It fails if that is more than can be watched.
 Result<Watching> checked_watching(Watching watching);
 
@@ -78,7 +75,6 @@ class CallSession final : private Driver {
   void set_away(Time now, bool away, Time since = kNever);
   // Gives the cause if checked_watching() fails, and then changes nothing.
   [[nodiscard]] std::string watch(Time now, Watching watching);
-  void hold_media_until(Time time) { peer_.hold_media_until(time); }
   void expect_voice() { peer_.expect_voice(); }
   void leave(Time now);
   void prepare_to_sleep(Time now);
@@ -155,6 +151,7 @@ class CallSession final : private Driver {
   void withdraw_from_screen(ByteView goodbye);
   void store_confirmed();
   bool precedes_switching_on(uint64_t index) const;
+  std::optional<MicrophoneMuted> whole_mute_in(const Event& event) const;
   bool obey(const MicrophoneMuted& mute);
   void announce(const Event& event);
   void end(const Event& last);

@@ -82,7 +82,8 @@ struct Translator {
   }
   CallEvent operator()(const MeetingState& /*event*/) const { return {Type::kMeeting}; }
   CallEvent operator()(const MicrophoneMuted& event) const {
-    return {Type::kMicrophoneOff, event.by};
+    return {
+        .type = Type::kMicrophoneOff, .name = event.by, .since_switched_on = event.is_whole_mute};
   }
   CallEvent operator()(const UnsavedLine& event) const {
     constexpr std::array kTypes{Type::kUnsaved, Type::kSaved, Type::kNeverSaved, Type::kMaybeSaved};
@@ -90,7 +91,9 @@ struct Translator {
     return {kTypes.at(static_cast<size_t>(event.fate)), event.from, why, event.text, event.id};
   }
   CallEvent operator()(const UnsavedMutes& event) const {
-    return {.type = Type::kMembers, .since_switched_on = event.mutes_self, .names = event.names};
+    return {.type = Type::kMembers,
+            .since_switched_on = !event.self_muted_by.empty(),
+            .names = event.names};
   }
   CallEvent operator()(const Forgotten& event) const { return translated(event); }
   CallEvent operator()(const OrderApplied& event) const { return translated(event); }

@@ -158,68 +158,42 @@ TEST_F(Library, TheMemberListShowsModeratorsMutesAndDevices) {
     });
   };
   ada->request(Action::kMute, "bo");
-  becomes({.name = "bo", .muted = true});
-  bo->set_camera(false);
+  becomes({.name = "bo", .muted = true, .microphone = false, .camera = false});
+  bo->set_microphone(true);
   becomes({.name = "bo", .muted = true, .camera = false});
   ada->request(Action::kPromote, "bo");
   becomes({.name = "bo", .moderator = true, .muted = true, .camera = false});
 }
 
-TEST_F(Library, NothingIsSentUntilTheApplicationHasReadOfItsMute) {
-  once_in_time([&] {
-    const auto ada = enter("ada");
-    const auto bo = enter("bo");
-    const Time began = boot_time();
-    for (const Action order : {Action::kMute, Action::kUnmute}) {
-      ada->request(order, "bo");
-      const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
-      while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
-        std::this_thread::sleep_for(1ms);
-    }
-    const auto say = [&](uint16_t number) {
-      Bytes packet = rtp::serialise({false, 0, number, number * 160U, 7, {}, Bytes(160, 0x80)});
-      bo->send_rtp(Track::kAudio, packet);
-      return packet;
-    };
-    say(1);
-    if (boot_time() > began + 3s) return false;
-    await(*bo, Type::kUnmute);
-    const Bytes knowing = say(2);
-    EXPECT_EQ(await(*ada, Type::kAudio).packet, knowing);
-    return true;
-  });
-}
+TEST_F(Library, AfterAMuteNothingIsSentUntilTheApplicationSwitchesOnAgain) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  const auto send = [&](Track track, uint16_t number) {
+    const Bytes keyframe{0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0xe0, 0x01};
+    Bytes packet = track == Track::kAudio
+                       ? rtp::serialise({false, 0, number, number * 160U, 7, {}, Bytes(160, 0x80)})
+                       : rtp::serialise({true, 96, number, number * 9000U, 8, {}, keyframe});
+    bo->send_rtp(track, packet);
+    return packet;
+  };
+  send(Track::kScreen, 1);
+  await(*ada, Type::kScreen);
+  for (const Action order : {Action::kMute, Action::kUnmute}) ada->request(order, "bo");
+  const CallEvent off = await(*bo, Type::kMicrophoneOff);
+  EXPECT_EQ(off.name, "ada");
+  EXPECT_TRUE(off.since_switched_on);
+  await(*bo, Type::kUnmute);
+  for (const Track track : {Track::kAudio, Track::kScreen}) send(track, 2);
 
-TEST_F(Library, NorIsASlideRepeatedUntilThen) {
-  once_in_time([&] {
-    const auto ada = enter("ada");
-    const auto bo = enter("bo");
-    const auto show = [&](uint16_t number) {
-      const Bytes keyframe{0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0xe0, 0x01};
-      Bytes packet = rtp::serialise({true, 96, number, number * 9000U, 7, {}, keyframe});
-      bo->send_rtp(Track::kScreen, packet);
-      return packet;
-    };
-    show(1);
-    await(*ada, Type::kScreen);
-    const Time began = boot_time();
-    for (const Action order : {Action::kMute, Action::kUnmute}) {
-      ada->request(order, "bo");
-      const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
-      while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
-        std::this_thread::sleep_for(1ms);
-    }
-    show(2);
-    std::this_thread::sleep_for(2s);
-    await(*bo, Type::kMute);
-    bo->set_screen(false);
-    if (boot_time() > began + 3s) return false;
-    await(*bo, Type::kUnmute);
-    bo->set_screen(true);
-    const Bytes knowing = show(3);
-    EXPECT_EQ(await(*ada, Type::kScreen).packet, knowing);
-    return true;
+  bo->set_microphone(true);
+  const Bytes word = send(Track::kAudio, 3);
+  const CallEvent first = await(*ada, [](const CallEvent& event) {
+    return event.type == Type::kAudio || event.type == Type::kScreen;
   });
+  EXPECT_EQ(first.packet, word);
+  bo->set_screen(true);
+  const Bytes slide = send(Track::kScreen, 3);
+  EXPECT_EQ(await(*ada, Type::kScreen).packet, slide);
 }
 
 TEST_F(Library, AMemberThatIsAwaySendsNothingAndKeepsItsSwitches) {

@@ -119,6 +119,7 @@ def test_both_players_outlast_a_long_mute(call: Call) -> None:
     time.sleep(LONGER_THAN_PLAYERS_WAIT_S)
     heard = [player.seconds_of_sound() for player in players]
     ada.request("unmute", target=bo.name).acked()
+    bo.switch_on()
     for player, before in zip(players, heard):
         assert_unbroken(player.watch(4 * FPS)[-FPS:], encoder)
         assert player.seconds_of_sound() > before + 2
@@ -134,6 +135,7 @@ def test_gstreamer_outlasts_a_mute_in_which_it_was_started(call: Call) -> None:
     player = Player(call, ada, bo, "gstreamer")
     time.sleep(LONGER_THAN_PLAYERS_WAIT_S)
     ada.request("unmute", target=bo.name).acked()
+    bo.switch_on()
     player.watch(FPS)
     assert player.pitch_hz() == pytest.approx(TONE_HZ, abs=10)
 

@@ -441,15 +441,17 @@ def test_after_an_outage_only_what_was_missed_comes(call: Call, network: Impaire
     assert_silent(lecture.port, 1)
 
 
-def test_one_that_returns_goes_only_to_a_player_that_opened_meanwhile(call: Call) -> None:
+def test_one_that_returns_goes_only_to_a_player_that_opened_meanwhile(
+    call: Call, network: ImpairedNetwork,
+) -> None:
     lecture = Lecture(call)
     slide = [packet[12:] for packet in lecture.present(3)]
-    lecture.ada.request("mute", target="bo").acked()
+    cut = network.partition([lecture.bo])
     wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
     with lecture.open_player() as player:
         assert_silent(player, 1)
         player.settimeout(PATIENCE_S)
-        lecture.ada.request("unmute", target="bo").acked()
+        network.heal(cut)
         assert [player.recv(1500)[12:] for _ in slide] == slide
     wait_until(lambda: shows_screen(lecture.ada), "the screen to return")
     with lecture.open_player() as player:

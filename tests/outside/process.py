@@ -95,6 +95,9 @@ class Process:
             if line["event"] == "stats":  # The roster would be most of a large call's record.
                 line = {key: value for key, value in line.items() if key != "members"}
             self._record.write("event", run=self.run, line=line)
+            if line["event"] == "microphone_off" and line["by"] and line["all_devices"]:
+                # As a program does that means to be heard again at its unmute.
+                self.request("devices", microphone=True, camera=True, screen=True)
             if line["event"] in ("acked", "refused"):
                 self._answers[line["request"]] = line
                 self.unanswered.discard(line["request"])

@@ -34,11 +34,12 @@ def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call
         assert not peer.arrivals(meeting.floor, since=muted_at + SLACK_S)
 
     moderator.request("unmute", target=speaker.name).acked()
+    speaker.switch_on()
     meeting.assert_whole()
 
 
 @pytest.mark.parametrize("is_saved", [True, False])
-def test_a_program_is_not_heard_until_300_ms_after_it_has_read_of_its_mute(
+def test_a_mute_that_is_lifted_at_once_leaves_a_programs_devices_off_until_it_asks(
     call: Call, is_saved: bool
 ) -> None:
     call.council = "servers"
@@ -48,30 +49,19 @@ def test_a_program_is_not_heard_until_300_ms_after_it_has_read_of_its_mute(
     if not is_saved:
         call.rendezvous.kill()
         ada.wait_for("state", now(), state="disconnected")
-    output = bo.take_output()
-    mute = ada.request("mute", target=bo.name)
-    mute.acked() if is_saved else ada.wait_for("unsaved_mutes", names=[bo.name])
-    muted_at = now()
-    ada.request("unmute", target=bo.name)
-    time.sleep(1)  # it is busy
-    # Taken before the read, so that no stall can make the hold seem shorter.
-    held_until = min(now() + 0.3, mute.sent_at + 3)
-    read = b""
-    while b"mute" not in read:
-        read += os.read(output.fileno(), 1 << 16)
-    heard = wait_until(lambda: ada.arrivals(floor, since=muted_at + SLACK_S), "sound again")
-    assert min(arrival.at for arrival in heard) >= held_until
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the peer cannot see when the reader of its output has reacted")
-def test_a_program_has_a_moment_to_react_to_a_mute_that_is_lifted_at_once(call: Call) -> None:
-    meeting = Meeting(call)
     for order in "mute", "unmute":
-        index = meeting.moderator.request(order, target=meeting.speaker.name).acked()["index"]
-    unmuted_at = applied_everywhere(call, index)
-    time.sleep(2)
-    assert not meeting.moderator.arrivals(meeting.floor, since=unmuted_at)
+        ada.request(order, target=bo.name)
+    bo.wait_for("microphone_off", by=ada.name, all_devices=True)
+    muted_at = now()
+    time.sleep(4)
+    assert not ada.arrivals(floor, since=muted_at + SLACK_S)
+    bo.switch_on()
+    wait_until(lambda: ada.arrivals(floor, since=muted_at + SLACK_S), "sound again")
+    if not is_saved:  # the same mute does not strike again as it is stored
+        call.rendezvous.launch()
+        ada.chat().acked()
+        bo.chat().acked()
+    assert len(bo.events("microphone_off")) == 1
 
 
 def test_a_kicked_member_gets_and_sends_nothing_even_after_a_restart(call: Call) -> None:

@@ -86,14 +86,5 @@ TEST(SendGate, SoDoesOneThatCameAndWentUnseen) {
   EXPECT_EQ(gate.judge(kScreen, at(5)), kOpen);
 }
 
-TEST(SendGate, AHoldCanBeCutShort) {
-  SendGate gate;
-  gate.hold_until(at(9));
-  EXPECT_EQ(gate.judge(kCamera, at(5)), kHidden);
-  gate.hold_until(at(4));
-  EXPECT_EQ(gate.judge(kCamera, at(3)), kHidden);
-  EXPECT_EQ(gate.judge(kCamera, at(5)), kOpen);
-}
-
 }  // namespace
 }  // namespace lanternhall

@@ -168,6 +168,10 @@ class Peer:
         """Sends a text that no other request has."""
         return self.request("chat", text=f"message {len(self.requests)} from {self.name}")
 
+    def switch_on(self) -> None:
+        """A mute leaves its devices off."""
+        self.request("devices", microphone=True, camera=True, screen=True).acked()
+
     def stats(self) -> Event:
         earlier = self.run.latest.get("stats")
         self.write(b'{"do":"stats"}\n')

@@ -125,7 +125,8 @@ constexpr std::string_view word_for(UnsavedLine::Loss why) {
 // Whose media is held back by a mute or kick that is yet to be applied.
 struct UnsavedMutes {
   std::vector<std::string> names;
-  bool mutes_self = false;  // a new one is of this peer, though its unmute may have come with it
+  // The author of a new one that is of this peer, though its unmute may have come with it.
+  std::string self_muted_by;
 };
 
 // It stands for the events with these indexes, which this peer cannot have.
@@ -163,7 +164,8 @@ constexpr std::string_view word_for(OrderApplied::Kind kind) {
 struct MicrophoneMuted {
   uint64_t index = 0;  // 0 while the order is not yet saved
   std::string by;
-  bool came_ahead = false;  // it was told of then, and only its index is news
+  bool came_ahead = false;     // it was told of then, and only its index is news
+  bool is_whole_mute = false;  // so camera and screen go off too. Only a CallSession says so
 
   // No moderator asks: this member has heard nobody for 30 s, or its meeting has ended without it.
   // Camera and screen go off too.

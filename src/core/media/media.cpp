@@ -184,8 +184,7 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  const SendGate& gate = context_.gate;
-  const bool may_show = !gate.is_muted() && !gate.is_held(context_.now) && call_.may_send;
+  const bool may_show = !context_.gate.is_muted() && call_.may_send;
   if (keyframes_.take_unanswered_screen() && may_show) {
     studio_.begin_repeat();
   }
@@ -197,7 +196,6 @@ void Media::on_timer() {
 
 void Media::repeat_slide_until(Time time) {
   studio_.repeat_until(time, transport_.self(), [this](const auto& name, const auto& packet) {
-    if (context_.gate.is_held(context_.now)) return;
     if (media::Stream* stream = relay_.open_stream(name, Stage::kHeld)) send_own(*stream, packet);
   });
 }

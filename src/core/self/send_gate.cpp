@@ -15,7 +15,7 @@ std::array<bool, 3> by_source(const Devices& devices) {
 SendGate::Verdict SendGate::judge(Source source, Time taken) const {
   const auto index = static_cast<size_t>(source);
   if (!by_source(live())[index]) return Verdict::kOff;
-  const Time open_since = std::max({on_since_[index], unmuted_since_, held_until_});
+  const Time open_since = std::max(on_since_[index], unmuted_since_);
   return taken < open_since ? Verdict::kHidden : Verdict::kOpen;
 }
 

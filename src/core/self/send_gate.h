@@ -19,7 +19,7 @@ struct Devices {
 };
 
 // "May I send?" It alone holds this member's switches, and all else that keeps its media in: being
-// away, a mute, and the application's hold. It goes by when a packet was taken in, since one from
+// away, and a mute. It goes by when a packet was taken in, since one from
 // behind a switch or a mute may be read long after.
 class SendGate {
  public:
@@ -27,11 +27,10 @@ class SendGate {
   enum class Verdict : uint8_t {
     kOpen,
     kOff,     // its source is not live
-    kHidden,  // it is from behind a switch, a mute or a hold
+    kHidden,  // it is from behind a switch or a mute
   };
 
   Verdict judge(Source source, Time taken) const;
-  bool is_held(Time now) const { return now < held_until_; }
   bool is_muted() const { return unmuted_since_ == kNever; }
   bool is_away() const { return away_; }
   // As the member has set them.
@@ -47,8 +46,6 @@ class SendGate {
   bool is_screen_barred() const { return screen_barred_; }
   void set_screen_ended(bool ended) { screen_ended_ = ended; }
   bool has_screen_ended() const { return screen_ended_; }
-  // A later call replaces the time.
-  void hold_until(Time time) { held_until_ = time; }
   // With what the log says: whether this member is muted, and a time by which its last mute had
   // ended. Gives nothing if it has been unmuted all along. Otherwise it gives that time if a mute
   // came and went unseen, and else kNever.
@@ -65,7 +62,6 @@ class SendGate {
   std::array<Time, 3> on_since_{kLongAgo, kLongAgo, kLongAgo};  // by Source. kNever while off
   Time unmuted_since_ = kLongAgo;                               // kNever while muted
   Time seen_unmute_ = kLongAgo;
-  Time held_until_ = kLongAgo;
 };
 
 }  // namespace lanternhall

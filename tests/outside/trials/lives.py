@@ -45,6 +45,7 @@ def returning_members(stage: Stage) -> None:
     bo = stage.join("bo").connected()
     assert_unheard(bo, [ada], "a restart ended the mute")
     cyril.do("unmute", target="bo")
+    bo.do("devices", microphone=True, camera=True)
     assert_whole([ada, cyril, bo])
     assert _comings_and_goings(ada, "bo") == ["join"], "a quick restart was logged"
     ada.kill()

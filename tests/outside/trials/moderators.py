@@ -30,6 +30,7 @@ def stand_in(stage: Stage) -> None:
     di.do("mute", target="bo")
     assert_unheard(bo, [cy, di])
     di.do("unmute", target="bo")
+    bo.do("devices", microphone=True, camera=True)
     di.do("kick", target="troll")
     assert troll.exit_code() == 3, "a stand-in's kick did nothing"
     di.do("transfer_host", to="cy" if di.stats()["host"] != "cy" else "bo")

@@ -34,7 +34,7 @@ void WaitingOrders::try_orders() {
     if (order.kind == EntryKind::kMute && outcome.subject == replica_.id() && !has_told_of(order)) {
       own_mutes_.push_back(
           {.kind = order.kind, .author = order.author, .number = order.number, .seen = order.seen});
-      has_new_mute_ = true;
+      newly_muted_by_ = later.account(order.author.member)->member.name;
     }
     if (silences(order)) silenced_.push_back(outcome.subject);
     // One that is only in the log is about to be applied.
@@ -109,8 +109,8 @@ void WaitingOrders::report(std::vector<MemberId> ahead) {
   });
   std::ranges::sort(ahead);
   ahead.erase(std::unique(ahead.begin(), ahead.end()), ahead.end());
-  if (ahead == reported_ && !has_new_mute_) return;
-  UnsavedMutes event{.mutes_self = std::exchange(has_new_mute_, false)};
+  if (ahead == reported_ && newly_muted_by_.empty()) return;
+  UnsavedMutes event{.self_muted_by = std::exchange(newly_muted_by_, {})};
   for (const MemberId id : ahead) event.names.push_back(ledger.account(id)->member.name);
   reported_ = std::move(ahead);
   replica_.context.driver.notify(event);

@@ -51,7 +51,7 @@ class WaitingOrders {
   Position last_end_ = 0;        // of a meeting, before that
   std::vector<MemberId> reported_;
   std::vector<Entry> own_mutes_;  // only their authors, numbers and times
-  bool has_new_mute_ = false;
+  std::string newly_muted_by_;
 };
 
 }  // namespace lanternhall::control
