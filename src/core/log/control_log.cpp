@@ -188,14 +188,14 @@ void ControlLog::on_write_done(WriteId write, bool durable) {
 void ControlLog::on_timer() { settle(); }
 
 // Why the request is refused at once, or empty.
-std::string ControlLog::objection_to(const Request& request) const {
+std::string_view ControlLog::objection_to(const Request& request) const {
   if (stopped() || replica_.attendance.is_leaving()) return "this peer is no longer in the call";
   if (request.kind == RequestKind::kReopen) return {};
   // It could not tell for whom the request is meant.
   if (replica_.isolation.is_isolated() && replica_.attendance.has_attended())
     return "you have been out of touch with the meeting for 30 seconds, so try again once you are "
            "back";
-  if (has_text(request.kind) && !has_room_for_chat()) return std::string(kNoRoomForChat);
+  if (has_text(request.kind) && !has_room_for_chat()) return kNoRoomForChat;
   // Whoever lacks a deleted line needs the keeper to get past it.
   if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers)
     return "chat can be deleted only after joining a call with `--council servers`";
@@ -205,16 +205,20 @@ std::string ControlLog::objection_to(const Request& request) const {
     return "some lines are not yet saved, so delete the chat once they are";
   if ((is_order(draft(request).kind) ? orders_.size() : requests_.size()) >= kMostWaitingRequests)
     return "too many requests are waiting for an answer";
-  return fault_in(request);
+  return {};
 }
 
 void ControlLog::submit(Request request) {
   // That needs no moderator.
   if (request.kind == RequestKind::kLowerHand && request.target == replica_.context.config.name)
     request.target.clear();
+  // No earlier run's try can have taken effect either.
+  if (const std::string fault = fault_in(request);
+      !fault.empty() && request.kind != RequestKind::kReopen)
+    return answers_.refuse(request.id, fault);
   const uint64_t serial = answers_.open(request);
   if (answers_.answer_if_retry(request.id)) return;
-  if (const std::string why = objection_to(request); !why.empty())
+  if (const std::string_view why = objection_to(request); !why.empty())
     return answers_.refuse(request.id, why);
   if (request.kind == RequestKind::kReopen) {
     reopen(request);

@@ -210,7 +210,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void spread_unsaved();
   bool is_being_kicked() const;
   bool leaves_hosting_to_others();
-  std::string objection_to(const Request& request) const;
+  std::string_view objection_to(const Request& request) const;
   void refuse_queued(std::string_view why);
   bool lines_wait() const;
   void offer_requests();
