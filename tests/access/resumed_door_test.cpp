@@ -45,6 +45,7 @@ TEST_P(ResumedHost, GivesNoFormerGuestANameThatIsKeptForAnotherSinceItsSnapshot)
   call.run_for(2s);
   chat_past_a_snapshot(call);
   Device& second = call.join("sam");
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "sam")));
   second.asleep = true;
   call.run_for(40s);
   call.one_way = 100ms;
