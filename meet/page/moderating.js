@@ -18,7 +18,7 @@ export function drawModerating(view) {
   link = invite && backend.invitationIn({ ...view, invite, link: view.link && new URL(`#${invite}`, view.link).href });
   byId("open-moderating").hidden = !view.may.keep_order;
   if (!view.may.keep_order) find(document, "#moderating", HTMLDialogElement).close();
-  for (const id of ["door", "limits", "delete-chat", "end"]) byId(id).hidden = !view.may.chair;
+  for (const id of ["door", "limits", "delete-chat", "delete-all-chat", "end"]) byId(id).hidden = !view.may.chair;
   byId("copy-moderator-link").hidden = !link;
   const absent = new Intl.ListFormat("en").format(view.reopening_waits_for.map((name) => `\u2068${name}\u2069`));
   byId("lost").hidden = !view.needs_reopening || absent !== "";
@@ -58,7 +58,11 @@ byId("copy-moderator-link").onclick = async () => {
 };
 
 byId("delete-chat").onclick = () =>
-  askFirst("Delete all chat so far, for everyone? This cannot be undone.", () => request({ do: "delete_chat" }));
+  askFirst("Delete this meeting's chat so far, for everyone? Those who were at earlier meetings keep their minutes. This cannot be undone.",
+    () => request({ do: "delete_chat" }));
+byId("delete-all-chat").onclick = () =>
+  askFirst("Delete all chat so far for everyone, even from the minutes of earlier meetings? This cannot be undone.",
+    () => request({ do: "delete_all_chat" }));
 byId("end").onclick = () =>
   askFirst(`End the meeting for everyone? The ${backend.invitation} will work again next time.`, () => request({ do: "end" }));
 byId("reopen").onclick = () => request({ do: "reopen" });

@@ -15,7 +15,8 @@ Recollection::Recollection(const KeptMember& kept, const std::string& name, size
     : minutes(name, most_meetings, kept.unsaved) {
   const auto on_event = [this](const Event& logged) {
     const CallEvent event = translated_from_log(logged);
-    if (room::deletes_chat(event)) deletions.push_back(event.time_ms);
+    if (room::deletes_chat(event))
+      deletions.push_back({event.time_ms, room::deletes_all_meetings_chat(event)});
     minutes.on_event(event);
   };
   const control::Replay replay{
@@ -78,13 +79,16 @@ json EarlierVisits::summary() {
     };
     offer(past, false);
     // A deletion that a later log has, and this one lacks, came after all of its chat.
-    std::vector<uint64_t> later = past.deletions;
+    std::vector<Recollection::Deletion> later = past.deletions;
     for (size_t place = kept.forks.size(); place-- > 0;) {
       const Result<KeptMember> former = read_entries({&kept.forks[place], 1});
       if (!former) continue;
       Recollection fork(*former, name, SIZE_MAX);
-      const auto lacks = [&](uint64_t one) { return std::ranges::count(fork.deletions, one) == 0; };
-      if (std::ranges::any_of(later, lacks)) fork.minutes.delete_chat();
+      for (const Recollection::Deletion& deletion : later) {
+        if (std::ranges::count(fork.deletions, deletion) > 0) continue;
+        if (deletion.is_of_all_meetings) fork.minutes.delete_earlier_chat();
+        fork.minutes.current().delete_chat_afterwards();
+      }
       later.insert(later.end(), fork.deletions.begin(), fork.deletions.end());
       offer(fork, true);
     }

@@ -7,11 +7,17 @@ namespace lanternhall::browser {
 
 // What a member's stored log says, read with no call.
 struct Recollection {
+  struct Deletion {
+    uint64_t time_ms = 0;
+    bool is_of_all_meetings = false;
+    friend bool operator==(const Deletion&, const Deletion&) = default;
+  };
+
   Recollection(const KeptMember& kept, const std::string& name, size_t most_meetings,
                uint64_t through = UINT64_MAX);
 
   room::MinuteBook minutes;
-  std::vector<uint64_t> deletions;  // of chat, by their times
+  std::vector<Deletion> deletions;
   bool is_moderator = false;
 };
 

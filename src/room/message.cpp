@@ -4,6 +4,8 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "core/boundary/deletion_scope.h"
+
 namespace lanternhall::room {
 namespace {
 
@@ -29,7 +31,7 @@ constexpr std::array<std::tuple<std::string_view, Action, const char*>, 11> kByN
      {"raise_hand", Action::kRaiseHand, nullptr},
      {"mute_all", Action::kMuteAll, nullptr},
      {"end", Action::kEnd, nullptr},
-     {"delete_chat", Action::kDeleteChat, nullptr}}};
+     {"delete_all_chat", Action::kDeleteChat, nullptr}}};
 constexpr int kMinutesADay = 24 * 60;
 constexpr std::array<std::pair<std::string_view, Track>, 3> kSwitches{
     {{"microphone", Track::kAudio}, {"camera", Track::kVideo}, {"screen", Track::kScreen}}};
@@ -99,6 +101,7 @@ std::optional<PageRequest> request_in(Fields& fields) {
     return ByName{Action::kReopen, fields.has("force") && fields.flag("force") ? "force" : ""};
   if (verb == "chat") return Chat{fields.text("text")};
   if (verb == "doubt") return DoubtedChat{fields.text("text"), fields.number("after")};
+  if (verb == "delete_chat") return ByName{Action::kDeleteChat, std::string(kOnlyThisMeeting)};
   if (verb == "react") return React{fields.text("with")};
   if (verb == "record") return Record{fields.flag("on")};
   if (verb == "quality") return ShowQuality{fields.flag("on")};

@@ -11,7 +11,8 @@ void MinuteBook::on_event(const CallEvent& event) {
     if (earlier_.size() > most_) earlier_.pop_back();
     current_ = {};
   }
-  if (deletes_chat(event)) delete_chat(event.index);
+  if (deletes_all_meetings_chat(event)) delete_earlier_chat();
+  if (deletes_chat(event)) current_.delete_chat(event.index);
   const bool is_unsaved = event.type == Type::kUnsaved;
   const bool was_recalled = (is_unsaved || event.type == Type::kChat) && drop_recalled(event);
   if (is_unsaved && !was_recalled) unlogged_.push_back({place_, kWaits, event.name, event.text});
@@ -52,9 +53,8 @@ bool MinuteBook::drop_recalled(const CallEvent& line) {
   return true;
 }
 
-void MinuteBook::delete_chat(uint64_t through) {
-  for (Minutes& minutes : earlier_) minutes.delete_chat(through);
-  current_.delete_chat(through);
+void MinuteBook::delete_earlier_chat() {
+  for (Minutes& minutes : earlier_) minutes.delete_chat_afterwards();
 }
 
 std::vector<const Minutes*> MinuteBook::attended() const {

@@ -31,7 +31,7 @@ class MinuteBook {
       : own_name_(std::move(own_name)), most_(most), to_recall_(std::move(of_earlier_runs)) {}
 
   void on_event(const CallEvent& event);
-  void delete_chat(uint64_t through = UINT64_MAX);
+  void delete_earlier_chat();
   // Of its member, who need not get that event.
   void note_removal();
   // Its member's run has ended, at a time that may be 0 for unknown.

@@ -18,6 +18,7 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kLacksStart = "Anything before the first line is not on this device.";
 constexpr std::string_view kGap = "Some lines here are no longer kept.";
 constexpr std::string_view kDoubt = "This device left before it knew that the rest was saved.";
+constexpr std::string_view kDeletedLater = "A moderator has since deleted this meeting's chat.";
 constexpr std::string_view kRemoved = "was removed";
 constexpr std::string_view kHeld = "was muted or removed, by an order that may not be saved";
 constexpr std::string_view kUnsaved = "wrote, but it may not be saved:";
@@ -188,6 +189,12 @@ void Minutes::delete_chat(uint64_t through) {
   });
   bytes_ = 0;
   for (const Line& line : lines_) bytes_ += line.bytes();
+}
+
+void Minutes::delete_chat_afterwards() {
+  const size_t before = lines_.size();
+  delete_chat(UINT64_MAX);
+  if (lines_.size() < before) add({.what = {"note", kDeletedLater}});
 }
 
 bool Minutes::lists(std::string_view name) const {

@@ -32,6 +32,8 @@ class Minutes {
   bool note_held(const std::string& name);
   // But for the lines whose index is higher.
   void delete_chat(uint64_t through);
+  // By an order that is not in these minutes, so they say that they lack it.
+  void delete_chat_afterwards();
 
   bool lacks_start() const { return lacks_start_; }
   bool lists(std::string_view name) const;

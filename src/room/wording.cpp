@@ -6,6 +6,8 @@
 #include <array>
 #include <cctype>
 
+#include "core/boundary/deletion_scope.h"
+
 namespace lanternhall::room {
 namespace {
 
@@ -83,14 +85,15 @@ constexpr auto kOrders = std::to_array<std::pair<std::string_view, std::string_v
     {"unban", "allowed back"},
     {"replace_invite", "replaced the link"},
     {"set_council", "changed who stores the meeting's events"},
-    {"delete_chat", "deleted the chat"},
     {"lobby", "The lobby was switched on."},
 });
 
 std::optional<Narration> narration_of_order(const CallEvent& event) {
+  if (deletes_all_meetings_chat(event))
+    return Narration{"chat_deleted", "deleted the chat of all meetings"};
+  if (deletes_chat(event)) return Narration{"chat_deleted", "deleted the chat"};
   for (const auto& [order, words] : kOrders) {
-    if (order == event.text)
-      return Narration{deletes_chat(event) ? "chat_deleted" : "order", words, event.target};
+    if (order == event.text) return Narration{"order", words, event.target};
   }
   return std::nullopt;
 }
@@ -99,6 +102,10 @@ std::optional<Narration> narration_of_order(const CallEvent& event) {
 
 bool deletes_chat(const CallEvent& event) {
   return event.type == Type::kOrder && event.text == "delete_chat";
+}
+
+bool deletes_all_meetings_chat(const CallEvent& event) {
+  return deletes_chat(event) && event.target != kOnlyThisMeeting;
 }
 
 std::optional<Narration> narration_of(const CallEvent& event) {

@@ -20,6 +20,7 @@ struct Narration {
 // Nothing for an event that neither the chat nor the minutes tell of.
 std::optional<Narration> narration_of(const CallEvent& event);
 bool deletes_chat(const CallEvent& event);
+bool deletes_all_meetings_chat(const CallEvent& event);
 // As on its button. Empty for a request that is neither a moderator's order nor about a hand.
 std::string words_for_order(Action action, std::string_view argument);
 

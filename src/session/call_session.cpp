@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/boundary/deletion_scope.h"
 #include "core/boundary/fork.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/crypto/members_code.h"
@@ -138,7 +139,9 @@ void CallSession::submit(Time now, Request request) {
   if (request.kind != RequestKind::kPost && !is_utf8(request.text))
     return notify(Refused{request.id, "the text is not valid UTF-8"});
   request.target = std::string(trimmed(request.target));  // as names are
-  if (!request.target.empty() && falls_on_everyone(request.kind))
+  const bool is_scope =
+      request.kind == RequestKind::kDeleteChat && request.target == kOnlyThisMeeting;
+  if (!request.target.empty() && !is_scope && falls_on_everyone(request.kind))
     return notify(Refused{request.id, "this request falls on everyone, and takes no target"});
   // These last no longer than their run, so a new run means them anew.
   const bool sets_own_hand = request.kind == RequestKind::kRaiseHand ||

@@ -8,6 +8,7 @@ from tests.pages.hand import middle_of, press
 from tests.pages.test_devices import onlooker, talker
 from tests.pages.test_record import minutes
 
+BE_BUSY = "void setTimeout(() => { for (const end = Date.now() + 1500; Date.now() < end;); })"
 LEAVE_LINES_UNANSWERED = """import("./requests.js").then(
   (all) => addEventListener("pagehide", () => all.noteWaiting(["sent", "in doubt"], [], 1)))"""
 
@@ -132,6 +133,10 @@ def test_a_removed_guest_may_try_again_and_a_housemate_may_join(call: TabCall) -
     chair = onlooker(call, "bo")
     ada = call.enter(talker(call, "chromium"))
     all_list([ada], "#microphone", ["Mic on"])
+    # A busy page learns in one step that its devices were switched off and that it was removed.
+    ada.evaluate(BE_BUSY)
+    chair.chat().acked()
+    chair.request("mute", target="ada").acked()
     chair.request("kick", target="ada").acked()
     chair.request("door", to="open").acked()
     middle_of(ada, "#again")

@@ -3,7 +3,8 @@
 import pytest
 
 from harness.tabs import Tab, TabCall
-from tests.pages.chaired_meeting import all_see, until
+from tests.pages.chaired_meeting import all_see, click, say, until
+from tests.pages.test_record import minutes
 from tests.pages.test_screens import wait_for_new_preview
 
 THAI_NAME = "สมชายวงศ์สวัสดิ์ชัยมงคลดี"
@@ -18,7 +19,7 @@ def test_the_next_meeting_is_set_apart_and_nobody_is_said_to_have_unmuted(call: 
     ada, bo = call.meet("chromium", "chromium")
     ada.request("mute", target="bo").acked()
     all_see([bo], "#muted")
-    ada.evaluate("""import("./requests.js").then(({ act }) => act({ do: "end" }))""")
+    click(ada, "#open-moderating", "#end")
     all_see([ada, bo], "#ending", "The meeting has ended")
     for tab in ada, bo:
         call.enter(tab)
@@ -30,6 +31,31 @@ def test_the_next_meeting_is_set_apart_and_nobody_is_said_to_have_unmuted(call: 
         "meeting", "mute", "end", "meeting", "chat"]
     year = str(bo.evaluate("new Date().getFullYear()"))
     assert all(year in title for title in bo.texts("#log .meeting"))
+
+
+def test_a_deletion_spares_earlier_minutes_unless_it_is_of_all_meetings(call: TabCall) -> None:
+    (ada,) = call.meet("chromium")
+    say(ada, "Carried")
+    all_see([ada], "#log .chat", "Carried")
+    click(ada, "#open-moderating", "#end")
+    all_see([ada], "#ending", "The meeting has ended")
+    call.enter(ada)
+    say(ada, "Libel")
+    all_see([ada], "#log .chat", "Libel")
+    earlier = "#open-menu", "#menu [data-saves=earlier_minutes]"
+
+    click(ada, "#open-moderating", "#delete-chat")
+    all_see([ada], "#log .chat_deleted")
+    call.enter(ada)
+    assert "Libel" not in minutes(ada, "#open-menu", "#save-minutes")
+    assert "Carried" in minutes(ada, *earlier)
+
+    ada.resize(360, 640)
+    click(ada, "#open-moderating")
+    click(ada, "#delete-all-chat")
+    all_see([ada], "#log .chat_deleted", "of all meetings")
+    kept = minutes(ada, *earlier)
+    assert "Carried" not in kept and "has since deleted this meeting's chat" in kept
 
 
 def test_a_latecomer_is_told_that_earlier_lines_are_missing(call: TabCall) -> None:

@@ -56,8 +56,11 @@ std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& e
   if (entry.kind == EntryKind::kUnban) return order(kUnban);
   if (entry.kind == EntryKind::kReplaceInvite) return order(kReplaceInvite);
   if (entry.kind == EntryKind::kSetCouncil) return order(kSetCouncil);
-  if (entry.kind == EntryKind::kDeleteChat)
-    return order(kDeleteChat, last_index_deleted_by(entry, ledger));
+  if (entry.kind == EntryKind::kDeleteChat) {
+    OrderApplied deletion = order(kDeleteChat, last_index_deleted_by(entry, ledger));
+    deletion.target = entry.name;
+    return deletion;
+  }
   if (door_before == DoorState::kOpen && ledger.door() == DoorState::kLobby) return order(kLobby);
   return std::nullopt;
 }

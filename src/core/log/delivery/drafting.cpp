@@ -1,5 +1,6 @@
 #include "core/log/delivery/drafting.h"
 
+#include "core/boundary/deletion_scope.h"
 #include "core/membership/names.h"
 #include "core/membership/targets.h"
 
@@ -99,6 +100,8 @@ Entry draft(const Request& request) {
   if (entry.kind == EntryKind::kSetCouncil) entry.seating.policy = CouncilPolicy{chosen};
   if (settings_of(entry.kind) > 0)
     entry.setting = request.kind == RequestKind::kRaiseHand ? 1 : chosen;
+  if (entry.kind == EntryKind::kDeleteChat && request.target == kOnlyThisMeeting)
+    entry.name = kOnlyThisMeeting;
   entry.binds = entry.kind == EntryKind::kMute;
   return entry;
 }
