@@ -2,7 +2,7 @@
 
 Each of these looks, to those who must decide, like a case that needs the opposite answer. The test or entry that is named shows that. None is a fix.
 
-- A lone server loses what nobody present holds, trusts a reopener once it is empty, and undoes a kick if it is rolled back in place. A meeting that was offline until just after a restore reopens over a later one: `TwinStories.*`.
+- A lone server loses what no present member holds, and undoes a kick if it is rolled back in place. It trusts the reopener of a call with no owner once it is empty: `TwinStories.*`.
 - A server cannot tell a long stop from a date that is ahead, so it [counts neither](proven-time.md) until its operator states the length.
 - Under `members`, one who returns waits for events that only those who have left hold, since they may come back: `AMemberGetsInThoughOnlyThoseWhoLeftHoldWhatItMissed`.
 - An outsider splits a meeting that has been offline for 30 s: `AnOutsiderCannotTellMembersWhoAreOfflineFromMembersWhoHaveGone`.

@@ -109,7 +109,7 @@ struct CallEvent {
     kNeverSaved,  // target: why. Its author has "gone", or it was "refused" or "forgotten"
 
     kForgotten,    // index: the log goes on after this one, without the events so far. text: the
-                   // first
+                   // first. target: "reopen" if a reopening has skipped those indexes
     kChatDeleted,  // name: the moderator; index: the last that it covers
 
     // More of the call's log. Each has an index, and its author's name.

@@ -27,6 +27,8 @@ struct CallOptions {
   uint32_t max_children = 8;
 
   std::string token;  // for servers whose operator lets only those who have it start calls
+  // For a new call: the identity file of its owner, created if missing. Default: this member
+  std::string owner;
 };
 
 }  // namespace lanternhall

@@ -1,4 +1,4 @@
-# The last to leave is told of a fork, though only its leave was lost (open)
+# The last to leave is told of a fork, though only its leave was lost
 
 **Found by** a test from outside, of restores.
 
@@ -6,6 +6,6 @@
 
 **Cause.** His log does have committed entries that the new history lacks: a change of host, and his own leave.
 
-**Not built.** He could drop such a tail and go on. But nothing may replace a committed entry within a run, and each check for a fork rests on that.
+**Fix.** A run that has not applied such a tail drops it, once it has seen that a later history shares all before it. [The journal](../reopening-without-guesses.md#a-tail-of-leaves) has why.
 
-**Test.** `KnownIssue.TheLastToLeaveGetsInThoughAReopeningLostItsLeave`, an expected failure.
+**Test.** `TheLastToLeave.GetsInThoughAReopeningLostOnlyLeaves`.

@@ -1,4 +1,4 @@
-# A kick that waits keeps the host from reopening by itself (open)
+# A kick that waits keeps the host from reopening by itself
 
 **Found by** a test from outside, of recorded calls. 0.5.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause, by reading.** A host reopens by itself only if everyone on the roster answers. The kick's target is shunned, so it has no link on which to answer.
 
-**Not tried.** Leaving out the shunned would need an argument that their logs cannot hold anything acknowledged that the others lack.
+**Fix.** A reopening waits for those who are in the call at the end of the reopener's whole log, and that has the kick.
 
-**Test.** `AWaitingKick.KnownIssueKeepsNoHostFromReopening` is expected to fail.
+**Test.** `AWaitingKick.KeepsNoModeratorFromReopeningUnasked`.

@@ -14,6 +14,7 @@ const CLOCK = new Intl.DateTimeFormat([], { timeStyle: "short" });
 const WORDS = {
   forgotten: "Some earlier messages are no longer kept.",
   late_start: "The meeting began earlier, and its messages before this point are not shown.",
+  reopened: "The meeting was reopened here. If absent people had later messages, those are missing.",
   unmuted: "A moderator has unmuted you, and you can switch on whatever you want the others to get.",
   get invite_changed() {
     return `The ${backend.invitation} has changed, so copy the new one to invite people.`;

@@ -104,6 +104,8 @@ void add_rendezvous_option(CLI::App& start, CallOptions& call) {
            "Where newcomers find the call")
       ->check(check)
       ->required();
+  add_text(start, "--owner", "FILE", call.owner,
+           "The identity that owns a new call, created if missing (default: yours)");
 }
 
 void add_invite_argument(CLI::App& join, CallOptions& call, std::function<void()> then) {

@@ -29,6 +29,7 @@ int run(int argc, char** argv) {
   int exit_code = 0;
   lanternhall::add_start_command(app, exit_code);
   lanternhall::add_join_command(app, exit_code);
+  lanternhall::add_events_command(app);
   lanternhall::add_rendezvous_command(app, exit_code);
   lanternhall::add_records_command(app);
   lanternhall::add_stops_command(app);

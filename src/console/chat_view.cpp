@@ -297,6 +297,8 @@ void ChatView::show(const UnsavedLine& event) {
 }
 
 void ChatView::show(const Forgotten& event) {
+  if (event.by_reopening)
+    return notice("the call was reopened here, without any events that only absent members had");
   notice(fmt::format("events {} to {} are no longer kept", event.first, event.last));
 }
 

@@ -173,6 +173,10 @@ void refuse_stray_addressee(const Line& line, std::string_view name, const Verb&
       throw std::invalid_argument(
           fmt::format("'{}' goes to everyone, and takes no '{}'", name, field));
     }
+    if (verb.kind == RequestKind::kReopen) {
+      throw std::invalid_argument(
+          fmt::format("'{}' falls on everyone, and takes no {}", name, field));
+    }
     if (!verb.argument.empty()) {
       throw std::invalid_argument(
           fmt::format("'{}' takes '{}', not '{}'", name, verb.argument, field));

@@ -102,7 +102,9 @@ Json json_of(const UnsavedMutes& event) {
 }
 
 Json json_of(const Forgotten& event) {
-  return {{"event", "forgotten"}, {"first", event.first}, {"last", event.last}};
+  Json line{{"event", "forgotten"}, {"first", event.first}, {"last", event.last}};
+  if (event.by_reopening) line["by_reopening"] = true;
+  return line;
 }
 
 Json json_of(const ChatDeleted& event) {

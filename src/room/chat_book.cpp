@@ -98,7 +98,7 @@ bool ChatBook::take(const CallEvent& event) {
       on_fate(event);
       return true;
     case Type::kForgotten:
-      add("forgotten");
+      add(event.target == "reopen" ? "reopened" : "forgotten");
       return true;
     case Type::kWarning:
       if (tells_of_a_switch(event)) return false;

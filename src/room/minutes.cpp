@@ -17,6 +17,8 @@ using Type = CallEvent::Type;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kLacksStart = "Anything before the first line is not on this device.";
 constexpr std::string_view kGap = "Some lines here are no longer kept.";
+constexpr std::string_view kReopened =
+    "The meeting was reopened here. If absent people had later lines, those are missing.";
 constexpr std::string_view kDoubt = "This device left before it knew that the rest was saved.";
 constexpr std::string_view kDeletedLater = "A moderator has since deleted this meeting's chat.";
 constexpr std::string_view kRemoved = "was removed";
@@ -64,7 +66,9 @@ void Minutes::note_present(const std::string& name) {
 
 void Minutes::on_event(const CallEvent& event) {
   follow_unsaved(event);
-  const bool is_gap = event.type == Type::kForgotten;
+  const bool is_skip = event.type == Type::kForgotten && event.target == "reopen";
+  const bool is_gap = event.type == Type::kForgotten && !is_skip;
+  if (is_skip && !lines_.empty()) add({.what = {"note", kReopened}});
   if ((event.is_logged() || is_gap) && first_index_ == 0) {
     first_index_ = event.index;
     lacks_start_ = is_gap || (!event.begins_meeting && event.index > 1);

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <optional>
 
+#include "core/keeper/wire/authority.h"
+
 namespace lanternhall::scenario {
 namespace {
 
@@ -147,6 +149,11 @@ PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) c
           .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
           .uplink_kbps = member.claimed_kbps,
           .max_children = member.max_children};
+}
+
+DeedId CallPlan::deed(const CipherSuite& suite, const std::optional<PublicKey>& owner) const {
+  const PublicKey founder = suite.signing_key(draw_secret(random(Purpose::kIdentity, 0))).key;
+  return keeper::id_of(suite, {owner.value_or(founder), suite.member_id(founder)});
 }
 
 MemberPlan Households::house(Seat seat, MemberPlan member) {

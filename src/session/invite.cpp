@@ -70,18 +70,23 @@ std::string text_of(const Invite& invite, const Alphabet& alphabet) {
   Writer writer(bytes);
   writer.fixed(invite.call);
   writer.fixed(invite.secret);
+  const bool is_owned = invite.deed != DeedId::kNone;
+  if (is_owned) writer.fixed(invite.deed);
   writer.varint(invite.rendezvous.size());
   for (const HostPort& server : invite.rendezvous) writer.text(to_string(server));
   if (invite.code) writer.fixed(*invite.code);
   writer.fixed(checksum(writer.written()));
-  return fmt::format("{}{}{}", kPrefix, invite.version, spell(writer.written(), alphabet));
+  return fmt::format("{}{}{}", kPrefix, is_owned ? kOwnedInviteVersion : invite.version,
+                     spell(writer.written(), alphabet));
 }
 
 // Other words may follow it. Its fields and its checksum show where it ends.
 std::optional<Invite> decode(unsigned version, std::string_view text, const Alphabet& alphabet) {
   const Bytes bytes = bytes_of(text, alphabet);
   Reader reader(bytes);
-  Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, version};
+  Invite invite{
+      reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, std::min(version, kInviteVersion)};
+  if (version == kOwnedInviteVersion) invite.deed = reader.fixed<DeedId>();
   for (size_t count = reader.varint_up_to(kMaxRendezvous); count > 0; --count) {
     const Result<HostPort> server = read_host_port(reader.text());
     if (!server) return std::nullopt;
@@ -115,7 +120,7 @@ struct Beginning {
   std::string_view rest;  // from its alphabet's mark on
 };
 
-bool is_readable(unsigned version) { return version > 0 && version <= kInviteVersion; }
+bool is_readable(unsigned version) { return version > 0 && version <= kOwnedInviteVersion; }
 
 // Wherever the prefix, a number and an alphabet's mark follow each other.
 std::vector<Beginning> beginnings_in(std::string_view letters) {
@@ -187,8 +192,8 @@ bool agree(const Invite& one, const Invite& other) {
 Failure no_invite_in(std::string_view text) {
   if (text.find("://") != std::string_view::npos)
     return {"this link holds no invite: copy all of it, with the part after the '#'"};
-  return {
-      fmt::format("this is not an invite: an invite starts with '{}{}-'", kPrefix, kInviteVersion)};
+  return {fmt::format("this is not an invite: an invite starts with '{}{}-'", kPrefix,
+                      kOwnedInviteVersion)};
 }
 
 }  // namespace
@@ -231,7 +236,10 @@ std::string moderators_fragment(Invite invite, const Secret& identity) {
 
 Result<std::optional<Secret>> identity_in(std::string_view text) {
   const std::string plain = small_letters_and_digits(letters_in(text.substr(0, kMaxPastedBytes)));
-  const size_t link = plain.find(fmt::format("{}{}{}", kPrefix, kInviteVersion, kBase32.mark));
+  const auto find_link = [&](unsigned version) {
+    return plain.find(fmt::format("{}{}{}", kPrefix, version, kBase32.mark));
+  };
+  const size_t link = std::min(find_link(kInviteVersion), find_link(kOwnedInviteVersion));
   const size_t mark = plain.find(kBeforeIdentity, link);
   if (mark == std::string::npos) return std::optional<Secret>();
   const Bytes bytes = bytes_of(plain.substr(mark + kBeforeIdentity.size()), kBase32);
@@ -275,7 +283,7 @@ Result<Invite> read_invite(std::string_view text) {
   }
   return Failure{fmt::format(
       "the invite is of version {}, and this program reads up to version {}: upgrade Lanternhall",
-      beginnings.front().version, kInviteVersion)};
+      beginnings.front().version, kOwnedInviteVersion)};
 }
 
 }  // namespace lanternhall

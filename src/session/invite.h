@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "core/base/ids.h"
+#include "core/base/deed.h"
 #include "session/host_port.h"
 
 namespace lanternhall {
@@ -13,6 +13,8 @@ inline constexpr size_t kMaxRendezvous = 8;
 // Version 2 is version 1 with an optional code. A program of wire version 1 refuses the second by
 // name.
 inline constexpr unsigned kInviteVersion = 2;
+// Version 2 with the id of a deed, as every call has had since release 0.6.
+inline constexpr unsigned kOwnedInviteVersion = 3;
 
 // All that a newcomer needs. As text: "lh", the version and a dash, then the other fields and a
 // checksum in base64url.
@@ -20,13 +22,15 @@ struct Invite {
   uint64_t call = 0;  // ties a state folder to its call, even after the secret is replaced
   Secret secret{};
   std::vector<HostPort> rendezvous;
-  unsigned version = kInviteVersion;
+  unsigned version = kInviteVersion;  // unless it has a deed
   // Changed by each kick. A stranger without it waits in the lobby.
   std::optional<Secret> code;
+  DeedId deed = DeedId::kNone;
   friend bool operator==(const Invite&, const Invite&) = default;
 };
 
 // Of a new call at those servers, which have commas between them. Both secrets are random.
+// membership_of() adds the deed.
 Result<Invite> new_invite(std::string_view rendezvous, const Secret& for_id, const Secret& secret);
 
 std::string to_string(const Invite& invite);

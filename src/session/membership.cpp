@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/crypto/cipher_suite.h"
+#include "core/keeper/wire/authority.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -44,8 +45,13 @@ Result<Membership> membership_of(Applicant applicant) {
   if (!region) return Failure{region.why()};
 
   const MemberId member = real_suite().member_id_of_identity(applicant.identity);
+  if (applicant.creates_call) {
+    const PublicKey own = real_suite().signing_key(applicant.identity).key;
+    applicant.invite.deed = keeper::id_of(real_suite(), {applicant.owner.value_or(own), member});
+  }
   // Even with no log, the header may hold a vote.
-  const bool returning = applicant.invite.call == profile.invite.call && member == profile.member;
+  const bool returning = applicant.invite.call == profile.invite.call &&
+                         applicant.invite.deed == profile.invite.deed && member == profile.member;
   // Only a run that was let in gets a log. Any other binds what is stored to nothing.
   if (!returning && was_let_in) return Failure{"what is stored belongs to another call or person"};
   if (!returning) {
@@ -74,10 +80,12 @@ Result<Membership> membership_of(Applicant applicant) {
                     .other_secrets = known_secrets(profile),
                     .invite_code = invite.code,
                     .beacon = beacon_of(invite),
+                    .deed = invite.deed,
                     .identity = applicant.identity,
                     .entropy = applicant.entropy,
                     .creates_call = applicant.creates_call,
                     .is_linked_device = applicant.is_linked_device && !was_let_in,
+                    .owner = applicant.owner,
                     .name = *name,
                     .region = *region,
                     .wall_clock = applicant.wall_clock,

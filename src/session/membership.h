@@ -9,7 +9,8 @@ namespace lanternhall {
 // A person who wants to be in a call, and all that is stored for them.
 struct Applicant {
   Invite invite;
-  bool creates_call = false;  // the invite is from new_invite()
+  bool creates_call = false;       // the invite is from new_invite()
+  std::optional<PublicKey> owner;  // of that call, unless it is this person
   bool is_linked_device = false;
   std::string name;  // empty: the stored one
   std::string region;

@@ -38,6 +38,7 @@ CallEvent translated(const Applied& event) {
 
 CallEvent translated(const Forgotten& event) {
   return {.type = Type::kForgotten,
+          .target = event.by_reopening ? "reopen" : "",
           .text = std::to_string(event.first),
           .index = event.last,
           .begins_meeting = event.begins_meeting};

@@ -211,6 +211,8 @@ void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
 
 void SimulatedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
   config.suite = &suite_;
+  config.owner = owner_;
+  config.deed = plan_.deed(suite_, owner_);
   observer_.started(world_.now, seat, disk);
   machines_[seat]->start(std::move(config));
   machines_[seat]->feed([&](Peer& peer, Time local) { peer.watch(local, plan_.watching(seat)); });

@@ -19,6 +19,8 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
                 const CipherSuite& suite = cheap_suite());
 
   void set_tap(Tap* tap) { world_.tap = tap; }
+  // Before any member starts.
+  void let_founder_own() { owner_.reset(); }
   // For whoever plays the call by hand. It must not call into a peer.
   void listen(std::function<void(Seat, const Event&)> listener) { listener_ = std::move(listener); }
 
@@ -119,6 +121,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   std::array<uint64_t, check::kViolationNames.size()> narrated_{};
   std::vector<std::string> faults_;
   std::function<void(Seat, const Event&)> listener_;
+  std::optional<PublicKey> owner_ = scenario::kAbsentOwner;
 };
 
 }  // namespace lanternhall::sim

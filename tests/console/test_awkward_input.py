@@ -56,8 +56,8 @@ def test_join_takes_a_link_that_a_mail_has_wrapped(call: Call) -> None:
     ada, bo = call.gather(2)
     bo.stop()
     bo.run.process.wait(PATIENCE_S)
-    fields = base64.urlsafe_b64decode(call.invite.removeprefix("lh2-") + "==")
-    fragment = "lh2b" + base64.b32encode(fields).decode().lower().rstrip("=")
+    fields = base64.urlsafe_b64decode(call.invite.removeprefix("lh3-") + "==")
+    fragment = "lh3b" + base64.b32encode(fields).decode().lower().rstrip("=")
     pieces = ["<https://meet.exam", f"ple/#{fragment[:40]}", f"{fragment[40:]}>."]
     bo.launch([call.program, "join", *pieces, "--json", "--state-dir", bo.state_dir,
                "--identity", bo.identity, "--listen", f"{bo.machine.ip}:0"])

@@ -47,7 +47,10 @@ void Member::stand(Purpose purpose) {
   reign = {
       purpose == Purpose::kReopen ? std::max(view.newest.history, reign.history) + 1 : view.history,
       std::max(view.newest.term, own) + 1};
-  client.stand({purpose, reign, purpose == Purpose::kReopen ? last() : std::max(commit, start)});
+  client.stand({.purpose = purpose,
+                .reign = reign,
+                .after = purpose == Purpose::kReopen ? last() : std::max(commit, start),
+                .authority = authority});
 }
 
 bool Member::win(Purpose purpose) {
@@ -77,12 +80,11 @@ bool Member::create() {
   return bed_.run_until([this] { return client.stored() == 1; });
 }
 
-bool Member::reopen(const std::vector<Change>& access, const std::vector<Change>& warrants) {
+bool Member::reopen(const std::vector<Change>& access) {
   if (!win(Purpose::kReopen)) return false;
   log.push_back({reign.term, bytes_of("reopened")});
   Opening opening{{Change::link(bed_.suite, config_.secret)}, true, snapshot, log};
   opening.access.insert(opening.access.end(), access.begin(), access.end());
-  opening.warrants = warrants;
   if (const Position base = client.base().position; base > start && !client.view().may_take_back) {
     opening.afresh = false;
     opening.snapshot.reset();

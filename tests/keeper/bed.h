@@ -35,7 +35,7 @@ class Member final : public Client::Listener {
   bool win(Purpose purpose = Purpose::kElect);
   bool host(Purpose purpose = Purpose::kElect);
   // With this member's log, and `access` after the first link.
-  bool reopen(const std::vector<Change>& access, const std::vector<Change>& warrants = {});
+  bool reopen(const std::vector<Change>& access);
   bool say(std::string_view text, std::vector<Change> changes = {});
 
   void stand(Purpose purpose);
@@ -59,6 +59,7 @@ class Member final : public Client::Listener {
   Position start = 0;
   Position commit = 0;
   std::vector<Entry> log;
+  std::optional<Authority> authority;  // that it shows to create or reopen the record
 
  private:
   Bed& bed_;

@@ -9,12 +9,13 @@ namespace {
 
 using ::testing::ElementsAre;
 
-// Ada moderates, and Bo, a guest, hosts.
+// In a call with no owner, Ada and Bo moderate, and Bo hosts. Cy is a guest.
 class Forgetting : public ::testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(ada.create());
-    ASSERT_TRUE(ada.say("joins", {Change::admit(bo.id()), Change::admit(cy.id())}));
+    ASSERT_TRUE(ada.say("joins", {Change::admit(bo.id()), Change::admit(cy.id()),
+                                  ada.endorsed(Change::promote(bo.id()))}));
     ada.client.resign();
     ASSERT_TRUE(bo.host());
     ASSERT_TRUE(bo.say("one"));
@@ -22,7 +23,7 @@ class Forgetting : public ::testing::Test {
     backup = bed.now;
   }
   std::vector<Change> list() const {
-    return {Change::promote(ada.id()), Change::admit(bo.id()), Change::admit(cy.id())};
+    return {Change::promote(ada.id()), Change::promote(bo.id()), Change::admit(cy.id())};
   }
   Texts kept() {
     Member& reader = bed.add(1);
@@ -110,7 +111,7 @@ TEST_F(Forgetting, AModeratorWithNoLogReopensARestoredServerWithAllThatItHas) {
   EXPECT_EQ(bo.client.view().history, 1);
 }
 
-TEST_F(Forgetting, ABackupFromBeforeANewInviteIsReopenedByAHostWhoCameSince) {
+TEST_F(Forgetting, ABackupFromBeforeANewInviteIsReopenedByAModeratorWhoCameSince) {
   const Secret second = secret_of(202);
   const Change replacement = ada.endorsed(Change::link(bed.suite, second));
   ASSERT_TRUE(bo.say("new", {replacement}));
@@ -123,14 +124,14 @@ TEST_F(Forgetting, ABackupFromBeforeANewInviteIsReopenedByAHostWhoCameSince) {
   };
   Member& di = with_new_invite(4);
   ASSERT_TRUE(di.host());
-  ASSERT_TRUE(di.say("join", {Change::admit(di.id())}));
+  ASSERT_TRUE(di.say("join", {Change::admit(di.id()), ada.endorsed(Change::promote(di.id()))}));
   bed.server().config().restore = true;
   bed.restart(0, backup);
 
   Member& moderator = with_new_invite(1);
   ASSERT_TRUE(moderator.read());
   EXPECT_THAT(moderator.texts(), ElementsAre("first", "joins", "one"));
-  EXPECT_TRUE(di.reopen(list(), {replacement}));
+  EXPECT_TRUE(di.reopen(list()));
 }
 
 // A newcomer that took that meeting for a live one would be shown its chat.
@@ -240,71 +241,32 @@ TEST(Restoring, OneServersBackupWillDoAtAnotherOfThree) {
   EXPECT_NE(bed.server().server()->condition(), Condition::kMisplaced);
 }
 
-// Bo has altered software. The backup has a locked door, and has banned Cy.
-class AGuestWhoReopens : public Forgetting, public ::testing::WithParamInterface<size_t> {
- protected:
-  void SetUp() override {
-    Forgetting::SetUp();
-    ASSERT_TRUE(bo.say("orders", {Change::ban(cy.id()), Change::set_door(Door::kLocked)}));
-    bed.server().config().restore = true;
-    bed.restart();
-  }
-  Change order() const {
-    return std::array{Change::promote(bo.id()),
-                      Change::ban(ada.id()),
-                      Change::unban(cy.id()),
-                      Change::set_door(Door::kOpen),
-                      Change::link(bed.suite, secret_of(202)),
-                      Change::deletion()}
-        .at(GetParam());
-  }
-  std::vector<Change> list_after(Change change) const {
-    change.position = 3;
-    return {Change::promote(ada.id()), Change::admit(bo.id()), Change::ban(cy.id()),
-            Change::set_door(Door::kLocked), change};
-  }
-};
-
-TEST_P(AGuestWhoReopens, GivesNoOrderOfItsOwn) {
-  EXPECT_FALSE(bo.reopen(list_after(order()), {bo.endorsed(order())}));
-  EXPECT_FALSE(bo.win(Purpose::kReopen));
-  EXPECT_THAT(kept(), ElementsAre("first", "joins", "one", "orders"));
-  EXPECT_TRUE(bed.add(1).reopen(list()));
-  EXPECT_TRUE(bo.look());
-}
-
-TEST_P(AGuestWhoReopens, PassesOnAModeratorsOrder) {
-  EXPECT_TRUE(bo.reopen(list_after(order()), {ada.endorsed(order())}));
-}
-
-INSTANTIATE_TEST_SUITE_P(Orders, AGuestWhoReopens, ::testing::Range<size_t>(0, 6));
-
-TEST_F(Forgetting, AGuestWhoReopensCannotSetTheBackupAside) {
+TEST_F(Forgetting, AGuestCannotReopenABackupThoughItHostedLast) {
+  bo.client.resign();
+  ASSERT_TRUE(cy.host() && cy.say("two"));
   bed.server().config().restore = true;
   bed.restart();
-  ASSERT_TRUE(bo.win(Purpose::kReopen));
-  std::vector<Change> access = list();
-  access.push_back(Change::link(bed.suite, kFirstSecret));
-  bo.client.open({access, true, {}, {{1, Bytes(9)}}});
-  bed.run_for(3s);
-  EXPECT_THAT(kept(), ElementsAre("first", "joins", "one"));
+  EXPECT_FALSE(cy.win(Purpose::kReopen));
+  EXPECT_EQ(cy.client.refusal(), Refusal::kMayNotReopen);
+  EXPECT_TRUE(bed.add(1).win(Purpose::kReopen));
 }
 
-// Bo has been kicked, and Cy hosts.
+// Bo has been kicked, and Cy, who moderates now, hosts.
 class TakingBack : public Forgetting {
  protected:
   void SetUp() override {
     Forgetting::SetUp();
     bo.is_up = false;
     ASSERT_TRUE(cy.host());
-    ASSERT_TRUE(cy.say("kick", {Change::ban(bo.id())}));
+    ASSERT_TRUE(cy.say(
+        "kick", {ada.endorsed(Change::promote(cy.id())), ada.endorsed(Change::ban(bo.id()))}));
   }
   void expect_cy_to_take_it_back() {
     cy.is_up = true;
     ASSERT_TRUE(cy.look());
     EXPECT_TRUE(cy.client.view().may_take_back);
     ASSERT_TRUE(
-        cy.reopen({Change::promote(ada.id()), Change::admit(cy.id()), Change::ban(bo.id())}));
+        cy.reopen({Change::promote(ada.id()), Change::promote(cy.id()), Change::ban(bo.id())}));
     EXPECT_EQ(kept(), cy.texts());
     bed.run_for(1s);
     EXPECT_FALSE(next_run_of(2, bo).win(Purpose::kReopen));
@@ -364,7 +326,7 @@ TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
   Member& moderator = bed.add(1);
   moderator.log = ada.log;
   ASSERT_TRUE(moderator.reopen(list()));
-  ASSERT_TRUE(moderator.say("kick", {Change::ban(bo.id())}));
+  ASSERT_TRUE(moderator.say("kick", {moderator.endorsed(Change::ban(bo.id()))}));
   Member& earlier_host = next_run_of(3, cy);
   EXPECT_FALSE(earlier_host.win(Purpose::kReopen));
   EXPECT_EQ(earlier_host.client.view().standing, Standing::kAdmitted);

@@ -44,7 +44,7 @@ void expect_alike(const Twin& one, const Twin& other) {
   EXPECT_TRUE(one.heard == other.heard);
 }
 
-// To wait for Bo would be to wait for ever.
+// So a reopening that is forced to go on without Bo may lose his line.
 TEST(TwinStories, AReopenerCannotTellWhetherAnAbsentHostWroteOneMoreLine) {
   Twin silent;
   Twin wrote;
@@ -76,8 +76,8 @@ TEST(TwinStories, AServerCannotTellARestFromADiskThatWasRolledBackOverAKick) {
   expect_alike(rested, rolled_back);
 }
 
-// A record's id does not name its founder, and invites are promised to last.
-TEST(TwinStories, AnEmptyServerCannotTellAGuestsTrueListFromOneThatItMadeUp) {
+// The id of a call from before release 0.6 names no owner, and its invites are promised to last.
+TEST(TwinStories, AnEmptyServerCannotCheckTheListOfACallWithNoOwner) {
   Twin honest(8);
   Twin made_up;
   for (Twin* story : {&honest, &made_up}) {

@@ -11,27 +11,24 @@
 namespace lanternhall::log_test {
 
 void Witness::applied(const Applied& event) {
-  if (event.index > history_.size()) history_.resize(event.index);
-  if (history_.at(event.index - 1).index == 0) {
-    history_[event.index - 1] = event;
-    if (event.kind == EventKind::kChat) {
-      EXPECT_TRUE(chats_.insert(event.text).second) << event.text << " had an outcome already";
-    }
+  last_index_ = std::max(last_index_, event.index);
+  if (history_.try_emplace(event.index, event).second && event.kind == EventKind::kChat) {
+    EXPECT_TRUE(chats_.insert(event.text).second) << event.text << " had an outcome already";
   }
-  const Applied& first = history_.at(event.index - 1);
+  const Applied& first = history_.at(event.index);
   EXPECT_EQ(std::tie(event.kind, event.from, event.target, event.text),
             std::tie(first.kind, first.from, first.target, first.text))
       << "two events at index " << event.index;
 }
 
 std::optional<uint64_t> Witness::arrival_of(const std::string& name) const {
-  const auto join = std::ranges::find(history_, name, &Applied::from);
-  return join == history_.end() ? std::nullopt : std::optional(join->index);
+  const auto join = std::ranges::find_if(history_, [&](const auto& one) { return one.second.from == name; });
+  return join == history_.end() ? std::nullopt : std::optional(join->first);
 }
 
 void Witness::acked(const Request& request, const Acked& answer) {
   if (!answer.index) return;
-  const Applied& event = history_.at(*answer.index - 1);
+  const Applied& event = history_.at(*answer.index);
   EXPECT_TRUE(control::look_alike(event.target, request.target)) << event.target;
   EXPECT_EQ(event.text, request.text);
 }

@@ -14,19 +14,20 @@ class Witness {
  public:
   void applied(const Applied& event);
   // Nobody who is there may be owed the lines up to that one.
-  void withheld(uint64_t index) { history_.resize(std::max<size_t>(history_.size(), index)); }
+  void withheld(uint64_t index) { last_index_ = std::max(last_index_, index); }
   void acked(const Request& request, const Acked& answer);
   void refused(const Request& request);
   void began(Term term, Time now);
 
-  size_t events() const { return history_.size(); }
+  size_t events() const { return last_index_; }
   // The index of its first join, if it has one.
   std::optional<uint64_t> arrival_of(const std::string& name) const;
   size_t hosts() const { return terms_.size(); }
   Time last_began() const { return last_began_; }
 
  private:
-  std::vector<Applied> history_;
+  std::map<uint64_t, Applied> history_;  // by index
+  uint64_t last_index_ = 0;
   std::set<std::string> chats_;  // applied or refused; tests never say the same thing twice
   std::set<Term> terms_;
   Time last_began_;

@@ -283,8 +283,10 @@ void Node::notify(const Event& event) {
     newest_index_ = std::max(newest_index_, applied->index);
     witness().applied(*applied);
   } else if (const auto* withheld = std::get_if<Forgotten>(&event)) {
-    EXPECT_LT(withheld->last, witness().arrival_of(name_).value_or(UINT64_MAX));
-    witness().withheld(withheld->last);
+    if (!withheld->by_reopening) {
+      EXPECT_LT(withheld->last, witness().arrival_of(name_).value_or(UINT64_MAX));
+      witness().withheld(withheld->last);
+    }
     told.withheld += told.events.empty() ? 0 : withheld->last + 1 - withheld->first;
     newest_index_ = std::max(newest_index_, withheld->last);
   } else if (const auto* acked = std::get_if<Acked>(&event)) {

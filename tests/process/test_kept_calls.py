@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Call, Peer, wait_until
+from harness import PROGRAM, Call, Peer, wait_until
 from harness.meeting import Meeting
 from harness.preload import YEAR_BEHIND, preload
 
@@ -190,7 +190,11 @@ def test_a_member_with_later_events_sets_them_aside_and_joins_again(call: Call) 
     call.restart(guest)
     chair.wait_for("applied", index=guest.chat().acked()["index"])
     (kept,) = call.folder.rglob("forked-1/state.db")
-    assert f"good night from {guest.name}".encode() in kept.read_bytes()
+    saved = subprocess.run([PROGRAM, "events", "--state-dir", kept.parent], text=True,
+                           capture_output=True, check=True).stdout
+    lines = [event for event in map(json.loads, saved.splitlines()) if event.get("kind") == "chat"]
+    assert [line["text"] for line in lines] == [f"good night from {p.name}" for p in (chair, guest)]
+    assert not chair.events("applied", index=lines[-1]["index"])
 
 
 def test_a_guest_comes_first_to_a_call_that_was_reopened_under_a_new_key(call: Call) -> None:
@@ -262,3 +266,14 @@ def test_a_new_device_reads_no_earlier_visits_chat(call: Call) -> None:
     laptop = call.add("ada", state_dir=call.folder / "laptop", identity=None)
     laptop.request("door", to="lobby").acked()
     assert laptop.events("applied")[0]["index"] > 50
+
+
+def test_a_call_can_be_given_an_owner_who_cannot_be_kicked(call: Call) -> None:
+    key = call.folder / "owner.key"
+    founder = call.add(owner=key)
+    founder.chat().acked()
+    owner = call.add(identity=key)
+    owner.chat().acked()
+
+    assert "owner" in founder.request("kick", target=owner.name).answer()["why"]
+    owner.request("kick", target=founder.name).acked()

@@ -42,7 +42,7 @@ TEST(Invite, EveryTypoAndEveryCutIsNoticed) {
 TEST(Invite, SomethingElseIsToldWhatItIs) {
   EXPECT_THAT([] { parse_invite(" "); }, fails_with("empty"));
   EXPECT_THAT([] { parse_invite("127.0.0.1:7100"); }, fails_with("not an invite"));
-  EXPECT_THAT([] { parse_invite("lh3-AAAA"); }, fails_with("version 3"));
+  EXPECT_THAT([] { parse_invite("lh4-AAAA"); }, fails_with("version 4"));
 }
 
 TEST(Invite, OneOfVersion1KeepsItsText) {
@@ -134,8 +134,22 @@ TEST(Invite, ThatOfEachReleaseStillOpens) {
   EXPECT_EQ(parse_invite(fmt::format("lh1-{}", kText)).rendezvous, sample().rendezvous);
 }
 
+TEST(Invite, CarriesTheIdOfItsCallsDeedInEveryForm) {
+  Invite invite = sample();
+  invite.deed = DeedId{0x1122334455667788};
+  for (const std::optional<Secret> code : {std::optional<Secret>(), std::optional(Secret{4})}) {
+    invite.code = code;
+    EXPECT_THAT(to_string(invite), testing::StartsWith("lh3-"));
+    EXPECT_EQ(parse_invite(to_string(invite)), invite);
+    const std::string link = "https://meet.example/#" + moderators_fragment(invite, Secret{9});
+    EXPECT_EQ(parse_invite(link), invite);
+    EXPECT_EQ(*identity_in(link), Secret{9});
+  }
+}
+
 TEST(Invite, TheLongestFits) {
   Invite invite = sample();
+  invite.deed = DeedId{1};
   invite.rendezvous.assign(kMaxRendezvous, {std::string(253, ':'), 65535});
   invite.code = Secret{7};
   EXPECT_EQ(parse_invite(to_string(invite)), invite);
@@ -179,7 +193,7 @@ TEST(Link, EveryTypoAndEveryCutIsNoticed) {
     EXPECT_THAT([&] { parse_invite(link.substr(0, at)); }, fails_with("damaged"));
   }
   EXPECT_THAT([&] { parse_invite(page); }, fails_with("the part after the '#'"));
-  EXPECT_THAT([&] { parse_invite(page + "lh3baaaa"); }, fails_with("version 3"));
+  EXPECT_THAT([&] { parse_invite(page + "lh4baaaa"); }, fails_with("version 4"));
 }
 
 TEST(Invite, KeepsItsCodeBesideItsMeetingsLink) {

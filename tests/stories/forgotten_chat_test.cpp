@@ -61,7 +61,8 @@ TEST(ForgottenChat, WhoeverMissedDeletedLinesIsToldWhichTheyWere) {
 
   EXPECT_THAT(call.diary("bo").all<ChatDeleted>(), ElementsAre(testing::FieldsAre(5, "ada")));
   EXPECT_THAT(call.diary("bo").all<Forgotten>(), IsEmpty());
-  EXPECT_THAT(call.diary("cy").all<Forgotten>(), ElementsAre(testing::FieldsAre(4, 5, false)));
+  EXPECT_THAT(call.diary("cy").all<Forgotten>(),
+              ElementsAre(testing::FieldsAre(4, 5, false, false)));
   for (const char* name : {"cy", "di"}) EXPECT_THAT(call.chats(name), ElementsAre("sorry"));
 }
 

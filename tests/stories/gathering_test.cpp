@@ -279,7 +279,7 @@ TEST_P(RandomWeeks, LoseNoLineThatSomeonePresentHeld) {
     if (is_lost) {
       std::erase_if(owed, [&](const std::string& line) { return !held.contains(line); });
       call.impair(present, {.loss = {0.05}});
-      reopen_when_told(call, "ada");
+      force_reopening_when_told(call, "ada");  // someone's leave may never have been stored
       call.heal();
     }
     for (const std::string& name : present) {

@@ -11,6 +11,11 @@ inline Setting with_a_lone_server(CouncilPolicy council = CouncilPolicy::kServer
   return {.video_kbps = 0, .council = council, .servers = 1};
 }
 
+inline Setting owned_by_its_founder(Setting setting) {
+  setting.founder_owns = true;
+  return setting;
+}
+
 enum class Loss : uint8_t { kLogs, kLogsAndKey, kRestored, kRolledBack };
 
 inline void suffer(Story& call, Loss loss) {

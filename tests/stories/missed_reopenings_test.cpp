@@ -4,26 +4,72 @@
 namespace lanternhall::story {
 namespace {
 
-bool bo_gets_in_after_a_reopening(const Names& leavers) {
-  bool is_in = false;
-  play_unchecked(with_a_lone_server(), [&](Story& call) {
-    call.join_all({"ada", "bo"});
-    leave_in_turn(call, leavers);
-    suffer(call, Loss::kLogs);
-    call.restart("ada");
-    force_reopening_when_told(call, "ada");
+// The loss, and whether the reopener is still there when Bo returns.
+class TheLastToLeave : public testing::TestWithParam<std::tuple<Loss, bool>> {};
+
+TEST_P(TheLastToLeave, GetsInThoughAReopeningLostOnlyLeaves) {
+  const auto [loss, ada_stays] = GetParam();
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(12s);
+  say(call, "bo", "good night");
+  leave_in_turn(call, {"ada", "cy", "bo"});
+  suffer(call, loss);
+  call.restart("ada");
+  force_reopening_when_told(call, "ada");
+  say(call, "ada", "good morning");
+  if (!ada_stays) leave_in_turn(call, {"ada"});
+  for (int run = 0; run < 2; ++run) {
     call.restart("bo");
-    call.run_for(10s);
-    is_in = call.is_up("bo");
-  });
-  return is_in;
+    say(call, "bo", "hello", 15s);
+    EXPECT_THAT(call.chats("bo"), testing::Contains("good morning"));
+    call.kill("bo");
+  }
 }
 
-TEST(KnownIssue, TheLastToLeaveGetsInThoughAReopeningLostItsLeave) {
-  EXPECT_TRUE(bo_gets_in_after_a_reopening({"bo", "ada"}));
-  const bool is_in = bo_gets_in_after_a_reopening({"ada", "bo"});
+INSTANTIATE_TEST_SUITE_P(Losses, TheLastToLeave,
+                         testing::Combine(testing::Values(Loss::kLogs, Loss::kLogsAndKey,
+                                                          Loss::kRestored),
+                                          testing::Bool()));
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_in), "is_in");
+// Nobody who is there knows of Bo's meeting, so the reopening needs no force.
+TEST(ANewHistory, UsesNoIndexOfAMeetingThatItLacks) {
+  for (const Loss loss : {Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, {"bo", "ada"});
+    call.run_for(12s);
+    call.restart("bo");
+    say(call, "bo", "lost");
+    leave_in_turn(call, {"bo"});
+    const uint64_t last_used = call.diary("bo").all<Applied>().back().index;
+    suffer(call, loss);
+    call.restart("ada");
+    reopen_when_told(call, "ada");
+    say(call, "ada", "hello");
+
+    const std::vector<Forgotten> skips = call.diary("ada").all<Forgotten>();
+    ASSERT_EQ(skips.size(), 1);
+    EXPECT_TRUE(skips[0].by_reopening);
+    EXPECT_GT(skips[0].last, last_used);
+    EXPECT_GT(call.diary("ada").all<Applied>().back().index, skips[0].last);
+  }
+}
+
+TEST(TheOwner, CannotBeKickedEvenInAnOutage) {
+  Story call(owned_by_its_founder(with_a_lone_server()));
+  call.join_all({"ada", "bo", "cy"});
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+  EXPECT_EQ(call.await(call.order("bo", RequestKind::kKick, "ada")), Answer::kRefused);
+  EXPECT_THAT(call.diary("bo").all<Refused>().back().why, testing::HasSubstr("owner"));
+  call.set_server_up(0, false);
+  const Ticket kick = call.order("bo", RequestKind::kKick, "ada");
+  call.run_for(10s);
+  for (const UnsavedMutes& mutes : call.diary("cy").all<UnsavedMutes>())
+    EXPECT_THAT(mutes.names, testing::IsEmpty());
+  call.set_server_up(0, true);
+  EXPECT_EQ(call.await(kick, 15s), Answer::kRefused);
+  say(call, "ada", "still here");
 }
 
 Answer chat_in_the_meeting_after_a_reopening(const std::string& who_might) {
@@ -157,7 +203,7 @@ TEST_P(AFolderThatIsLonger, StopsNoHealthyCallByAskingToReopenIt) {
 
 Answer founders_reopening_after_a_kicked_ones(CouncilPolicy council, bool he_stays) {
   Answer answer = Answer::kNone;
-  play_unchecked(with_a_lone_server(council), [&](Story& call) {
+  play_unchecked(owned_by_its_founder(with_a_lone_server(council)), [&](Story& call) {
     call.join_all({"ada", "bo"});
     EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
     leave_in_turn(call, {"bo"});
@@ -184,12 +230,58 @@ TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCall) {
     EXPECT_EQ(founders_reopening_after_a_kicked_ones(council, false), Answer::kAcked);
 }
 
-// The server takes no receipt of its earlier key, so she cannot show it the kick.
-TEST(KnownIssue, AKickedModeratorWhoHostsAtANewKeyDoesNotKeepTheCall) {
-  for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
-    const Answer answer = founders_reopening_after_a_kicked_ones(council, true);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "kAcked");
-  }
+TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCallThoughHeHostsIt) {
+  for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers})
+    EXPECT_EQ(founders_reopening_after_a_kicked_ones(council, true), Answer::kAcked);
+}
+
+TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCallThoughAGuestHasJoinedHim) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+    leave_in_turn(call, {"cy", "bo"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo")), Answer::kAcked);
+    leave_in_turn(call, {"ada"});
+    suffer(call, Loss::kLogsAndKey);
+    for (const char* name : {"bo", "cy"}) call.restart(name);
+    call.run_for(5s);
+    EXPECT_EQ(ask_though_kicked(call, "bo", forced_reopening()), Answer::kAcked);
+    say(call, "cy", "hello", 20s);
+    call.restart("ada");
+    call.run_for(40s);
+    ASSERT_TRUE(call.is_up("ada"));
+    reopen_when_told(call, "ada");
+    say(call, "ada", "mine again");
+  });
+}
+
+// Bo was appointed before Cy. The first to reopen kicks the other, and stays.
+bool wins_the_call_back(const std::string& kicker, const std::string& kicked) {
+  bool wins = false;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
+    call.join_all({"ada", "bo", "cy"});
+    for (const char* name : {"bo", "cy"})
+      EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, name)), Answer::kAcked);
+    leave_in_turn(call, {"ada", kicked});
+    EXPECT_EQ(call.await(call.order(kicker, RequestKind::kKick, kicked)), Answer::kAcked);
+    leave_in_turn(call, {kicker});
+    suffer(call, Loss::kLogsAndKey);
+    call.restart(kicked);
+    call.run_for(5s);
+    EXPECT_EQ(ask_though_kicked(call, kicked, forced_reopening()), Answer::kAcked);
+    EXPECT_EQ(ask_though_kicked(call, kicked, {.kind = RequestKind::kKick, .target = kicker}),
+              Answer::kAcked);
+    call.restart(kicker);
+    call.run_for(5s);
+    wins = call.is_up(kicker) &&
+           ask_though_kicked(call, kicker, {.kind = RequestKind::kReopen}) == Answer::kAcked;
+  });
+  return wins;
+}
+
+TEST(OfTwoModeratorsWhoKickedEachOther, TheEarlierAppointedWinsAtANewKey) {
+  EXPECT_TRUE(wins_the_call_back("bo", "cy"));
+  EXPECT_FALSE(wins_the_call_back("cy", "bo"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Councils, AFolderThatIsLonger,

@@ -78,6 +78,7 @@ Story::Story(const Setting& setting)
         }
       }) {
   call_.set_tap(this);
+  if (setting.founder_owns) call_.let_founder_own();
 }
 
 Story::~Story() {

@@ -51,6 +51,7 @@ struct Setting {
   bool turn = false;
   Names turn_regions{"home"};  // that then have a server
   bool first_invite = false;  // newcomers have the link that was published, whoever is kicked since
+  bool founder_owns = false;  // otherwise the call's owner never comes, so anyone can be kicked
 };
 
 // For a story about members' seats, or one that needs events acknowledged with every server down.

@@ -40,6 +40,9 @@ void ChairRules::on_event(Seat seat, const Event& event) {
   SeatState& state = seats_[seat];
   if (const auto* applied = std::get_if<Applied>(&event)) {
     on_applied(seat, *applied);
+  } else if (const auto* skip = std::get_if<Forgotten>(&event); skip && skip->by_reopening) {
+    state.last_index = skip->last;
+    followed_ = std::max(followed_, skip->last);
   } else if (const auto* gone = std::get_if<Forgotten>(&event)) {
     for (uint64_t index = gone->first; index <= gone->last; ++index) on_applied(seat, {index});
   } else if (const auto* changed = std::get_if<StateChanged>(&event)) {

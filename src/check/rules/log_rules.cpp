@@ -92,6 +92,7 @@ bool LogRules::is_behind(Seat seat) const {
 }
 
 void LogRules::on_request(Seat seat, const Request& request) {
+  has_reopen_request_ |= request.kind == RequestKind::kReopen;
   const std::optional<EventKind> kind = event_kind_of(request.kind);
   if (!kind) return;
   Entry entry{*kind, call_.members[seat].name, request.target, request.text};
@@ -139,6 +140,16 @@ void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_reque
 
 void LogRules::on_forgotten(Seat seat, const Forgotten& forgotten) {
   SeatState& state = seats_[seat];
+  if (forgotten.by_reopening) {
+    // What it skips must have been lost, and no new event may take a lost one's index.
+    if (const auto used = log_.lower_bound(std::max(forgotten.first, lost_through_ + 1));
+        (used != log_.end() && used->first <= forgotten.last) || !has_reopen_request_)
+      call_.violated(Violation::kGap, seat, "skipped from index {} for no reopening",
+                     forgotten.first);
+    check_sequence(seat, forgotten.first);
+    state.last_index = state.highest_index = forgotten.last;
+    return;
+  }
   state.has_skipped = true;
   if (forgotten.last > std::max({deleted_through_, lost_through_, state.first_join_index})) {
     call_.violated(Violation::kGap, seat, "was not given index {}, which it is owed",

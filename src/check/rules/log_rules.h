@@ -103,6 +103,7 @@ class LogRules {
   uint64_t orders_ended_ = 0;
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper
+  bool has_reopen_request_ = false;
 };
 
 }  // namespace lanternhall::check

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/address.h"
+#include "core/base/deed.h"
 #include "core/base/ids.h"
 #include "core/base/time.h"
 #include "core/boundary/council_policy.h"
@@ -27,6 +28,7 @@ struct PeerConfig {
   std::vector<Secret> other_secrets;  // that the call may have instead, until the log tells
   std::optional<Secret> invite_code;  // from the invite too, once anyone has been kicked
   std::optional<Secret> beacon;       // the same in every invite that the call ever has
+  DeedId deed = DeedId::kNone;        // likewise, if the call has an owner
   Secret identity{};                  // seed of the member's signing key
   Secret entropy{};                   // fresh for each run, never stored
   std::vector<Address> rendezvous;
@@ -38,6 +40,7 @@ struct PeerConfig {
   bool creates_call = false;               // ignored if the stored state already holds a log
   bool is_linked_device = false;  // has the identity from a link, so an empty log has lost nothing
   CouncilPolicy council = kDefaultCouncilPolicy;  // of a call that this peer creates
+  std::optional<PublicKey> owner;                 // of such a call, unless it is this member
   std::string token;          // that the servers' operator may ask of whoever creates a call
   bool is_set_aside = false;  // its log is one that the call went on without
   bool is_tab = false;        // of a browser. It may vanish with its storage, so it holds no seat

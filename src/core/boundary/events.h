@@ -134,6 +134,8 @@ struct Forgotten {
   uint64_t first = 0;
   uint64_t last = 0;
   bool begins_meeting = false;  // what follows is of a later meeting than what went before
+  // A reopening has skipped them, since events that the server lost may have had them.
+  bool by_reopening = false;
 };
 
 // A moderator has deleted all chat up to that index.

@@ -107,6 +107,13 @@ void ControlLog::apply_committed() {
     }
     if (const auto order = unindexed_order(ledger, entry, outcome, door); order && !is_hidden)
       replica_.context.driver.notify(*order);
+    if (entry.skipped_indexes > 0 && !is_hidden) {
+      report_history();
+      replica_.context.driver.notify(
+          Forgotten{.first = ledger.last_index() - entry.skipped_indexes + 1,
+                    .last = ledger.last_index(),
+                    .by_reopening = true});
+    }
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);

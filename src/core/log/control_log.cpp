@@ -47,8 +47,12 @@ void ControlLog::start() {
   if (!config.creates_call || store.last() > 0) return;
   store.set_vote(store.term() + 1, replica_.id());
   // This entry binds the folder to the call, so that a later run creates it if this one cannot.
-  const Entry first{.kind = EntryKind::kCouncil,
-                    .seating = {.council = with({}, kKeepersSeat), .policy = config.council}};
+  Entry first{.kind = EntryKind::kCouncil,
+              .seating = {.council = with({}, kKeepersSeat), .policy = config.council}};
+  if (config.deed != DeedId::kNone) {
+    first.rules = Rules::kLatest;  // earlier rules' snapshots have no room for it
+    first.deed = {config.owner.value_or(replica_.transport.self().key), replica_.id()};
+  }
   store.append(store.term(), encode(first));
   store.hurry();
 }
@@ -156,8 +160,9 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   follower_.on_append({from.id, from.boot}, append);
   const Duration age = append.majority_age + from.round_trip + from.lateness;
   if (append.begun) replica_.currency.on_host_word(append.commit, replica_.now() - age);
-  if (follower_.diverged()) {
-    stop(Standing::kRefused, explain(Verdict::kForked), false);
+  if (follower_.take_divergence()) {
+    if (!keeper_election_.forks().appeal(Verdict::kForked))
+      stop(Standing::kRefused, explain(Verdict::kForked), false);
   } else if (append.take_over && append.previous == replica_.store.end() &&
              replica_.attendance.fitness() < Fitness::kLeaving) {
     replica_.store.is_kept() ? keeper_election_.stand_now() : election_.stand(append.term + 1);

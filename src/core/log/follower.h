@@ -24,8 +24,8 @@ class Follower {
 
   // By the last leader's word.
   bool takes_chat() const { return takes_chat_; }
-  // The leader's log contradicts an event that this peer has applied.
-  bool diverged() const { return diverged_; }
+  // The leader's log contradicts an event that this peer knows to be committed.
+  bool take_divergence() { return std::exchange(diverged_, false); }
 
  private:
   Position last_before_conflict(Position rejected) const;

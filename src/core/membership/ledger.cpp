@@ -29,6 +29,8 @@ std::string_view explain(Verdict verdict) {
       return "that member has been renamed, or has left and someone else has taken the name since";
     case Verdict::kOwnKick:
       return "moderators cannot kick themselves";
+    case Verdict::kOwnerStays:
+      return "the call's owner cannot be kicked";
     case Verdict::kOwnMute:
       return "only another moderator can lift this mute";
     case Verdict::kNotBanned:
@@ -222,6 +224,8 @@ Verdict Ledger::judge(const Entry& entry) const {
     if (in_doubt) return Verdict::kNamePassedOn;
   }
   if (author->member.stand_in && target->member.appointed()) return Verdict::kBeyondStandIn;
+  if (entry.kind == EntryKind::kKick && target != author && target->member.id == owner_)
+    return Verdict::kOwnerStays;
   if (target != author) return Verdict::kAccepted;
   if (entry.kind == EntryKind::kKick) return Verdict::kOwnKick;
   const bool frees_itself = entry.kind == EntryKind::kUnmute && bound_.contains(author->member.id);
@@ -293,6 +297,9 @@ Outcome Ledger::apply_undated(const Entry& entry) {
 
 void Ledger::apply_council(const Entry& entry) {
   const CouncilPolicy in_force = applied_ == 1 ? entry.seating.policy : policy();
+  if (applied_ == 1) deed_ = entry.deed;
+  if (proceedings_.first_index > last_index_) proceedings_.first_index += entry.skipped_indexes;
+  last_index_ += entry.skipped_indexes;
   summary_.council_position = applied_;
   summary_.lineage.note(applied_, entry.seating.tag);
   summary_.seating = entry.seating;
@@ -309,7 +316,10 @@ void Ledger::apply_council(const Entry& entry) {
 Outcome Ledger::apply_join(const Entry& join) {
   Outcome outcome{judge_join(join), join.author.member};
   if (outcome.verdict != Verdict::kAccepted) return outcome;
-  const bool creator = accounts_.empty();
+  if (deed_ && join.key == deed_->owner) owner_ = join.author.member;
+  const bool is_first_join = !account(join.author.member);
+  const bool creator =
+      deed_ ? is_first_join && join.author.member == deed_->founder : accounts_.empty();
   const bool restarted = roster_.find(join.author.member) != nullptr;
   if (rules_ > Rules::kFirst && roster_.members().empty())
     proceedings_.first_index = last_index_ + 1;
@@ -322,7 +332,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   lost_their_names_.erase(join.author.member);
   owe_goodbye_.erase(join.author.member);
   said_goodbye_.erase(join.author.member);
-  joined.member.moderator |= creator;
+  joined.member.moderator |= creator || joined.member.id == owner_;
   joined.member.muted |= join.follows_name;
   if (join.binds) bound_.insert(joined.member.id);
   if (join.binds && !join.targets.empty() && outdated_mutes_.contains(join.targets[0]))
@@ -457,8 +467,8 @@ Outcome Ledger::apply_request(const Entry& request) {
 Outcome Ledger::carry_out(const Entry& request) {
   Account& author = accounts_[request.author.member];
   Outcome outcome;
-  warrants_.note(request, author.key,
-                 request.kind == EntryKind::kKick && target_of(request)->member.appointed());
+  const bool changes_role = request.kind == EntryKind::kKick || request.kind == EntryKind::kPromote;
+  warrants_.note(request, author.key, changes_role && target_of(request)->member.appointed());
   if (request.kind >= EntryKind::kPost) {
     outcome.event = apply_to_meeting(request, author);
     outcome.subject = outcome.event->subject;
@@ -591,10 +601,11 @@ void Ledger::publish(const Account& account) {
 
 // Never one whom an order concerns, and those who said goodbye first.
 MemberId Ledger::forget_longest_gone() {
-  const auto claim = [](const auto& each) {
+  const auto claim = [this](const auto& each) {
     const Account& account = each.second;
     const bool gone = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
-    const bool needed = !gone || account.member.muted || account.member.moderator;
+    const bool needed = !gone || account.member.muted || account.member.moderator ||
+                        (deed_ && each.first == deed_->founder);
     return std::tuple(needed, account.presence, account.incarnation);
   };
   const auto weakest = std::ranges::min_element(accounts_, {}, claim);
@@ -671,7 +682,7 @@ void Ledger::write_additions(Writer& out) const {
   const Bytes orders = judged_orders_.encode();
   const Bytes keys = keys_of_absent_moderators();
   const std::array<ByteView, 2> blobs{orders, keys};
-  Encoder{out}.extensions(extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
+  Encoder{out}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
                           extension<25>(blobs[0]), extension<26>(blobs[1]));
 }
 
@@ -733,7 +744,7 @@ void Ledger::read_additions(Reader& in) {
   if (in.remaining() == 0) in.fail();
   ByteView orders;
   ByteView keys;
-  Decoder{in}.extensions(extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
+  Decoder{in}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
                          extension<25>(orders), extension<26>(keys));
   if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }

@@ -51,6 +51,7 @@ enum class Verdict : uint8_t {
   kCallRemoved,
   kMeetingOver,
   kRepeated,
+  kOwnerStays,
 };
 
 std::string_view explain(Verdict verdict);
@@ -181,6 +182,10 @@ class Ledger {
   const std::optional<Secret>& invite_code() const { return invite_code_; }
   const std::map<MemberId, Account>& accounts() const { return accounts_; }
   const Account* account(MemberId member) const;
+  // Nothing in a call from before release 0.6.
+  const std::optional<Deed>& deed() const { return deed_; }
+  // Nobody until the owner has joined.
+  MemberId owner() const { return owner_; }
   std::span<const Warrant> warrants() const { return warrants_.all(); }
   // The account, if this very run of the member is in the call.
   const Account* present(const Seat& run) const;
@@ -319,6 +324,8 @@ class Ledger {
   std::map<MemberId, TransferTicket> crowns_;
   Warrants warrants_;  // not in older snapshots, so no verdict rests on them
   JudgedOrders judged_orders_;
+  std::optional<Deed> deed_;
+  MemberId owner_ = kNobody;
   Roster roster_;
   Proceedings proceedings_;
   std::vector<SuspendedLimits> suspended_;  // oldest first. Empty from Rules::kThird on

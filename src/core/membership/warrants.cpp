@@ -3,13 +3,15 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr size_t kMostWarrants = 128;
+constexpr size_t kMostWarrants = 1024;
 
 }  // namespace
 
 void Warrants::note(const Entry& order, const PublicKey& author, bool is_of_moderator) {
   using enum EntryKind;
-  if (!order.consent || (order.kind == kKick && !is_of_moderator)) return;
+  if (!order.consent || (order.kind == kKick && !is_of_moderator) ||
+      (order.kind == kPromote && is_of_moderator))
+    return;
   // Its signature covers a position, for which a warrant has no room.
   if (order.kind == kDeleteChat && order.seen != 0) return;
   const MemberId target = order.targets.empty() ? kNobody : order.targets[0];

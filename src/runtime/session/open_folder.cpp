@@ -161,6 +161,7 @@ void warn_of_key(const fs::path& key, std::vector<std::string>& warnings) {
 OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   const bool joins = options.rendezvous.empty();
   if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
+  if (joins && !options.owner.empty()) fail("only a new call can be given an owner");
   Invite invite =
       or_throw(joins ? read_invite(options.invite)
                      : new_invite(options.rendezvous, random_secret(), random_secret()));
@@ -202,9 +203,13 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   if (linked) take_linked_identity(*linked, key, used ? &profile : nullptr);
   const Secret identity = identity_for(folder, key, used ? &profile : nullptr);
   warn_of_key(key, warnings);
+  std::optional<PublicKey> owner;
+  if (!options.owner.empty() && !earlier)
+    owner = real_suite().signing_key(load_identity(options.owner)).key;
   profile.switches = switches;
   Membership membership = or_throw(membership_of({.invite = invite,
                                                   .creates_call = !joins && !earlier,
+                                                  .owner = owner,
                                                   .is_linked_device = linked.has_value(),
                                                   .name = name,
                                                   .region = region,
@@ -218,7 +223,8 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   const Bytes encoded = encode(membership.profile);
   if (membership.has_forked) {
     warnings.push_back(
-        printable(fmt::format("the events that the call went on without are kept in {}",
+        printable(fmt::format("the events that the call went on without are kept in {}, and "
+                              "`lanternhall events --state-dir` prints them",
                               folder.keep_copy(encoded).native())));
   }
   membership.starts_over ? folder.start_over(encoded) : folder.set_profile(encoded);

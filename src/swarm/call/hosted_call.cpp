@@ -209,6 +209,8 @@ void HostedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
   }
   announce(seat, started, true);
   if (stalled_) announce(seat, Paused{true});
+  config.owner = scenario::kAbsentOwner;
+  config.deed = plan_.deed(real_suite(), config.owner);
   place.member->start(std::move(config), director_.cast()[seat].plan.drift_ppm);
 }
 

@@ -19,11 +19,11 @@ class Trial(NamedTuple):
 
 
 TRIALS = {trial.play.__name__: trial for trial in (
-    Trial(limits.member_cap, option("one was told", "rival0", "lh2-", "lh2-"), False),
+    Trial(limits.member_cap, option("one was told", "rival0", "lh3-", "lh3-"), False),
     Trial(invites.replaced_invite, lax_invite("stranger got in", "stranger")),
     Trial(invites.invite_after_kicking_host, leaked_invite("learnt the new", "di"), False),
     Trial(invites.invite_after_host_dies, lax_invite("stranger got in", "stranger"), False),
-    Trial(invites.pasted_invites, option("before wrapped prints", "wrapped", "lh2-", "lh2-")),
+    Trial(invites.pasted_invites, option("before wrapped prints", "wrapped", "lh3-", "lh3-")),
     Trial(kicks.kick_keeps_out, lax_invite("masked got in", "masked")),
     Trial(kicks.host_dies_after_kicks, lost_identity("prints state", "ada"), False),
     Trial(kicks.kept_names, option("got in", "\u0430da", "--name", "--name=eve")),

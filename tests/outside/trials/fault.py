@@ -63,7 +63,7 @@ def lax_invite(caught_by: str, who: str) -> Fault:
         return [event]
 
     return Fault(caught_by, event=note, word=lambda name, word: (
-        invites[-1] if name == who and word.startswith("lh2-") else word))
+        invites[-1] if name == who and word.startswith("lh3-") else word))
 
 
 def lost_identity(caught_by: str, who: str) -> Fault:

@@ -177,7 +177,7 @@ class Client::Parts {
       if (server->ballot.due <= context.now) {
         server->send(Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears,
                             context.config.permit, candidacy_.is_meeting, candidacy_.patience,
-                            has_a_vote, candidacy_.follows});
+                            has_a_vote, candidacy_.follows, candidacy_.authority});
         server->back_off(server->ballot, true);
       }
       alarm.no_later_than(server->ballot.due);

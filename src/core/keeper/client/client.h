@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "core/keeper/wire/change.h"
+#include "core/keeper/wire/authority.h"
 #include "core/keeper/wire/encoding.h"
 
 namespace lanternhall::keeper {
@@ -61,7 +61,7 @@ struct Opening {
   std::optional<Snapshot> snapshot;  // as release 0.5.0 began a log, which servers still serve
   std::vector<Entry> entries;
   std::vector<Sequel> sequels;
-  // Endorsed changes, oldest first. A guest needs one for each that the keeper has lost.
+  // Endorsed changes, oldest first, so that no later host can use their endorsements again.
   std::vector<Change> warrants;
 };
 
@@ -130,7 +130,8 @@ class Client {
     uint32_t hears = 0;       // members
     bool is_meeting = false;  // see Ballot
     Duration patience{};      // likewise
-    uint64_t follows = UINT64_MAX;  // likewise
+    uint64_t follows = UINT64_MAX;       // likewise
+    std::optional<Authority> authority;  // likewise
   };
 
   Client(ClientConfig config, Listener& listener);

@@ -119,27 +119,6 @@ bool AccessList::use_up(const Endorsement& endorsement, const CipherSuite& suite
   return true;
 }
 
-bool AccessList::keeps_to(const AccessList& earlier, const AccessList& warranted) const {
-  const auto by_either = [&](const auto& is_kept) {
-    return is_kept(earlier) || is_kept(warranted);
-  };
-  const auto keeps_role = [&](const Person& one) {
-    const Role role = role_of(one.member);
-    return by_either([&](const AccessList& other) {
-      const Role had = other.role_of(one.member);
-      return had >= Role::kModerator ? role == had : role != Role::kModerator;
-    });
-  };
-  const auto is_guest_or_keeps_role = [&](const Person& one) {
-    return one.role < Role::kModerator || keeps_role(one);
-  };
-  return std::ranges::all_of(people_, is_guest_or_keeps_role) &&
-         std::ranges::all_of(earlier.people_, is_guest_or_keeps_role) &&
-         by_either([&](const AccessList& other) { return secret_ == other.secret_; }) &&
-         door_ >= std::min(earlier.door_, warranted.door_) &&
-         deleted_through_ <= warranted.deleted_through_;
-}
-
 void AccessList::clear() {
   std::vector<EndorsementId> used = std::move(used_);
   *this = {};

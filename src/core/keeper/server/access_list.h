@@ -42,8 +42,6 @@ class AccessList {
   void apply_unchecked(const Change& change);
   // False if it was used before.
   bool use_up(const Endorsement& endorsement, const CipherSuite& suite);
-  // Whether, in all that only a moderator may change, this list is as one of those two has it.
-  bool keeps_to(const AccessList& earlier, const AccessList& warranted) const;
 
   static void fields(auto& self, auto& codec) {
     list(codec, self.people_, kMostPeople);

@@ -18,6 +18,9 @@ struct Visitor {
   Holder holder;
   Duration round_trip{};
   std::optional<bool> has_true_passes;
+  // Both are from its ballots, and set only if it has shown an Authority.
+  std::optional<Title> title;
+  std::optional<decltype(Authority::kicked)> kicked;
   Record* record = nullptr;  // once it has been found. It stays in memory while it has visitors
   Duration date{};           // of its last request
 };

@@ -25,8 +25,22 @@ void Desk::examine_receipt(const Visitor& visitor) {
 }
 
 bool Desk::may_take_back(const Visitor& visitor, const Record& record) const {
+  if (has_receipt_for_kick(visitor, record)) return true;
+  const Founding& founding = record.log().summary.founding;
+  const AccessList& access = record.access();
+  const MemberId member = visitor.holder.member;
+  if (!visitor.title || !founding.title || !visitor.kicked->contains(founding.by) ||
+      access.role_of(founding.by) == Role::kBanned)
+    return false;
+  if (access.role_of(member) == Role::kModerator) return true;
+  // Each has kicked the other. If no receipt or backup orders that, the earlier appointed wins.
+  return access.kicker_of(member) == founding.by && !founding.proof &&
+         visitor.title->seniority < founding.title->seniority;
+}
+
+bool Desk::has_receipt_for_kick(const Visitor& visitor, const Record& record) const {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
-  if (!receipt || !(receipt->host || receipt->moderator)) return false;
+  if (!receipt || !receipt->moderator) return false;
   const Founding& founding = record.log().summary.founding;
   const AccessList& access = record.access();
   const MemberId member = visitor.holder.member;
@@ -38,22 +52,11 @@ bool Desk::may_take_back(const Visitor& visitor, const Record& record) const {
     return context_.is_lone() && tip.reign.history == receipt->tip.reign.history &&
            record.holds(tip.link) && !record.holds(receipt->tip.link);
   };
-  if (!was_reopened)
-    return receipt->moderator && access.has_moderator_in(receipt->bans) &&
-           has_bypassed(record.tip());
-  // With no proof, it may have been anyone who has the link.
-  if (!founding.proof && !access.reads_after(member)) return true;
+  if (!was_reopened) return access.has_moderator_in(receipt->bans) && has_bypassed(record.tip());
+  // With neither title nor proof, it may have been anyone who has the link.
+  if (!founding.title && !founding.proof && !access.reads_after(member)) return true;
   return receipt->bans.may_hold(founding.by) &&
          (receipt->tip > founding.proof || has_bypassed(founding.proof.value_or(Tip{})));
-}
-
-Latitude Desk::latitude_of(const Visitor& visitor, const Record& record) const {
-  const std::optional<Receipt>& receipt = visitor.shown.receipt;
-  if (record.tip().reign == record.promises().host.reign) return Latitude::kNothing;
-  if (moderates(visitor, &record) || may_take_back(visitor, record)) return Latitude::kLogAndList;
-  // A backup may end in a branch that a reopening has given up since.
-  const bool is_outdated = receipt && receipt->tip.reign.history > record.tip().reign.history;
-  return is_outdated ? Latitude::kLog : Latitude::kNothing;
 }
 
 bool Desk::has_true_passes(Visitor& visitor) const {

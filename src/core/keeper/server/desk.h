@@ -17,15 +17,14 @@ class Desk {
   // A lone server that is shown more than its journal holds knows that it has forgotten.
   void examine_receipt(const Visitor& visitor);
   Standing standing_of(Visitor& visitor, const Record* record) const;
-  // Its receipt is from before the keeper forgot, and shows that whoever has since begun the record
-  // again had no right to.
+  // A moderator knows that whoever has begun the record again had been kicked.
   bool may_take_back(const Visitor& visitor, const Record& record) const;
-  Latitude latitude_of(const Visitor& visitor, const Record& record) const;
 
   void answer_read(Visitor& visitor, const Record* record, uint64_t serial, const Read& read);
   void report(Visitor& visitor, const Record* record, uint64_t serial, Report::Answer answer);
 
  private:
+  bool has_receipt_for_kick(const Visitor& visitor, const Record& record) const;
   bool has_true_passes(Visitor& visitor) const;
   Standing standing_by_list(Visitor& visitor, const AccessList& access) const;
   Receipt receipt_for(const Visitor& visitor, const Record& record) const;

@@ -43,9 +43,9 @@ Refusal judge_reign(const Record* record, const Ballot& ballot) {
   return Refusal::kNone;
 }
 
-bool shows_authority(const Visitor& visitor) {
+bool has_moderators_receipt(const Visitor& visitor) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
-  return receipt && (receipt->host || receipt->moderator);
+  return receipt && receipt->moderator;
 }
 
 }  // namespace
@@ -58,45 +58,46 @@ Elections::Elections(ServerContext& context, Connections& connections, Desk& des
       quotas_(quotas),
       is_returning_(is_returning) {}
 
-bool Elections::may_reopen(Visitor& visitor, const Record* record) {
+bool Elections::may_open(const Visitor& visitor, const Record* record) const {
   const MemberId member = visitor.holder.member;
-  const std::optional<Receipt>& receipt = visitor.shown.receipt;
   const bool has_log = record && record->has_log();
+  const bool is_owned = has_owner(visitor.shown.record);
+  if (is_owned && !visitor.title) return false;
   if (has_log && desk_.may_take_back(visitor, *record)) return true;
-  if (has_log && record->access().role_of(member) != Role::kModerator) {
-    // A guest may only where the keeper forgot, and is then held to its Latitude.
-    if (record->log().summary.founding.era == context_.era() || record->has_refused(member))
-      return false;
-    const bool is_half_done = record->promises().promised.history > record->tip().reign.history;
-    const bool was_host = record->promises().host.holder.member == member;
-    const bool knows_more = shows_authority(visitor) && receipt->tip.reign >= record->tip().reign;
-    if (!was_host && !knows_more && !is_half_done) return false;
-  }
-  const bool is_moderator = moderates(visitor, record);
-  // Whoever is here with a newer receipt outranks a guest, and a moderator whom it shows banned.
+  // A list that has forgotten nothing knows better than an old promotion. Of a call with no owner,
+  // an empty server knows nothing at all.
+  const bool has_forgotten = !has_log || record->log().summary.founding.era != context_.era();
+  const bool is_believed = is_owned ? has_forgotten && visitor.title->is_moderator() : !has_log;
+  if (!is_believed && !moderates(visitor, record)) return false;
+  // A host that is here with a newer receipt may show that the candidate was kicked.
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  const bool is_moderator = is_owned || moderates(visitor, record);
   return std::ranges::none_of(connections_.of(visitor.shown.record), [&](const Visitor* other) {
     const std::optional<Receipt>& theirs = other->shown.receipt;
     if (!theirs || !theirs->host || other->holder.member == member) return false;
     if (context_.now - connections_.last_heard(*other) > kReceiptsWithin) return false;
     if (receipt && theirs->tip <= receipt->tip) return false;
     if (has_log && theirs->tip <= record->tip()) return false;
+    if (visitor.title && visitor.title->owner == member) return false;
     return !is_moderator || theirs->bans.may_hold(member);
   });
 }
 
 // A long log takes seconds to store, and two who kept trying would each undo the other's opening.
-// But no guest may hold up a moderator, nor anyone a member who knows of their kick.
+// But nobody may hold up a member who knows of their kick, nor anyone unproven a moderator.
 bool Elections::awaits_opening(const Visitor& visitor, const Record& record) const {
   const Promises::Host& host = record.promises().host;
   if (!host.opens || host.reign != record.promises().promised || record.tip().reign >= host.reign ||
-      host.holder.member == visitor.holder.member || record.has_refused(host.holder.member) ||
+      host.holder.member == visitor.holder.member ||
       record.host_silence() >= kOpenerIsGoneAfter)
     return false;
   const std::vector<Visitor*> present = connections_.of(record.id());
   const auto opener = std::ranges::find(present, host.holder, &Visitor::holder);
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
-  return opener != present.end() && !(receipt && receipt->bans.may_hold(host.holder.member)) &&
-         (moderates(**opener, &record) || !moderates(visitor, &record));
+  const bool knows_of_kick = (receipt && receipt->bans.may_hold(host.holder.member)) ||
+                             (visitor.title && visitor.kicked->contains(host.holder.member));
+  return opener != present.end() && !knows_of_kick &&
+         ((*opener)->title || moderates(**opener, &record) || !moderates(visitor, &record));
 }
 
 Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& ballot) {
@@ -107,7 +108,7 @@ Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& b
     return Refusal::kNotAdmitted;
   }
   if (standing == Standing::kForgotten && !opens(ballot.purpose)) return Refusal::kMustReopen;
-  if (opens(ballot.purpose) && !may_reopen(visitor, record)) return Refusal::kMayNotReopen;
+  if (opens(ballot.purpose) && !may_open(visitor, record)) return Refusal::kMayNotReopen;
   if (has_vote(record, visitor.holder, ballot.reign)) return Refusal::kNone;
   if (ballot.purpose == Purpose::kReopen && record && awaits_opening(visitor, *record))
     return Refusal::kHostObjects;
@@ -122,10 +123,11 @@ Verdict Elections::verdict_on(const Bid& bid, Visitor& visitor, const Record* re
   Vote vote{context_.runs, context_.era(), record->tip()};
   if (ballot.purpose == Purpose::kReopen) {
     if (record->has_log() && !desk_.may_take_back(visitor, *record)) vote.proof = record->tip();
-    if (shows_authority(visitor)) {
+    if (has_moderators_receipt(visitor)) {
       vote.proof = std::max(vote.proof, std::optional(visitor.shown.receipt->tip));
     }
   }
+  if (opens(ballot.purpose)) vote.title = visitor.title;
   vote.is_stranger = record->is_stranger(visitor.holder.member);
   vote.tag = context_.notary.tag_of(vote, record->id(), bid.holder, ballot.purpose, ballot.reign);
   verdict.vote = vote;
@@ -135,6 +137,12 @@ Verdict Elections::verdict_on(const Bid& bid, Visitor& visitor, const Record* re
 Verdict Elections::on_ballot(Visitor& visitor, const Ballot& ballot) {
   const RecordId& id = visitor.shown.record;
   const Record* record = context_.records.find(id, context_.now);
+  if (ballot.authority) {
+    // Its signatures are checked once on each connection, however often the ballot is repeated.
+    if (!visitor.kicked)
+      visitor.title = title_of(context_.suite, id, visitor.holder.member, *ballot.authority);
+    visitor.kicked = ballot.authority->kicked;
+  }
   Bid bid{visitor.id, visitor.holder, ballot, context_.now};
   bid.refusal = judge(visitor, record, ballot);
   if (bid.refusal != Refusal::kNone || has_vote(record, bid.holder, ballot.reign)) {
@@ -240,7 +248,7 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
 void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
   const RecordId& id = visitor.shown.record;
   if (refusal == Refusal::kNone && !context_.records.find(id, context_.now) &&
-      !shows_authority(visitor)) {
+      !has_moderators_receipt(visitor)) {
     refusal = quotas_.take_new_call(visitor.source, id, bid.ballot.permit);
     if (refusal == Refusal::kNeedsToken) ++context_.counters.refused_tokens;
     if (refusal != Refusal::kNone) ++context_.counters.refused_calls;

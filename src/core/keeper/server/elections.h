@@ -45,7 +45,7 @@ class Elections {
 
   bool awaits_opening(const Visitor& visitor, const Record& record) const;
   Refusal judge(Visitor& visitor, const Record* record, const Ballot& ballot);
-  bool may_reopen(Visitor& visitor, const Record* record);
+  bool may_open(const Visitor& visitor, const Record* record) const;
   Verdict verdict_on(const Bid& bid, Visitor& visitor, const Record* record) const;
   // Gives when to come back, or nothing if the bid can be decided.
   std::optional<Time> hold(Contest& contest, const Bid& bid, const Record* record);

@@ -102,24 +102,7 @@ bool Record::host_may_add(const Link& previous, const Item& item) const {
          (previous == Link{} || previous == reached());
 }
 
-bool Record::stays_within(Latitude latitude, const Branch& opening, const Item& item) {
-  if (!has_log() || latitude == Latitude::kLogAndList) return true;
-  if (item.kind == Item::Kind::kBegin) {
-    warranted_ = std::make_unique<AccessList>(access());
-    return latitude == Latitude::kLog || opening.node.row != 0;
-  }
-  if (!warranted_) return true;
-  if (item.kind == Item::Kind::kOpened)
-    return opening.summary.access.keeps_to(access(), *std::exchange(warranted_, nullptr));
-  for (const Change& change : item.changes) {
-    // No warrant says where its order stood.
-    if (item.kind == Item::Kind::kListing && change.endorsement)
-      warranted_->apply(change, UINT64_MAX, suite_, id_);
-  }
-  return true;
-}
-
-void Record::write(const Link& previous, std::span<const Stamped> items, Latitude latitude,
+void Record::write(const Link& previous, std::span<const Stamped> items,
                    std::span<const uint32_t> ages) {
   const Reign reign = promises().host.reign;
   Link at = previous;
@@ -136,11 +119,6 @@ void Record::write(const Link& previous, std::span<const Stamped> items, Latitud
         if (!had_draft) hosts_draft_.reset();
         return;
       }
-      if (!stays_within(latitude, *branch, *item)) {
-        refused_ = promises().host.holder.member;
-        return hosts_draft_.reset();
-      }
-      if (item->kind == Item::Kind::kOpened) refused_ = kNobody;
       add(*branch, hosts_draft_, {reign, next}, stamped, *item, false, age);
     }
     at = next;

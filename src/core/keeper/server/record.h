@@ -62,13 +62,6 @@ struct Copy {
   }
 };
 
-// What an opening may replace of a record that has a log.
-enum class Latitude : uint8_t {
-  kNothing,  // it appends, and shows a warrant for whatever only a moderator may do
-  kLog,
-  kLogAndList,
-};
-
 // One call, at one server. Each change is a row of the journal.
 class Record {
  public:
@@ -99,10 +92,7 @@ class Record {
 
   // For the certified host. Takes what follows the base and all that the host has written since.
   // `ages` are in minutes, and the items beyond them are new.
-  void write(const Link& previous, std::span<const Stamped> items, Latitude latitude,
-             std::span<const uint32_t> ages);
-  // Its last opening went too far, and so would another.
-  bool has_refused(MemberId member) const { return refused_ == member; }
+  void write(const Link& previous, std::span<const Stamped> items, std::span<const uint32_t> ages);
   // Where the host's next item must follow. Nothing if the server lacks the base.
   std::optional<Link> reached() const;
 
@@ -155,8 +145,6 @@ class Record {
   // The branch that ends at `link`: the log, or else the draft, begun there if need be.
   Branch* branch_to_grow(Draft& draft, const Link& link, const Item& next);
   bool host_may_add(const Link& previous, const Item& item) const;
-  // For each item of an opening, in turn.
-  bool stays_within(Latitude latitude, const Branch& opening, const Item& item);
   void add(Branch& branch, Draft& draft, const Tip& tip, const Stamped& stamped, const Item& item,
            bool replaces_any, Duration age = {});
   bool has(const Draft& draft, const Link& link) const;
@@ -179,8 +167,6 @@ class Record {
   RecordId id_;
   Head head_;
   Draft hosts_draft_;
-  std::unique_ptr<AccessList> warranted_;  // the list, as the warrants in that draft change it
-  MemberId refused_ = kNobody;
   std::pair<Reign, std::weak_ptr<Draft>> copied_draft_;
   std::optional<Duration> host_heard_;  // a stamp of the calendar, since the record was loaded
   BatchId batch_ = 0;

@@ -307,9 +307,7 @@ class Server::Parts {
     if (host.reign != reign || host.holder != visitor.holder) return {reign, kUnclaimed};
     const bool is_banned = record->tip().reign == reign &&
                            record->access().role_of(visitor.holder.member) == Role::kBanned;
-    if (is_banned || host.founding.era != context.era() ||
-        record->has_refused(visitor.holder.member))
-      return {reign, kUnseated};
+    if (is_banned || host.founding.era != context.era()) return {reign, kUnseated};
     const bool is_outbid = record->promises().promised > reign;
     // A host that cannot mark a new meeting must not revive the last.
     if (sent && (!is_outbid || record->host_silence() < kMeetingEndsAfter))
@@ -326,7 +324,7 @@ class Server::Parts {
     size_t bytes = 0;
     for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);
     if (bytes > 0 && has_room && quotas.take_bytes(visitor.source, bytes)) {
-      record->write(append.previous, append.items, desk_.latitude_of(visitor, *record),
+      record->write(append.previous, append.items,
                     ages_of(append, std::min(visitor.date, journal.meta().calendar.date())));
       context.records.tidy(*record);
     } else if (bytes > 0) {

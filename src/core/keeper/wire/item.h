@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/keeper/wire/change.h"
+#include "core/keeper/wire/authority.h"
 #include "core/keeper/wire/encoding.h"
 
 // A record's log is a chain of items. Most are the call's entries, but snapshots and the openings
@@ -34,10 +34,23 @@ struct Tip {
 struct Founding {
   Run era = 0;  // see Meta::era
   MemberId by = kNobody;
-  std::optional<Tip> proof;  // the newest log that the founder is known to have had access to
+  std::optional<Tip> proof;    // the newest log that the founder is known to have had access to
+  std::optional<Title> title;  // the founder's, if the call has an owner
 
   friend bool operator==(const Founding&, const Founding&) = default;
-  static void fields(auto& self, auto& codec) { codec(self.era, self.by, self.proof); }
+  // Without a title, these are the bytes that earlier releases stored and hashed.
+  static void fields(auto& self, auto& codec) {
+    codec(self.era, self.by);
+    bool has_proof = self.proof.has_value();
+    bool has_title = self.title.has_value();
+    codec.flags(has_proof, has_title);
+    if constexpr (requires { self.proof.emplace(); }) {
+      if (has_proof) self.proof.emplace();
+      if (has_title) self.title.emplace();
+    }
+    if (self.proof) codec(*self.proof);
+    if (self.title) codec(*self.title);
+  }
 };
 
 struct Item {

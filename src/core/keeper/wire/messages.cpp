@@ -16,7 +16,7 @@ Tip Certificate::base() const { return std::ranges::max(votes, {}, &Vote::tip).t
 
 Founding Certificate::founding(MemberId holder) const {
   return {std::ranges::min(votes, {}, &Vote::era).era, holder,
-          std::ranges::max(votes, {}, &Vote::proof).proof};
+          std::ranges::max(votes, {}, &Vote::proof).proof, votes[0].title};
 }
 
 bool Certificate::closes_backlog() const {

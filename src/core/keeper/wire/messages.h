@@ -28,11 +28,12 @@ struct Vote {
   Run era = 0;
   Tip tip;                   // the voter's
   std::optional<Tip> proof;  // see Founding
+  std::optional<Title> title;  // likewise
   bool is_stranger = false;  // that log has never admitted the candidate
   Digest tag{};              // also covers the record, the candidate and its ballot
 
   static void fields(auto& self, auto& codec) {
-    codec(self.runs, self.era, self.tip, self.proof, self.is_stranger, self.tag);
+    codec(self.runs, self.era, self.tip, self.proof, self.title, self.is_stranger, self.tag);
   }
 };
 
@@ -122,12 +123,14 @@ struct Ballot {
   bool has_a_vote = false;  // of another server
   // To reopen: the newest history that the candidate has looked at, and so may follow.
   uint64_t follows = UINT64_MAX;
+  std::optional<Authority> authority;  // to create or reopen a call that has an owner
 
   static void fields(auto& self, auto& codec) {
     codec(self.purpose, self.reign, self.hears, self.patience);
     codec.flags(self.is_meeting, self.has_a_vote);
     if (opens(self.purpose)) codec.fixed(self.permit);
     if (self.purpose == Purpose::kReopen) codec.fixed(self.follows);
+    if (opens(self.purpose)) codec(self.authority);
     codec.require(self.purpose <= Purpose::kReopen);
   }
 };

@@ -98,7 +98,7 @@ enum class Refusal : uint8_t {
   kTermTooHigh,
   kOtherHistory,
   kMustReopen,
-  kMayNotReopen,  // neither a moderator, nor the host with the newest receipt
+  kMayNotReopen,  // it is no moderator, or a host has a receipt for its kick
   kExists,        // it was to be created
   kServerFull,
   kTooManyNewCalls,  // from this address, for now

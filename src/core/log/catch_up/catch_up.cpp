@@ -17,7 +17,31 @@ bool holds_no_events(const Replica& replica) {
   return replica.settled() == 0 && (replica.store.last() == 0 || replica.store.is_kept());
 }
 
+// Besides the leaves themselves, these are what hosts write as a meeting runs out.
+bool tells_only_of_leaving(EntryKind kind) {
+  using enum EntryKind;
+  return kind == kLeave || kind == kExpire || kind == kCouncil || kind == kStandIn ||
+         kind == kCrowned || kind == kTransferred || kind == kNextMeeting || kind == kMuteEnded ||
+         kind == kStoppedWaiting || kind == kChatDays;
+}
+
 }  // namespace
+
+std::optional<Position> CatchUp::first_of_last_leaves() const {
+  const LogStore& store = replica_.store;
+  if (!store.is_kept()) return std::nullopt;
+  Position shared = replica_.settled();
+  while (shared > std::max({store.base(), replica_.commit(), Position{2}}) &&
+         tells_only_of_leaving(store.entry_at(shared).kind))
+    --shared;
+  return shared < replica_.settled() ? std::optional(shared + 1) : std::nullopt;
+}
+
+bool CatchUp::seek_fork(Position after) {
+  if (seeks_fork()) return false;
+  shared_through_ = after;
+  return true;
+}
 
 // The call was reopened, and nobody who was there had all of its events.
 bool CatchUp::skip_what_the_keeper_lacks() {
@@ -76,6 +100,7 @@ void CatchUp::begin(bool may_skip) {
 void CatchUp::begin_at_other_keeper() {
   keeper::Client& client = replica_.keeper.open();
   replica_.keeper.accept_any_keeper();
+  has_met_other_keeper_ = true;
   client.read_whole_log();  // a snapshot would hide who has vouched for that keeper
   client.read(read_after());
   read_ = {.progressed_at = replica_.now(), .may_skip = true, .is_at_other_keeper = true};
@@ -104,6 +129,10 @@ bool CatchUp::poll(Time give_up_at, Alarm& alarm) {
   }
   alarm.no_later_than(now);
   return true;
+}
+
+bool CatchUp::has_met_other_keeper() const {
+  return has_met_other_keeper_ || replica_.keeper.open().view().other_keeper;
 }
 
 bool CatchUp::is_trusted() {
@@ -166,12 +195,20 @@ bool CatchUp::take_reading() {
                                         [this](const auto& stretch) { return take(stretch); });
   const KeeperLink::Reading last = replica_.keeper.take_reading();
   other_branch_ = {};
+  has_met_other_keeper_ = false;
   if (!fits || !take(last)) {
     note_other_branch(last);
     return false;
   }
   if (!last.entries.empty()) shared_through_ = 0;
   return true;
+}
+
+bool CatchUp::replaces_only_leaves(Position from) const {
+  const std::optional<Position> first = first_of_last_leaves();
+  const keeper::View& view = replica_.keeper.open().view();
+  return first && *first <= from && view.kept >= from &&
+         start_of(view.history) > start_of(replica_.store.seating().history);
 }
 
 bool CatchUp::take(const KeeperLink::Reading& reading) {
@@ -197,7 +234,12 @@ bool CatchUp::take(const KeeperLink::Reading& reading) {
   for (const keeper::Entry& entry : reading.entries) {
     if (position > store.last() || entry.term < store.term_at(position) || !decode(entry.body))
       return position >= replica_.settled() || entry.term >= store.term_at(position);
-    if (!replica_.take({entry.term, ++position}, entry.body)) return false;
+    if (!replica_.take({entry.term, ++position}, entry.body)) {
+      // The entry before it must have been read too, and so be known to be the same.
+      if (position == reading.after + 1 || !replaces_only_leaves(position)) return false;
+      store.truncate(position - 1);
+      store.append(entry.term, entry.body);
+    }
     replica_.raise_term(entry.term);
     taken_through_ = position;
   }

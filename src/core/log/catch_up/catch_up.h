@@ -31,6 +31,8 @@ class CatchUp {
   bool may_skip() const { return read_.may_skip; }
   bool is_at_other_keeper() const { return read_.is_at_other_keeper; }
   bool is_trusted();
+  // A keeper with another key answers, or did so at an earlier read.
+  bool has_met_other_keeper() const;
   Time next_read() const { return next_read_; }
   void read_again_after(Duration pause) { next_read_ = replica_.now() + pause; }
 
@@ -40,8 +42,11 @@ class CatchUp {
   Position resume_after() const;
   // Before each read or ballot.
   void prepare_client();
-  // From now on the log is read from where it may have forked. False if that is so already.
-  bool seek_fork() { return !seeks_fork() && (shared_through_ = 1) != 0; }
+  // From now on the log is read from there, where it may have forked. False if that is so already.
+  bool seek_fork(Position after);
+  // Where the entries begin that end this log, and say only that members have gone. A later history
+  // may replace them without a fork. Nothing if there are none, or this run has applied them.
+  std::optional<Position> first_of_last_leaves() const;
   bool seeks_fork() const { return shared_through_ != 0; }
   Position shared_through() const { return shared_through_; }
   const OtherBranch& other_branch() const { return other_branch_; }
@@ -65,6 +70,7 @@ class CatchUp {
   bool seeks_earlier_vouch();
   bool is_vouched_for();
   bool skip_to(const std::optional<keeper::Snapshot>& given);
+  bool replaces_only_leaves(Position from) const;
   bool take(const KeeperLink::Reading& reading);
   void note_other_branch(const KeeperLink::Reading& reading);
 
@@ -72,6 +78,7 @@ class CatchUp {
   Read read_;
   Time next_read_ = kLongAgo;
   std::optional<PublicKey> vouched_keeper_;
+  bool has_met_other_keeper_ = false;
   bool reads_whole_log_ = false;
   Position taken_through_ = 0;   // by the last reading
   Position shared_through_ = 0;  // with the keeper's log, at the least. 0 until a fork is sought

@@ -15,6 +15,9 @@ constexpr Duration kBetweenReads = 2s;
 constexpr Duration kBetweenTriesInAFork = 30s;
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
+// Nor may the indexes of events that it lost. So a reopening skips a million or more, and one that
+// replaces another skips a million more than that did.
+constexpr uint64_t kIndexesSkippedPerTerm = 1000;
 
 bool is_at_door(keeper::Standing standing) {
   return standing == keeper::Standing::kLockedOut || standing == keeper::Standing::kMustWait;
@@ -175,7 +178,8 @@ bool KeeperElection::suspects(MemberId member) {
   if (!forks_.doubts(member)) return false;
   catch_up();
   replica_.keeper.open().stay_connected(true);
-  return holds_out() || replica_.keeper.open().view().standing != keeper::Standing::kUnknown ||
+  return holds_out() || catch_up_.has_met_other_keeper() ||
+         replica_.keeper.open().view().standing != keeper::Standing::kUnknown ||
          replica_.now() < replica_.started + kOwnKeeperWithin;
 }
 
@@ -237,9 +241,6 @@ KeeperElection::Outcome KeeperElection::take_log() {
   const KeeperLink::Reading& read = replica_.keeper.reading();
   const bool is_proof = is_admitted && view.kept >= replica_.settled() && !read.entries.empty() &&
                         read.entries.back().term == view.end.term;
-  const bool was_reopened_short =
-      is_admitted && view.end.position < replica_.settled() &&
-      start_of(view.history) > start_of(replica_.store.seating().history);
   const bool reaches_this_log = !read.entries.empty() && read.last() >= replica_.settled();
   const bool fits = catch_up_.take_reading();
   if (!(fits && reaches_this_log) && view.standing >= keeper::Standing::kForgotten &&
@@ -249,6 +250,9 @@ KeeperElection::Outcome KeeperElection::take_log() {
     return {};
   }
   const bool holds_out = !forks_.conclude(fits && reaches_this_log);
+  const bool was_reopened_short =
+      is_admitted && view.end.position < replica_.settled() &&
+      start_of(view.history) > start_of(replica_.store.seating().history);
   if (was_reopened_short || (!fits && (is_proof || holds_out))) return Verdict::kForked;
   if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
     replica_.commit_through(std::min(view.kept, view.end.position));
@@ -334,7 +338,10 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                          : is_shorter ? view.end.position - 1
                                       : catch_up_.read_after();
   client.stand({purpose, reign, after, turns_.supporters(), replica_.isolation.has_kept_company(),
-                turns_.longest_burst(), reopening_.examined_history()});
+                turns_.longest_burst(), reopening_.examined_history(),
+                keeper::opens(purpose)
+                    ? authority_of(replica_.id(), replica_.whole_ledger(), replica_.context.config)
+                    : std::nullopt});
   if (purpose != Purpose::kReopen) reopening_.end();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   stood_at_ = replica_.now();
@@ -539,6 +546,9 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
                   .history_follows = standing.purpose == Purpose::kReopen ? confirmed : 0,
                   .permit = opens ? replica_.keeper.permit() : store.seating().permit},
       .by_keeper = standing.purpose,
+      .skipped_indexes = reopening_.is_asked()
+                             ? (standing.reign.term - store.end().term) * kIndexesSkippedPerTerm
+                             : 0,
       .is_meeting = gathering && std::ranges::any_of(gathering->answers(), is_meeting),
       .silence = std::min(silence, client.view().uptime)};
   state_ = Waiting{};
@@ -557,7 +567,7 @@ Holdup KeeperElection::holdup() const {
   if (!client || !replica_.store.is_kept()) return {};
   keeper::View view = client->view();
   if (!creates() && has_lost_call(view.standing)) return {Obstacle::kKeeperForgot};
-  view.other_keeper &= !creates();  // any keeper will do for a new call
+  view.other_keeper = catch_up_.has_met_other_keeper() && !creates();  // any keeper will do for a new call
   return {client->in_touch() ? Obstacle::kNone : why_unanswered(view)};
 }
 

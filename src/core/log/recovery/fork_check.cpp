@@ -24,6 +24,16 @@ bool ForkCheck::is_pending() const {
                              [&](MemberId one) { return is_kicked(one, ledger); });
 }
 
+bool ForkCheck::needs_keeper() const {
+  return is_pending() || (!is_done_ && catch_up_.first_of_last_leaves());
+}
+
+bool ForkCheck::begins_to_seek_fork() {
+  if (is_pending()) return !is_usurped() && catch_up_.seek_fork(1);
+  const std::optional<Position> first = catch_up_.first_of_last_leaves();
+  return first && catch_up_.seek_fork(*first - 2);
+}
+
 bool ForkCheck::doubts(MemberId member) const {
   return is_unchecked() && is_kicked(member, replica_.whole_ledger());
 }
@@ -63,7 +73,8 @@ bool ForkCheck::may_take_back() const {
 }
 
 bool ForkCheck::appeal(std::optional<Verdict> verdict) {
-  if (!is_pending() && !may_take_back()) return false;
+  if (!(verdict == Verdict::kForked ? needs_keeper() : is_pending()) && !may_take_back())
+    return false;
   appealed_at_ = std::min(appealed_at_, replica_.now());
   if (verdict) appealed_ = verdict;
   return true;
@@ -71,13 +82,17 @@ bool ForkCheck::appeal(std::optional<Verdict> verdict) {
 
 std::optional<Verdict> ForkCheck::hear_appeal(bool holds_out, Alarm& alarm) {
   const keeper::Client& client = replica_.keeper.open();
-  if (!holds_out && client.view().standing != keeper::Standing::kBanned && is_pending()) {
+  if (!holds_out && client.view().standing != keeper::Standing::kBanned && needs_keeper()) {
     alarm.no_later_than(replica_.now() + kPatience);
-    if (client.in_touch() || replica_.now() < appealed_at_ + kOwnKeeperWithin) return std::nullopt;
+    // A new key that no known moderator has signed may be where a kicked one has reopened the call.
+    if (client.in_touch() || replica_.now() < appealed_at_ + kOwnKeeperWithin ||
+        (is_pending() && catch_up_.has_met_other_keeper()))
+      return std::nullopt;
     is_done_ = true;
   }
   appealed_at_ = kNever;
   const std::optional<Verdict> verdict = std::exchange(appealed_, std::nullopt);
+  if (verdict == Verdict::kForked && fits_) return std::nullopt;
   return replica_.attendance.has_joined() || (holds_out && !is_done_) ? std::nullopt : verdict;
 }
 

@@ -9,6 +9,7 @@ namespace lanternhall::control {
 // keeper lost a kick, the member holds out: it waits with its events until a moderator takes the
 // call back. So a log with a kick is compared with the keeper's before anyone's refusal is
 // believed.
+// So is a log that ends in leaves, since the loss of those alone is no fork.
 class ForkCheck {
  public:
   ForkCheck(Replica& replica, CatchUp& catch_up) : replica_(replica), catch_up_(catch_up) {}
@@ -19,9 +20,12 @@ class ForkCheck {
   bool doubts(MemberId member) const;
   std::optional<LogMark> unchecked_end() const;
   // After a reading that did not go on from this log. True if it must be read from further back.
-  bool begins_to_seek_fork() { return is_pending() && !is_usurped() && catch_up_.seek_fork(); }
+  bool begins_to_seek_fork();
   // After any other reading. False if this peer holds out.
-  bool conclude(bool fits) { return is_done_ = fits || !is_usurped(); }
+  bool conclude(bool fits) {
+    fits_ = fits;
+    return is_done_ = fits || !is_usurped();
+  }
 
   // The keeper's branch rests on a kick that it has lost, and no moderator has accepted it.
   bool is_usurped() const;
@@ -29,7 +33,7 @@ class ForkCheck {
   bool may_take_back() const;
 
   // A member has turned this peer away, but may be of a branch that has lost one of this log's
-  // kicks. If this is true, the keeper is asked first.
+  // kicks, or only its last leaves. If this is true, the keeper is asked first.
   bool appeal(std::optional<Verdict> verdict);
   bool has_appealed() const { return appealed_at_ != kNever; }
   // The appealed verdict, once the keeper has shown that it stands or has failed to answer.
@@ -37,10 +41,12 @@ class ForkCheck {
 
  private:
   bool is_unchecked() const;
+  bool needs_keeper() const;
 
   Replica& replica_;
   CatchUp& catch_up_;
   bool is_done_ = false;
+  bool fits_ = false;  // the keeper's log went on from this one
   Time appealed_at_ = kNever;
   std::optional<Verdict> appealed_;
 };

@@ -81,6 +81,12 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
     }
     if (!hears_only_others(view)) return give_up("the rendezvous does not answer");
   }
+  if (hears_only_others(view) && !std::exchange(is_at_other_keeper_, true)) {
+    replica_.keeper.accept_any_keeper();
+    check = {now};
+    alarm.no_later_than(now);
+    return Step::kWait;
+  }
   if (store.last() == 0 || check.is_from_keepers_log) {
     alarm.no_later_than(now + kDiskTurn);
     return begin_from_keepers_log(check);
@@ -95,6 +101,9 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
   if (view.may_take_back &&
       (!is_admitted || !catch_up_.take_reading() || view.end.position < replica_.settled()))
     takes_back_ = true;
+  // A keeper with a new key takes no receipt, and learns of the kick only from the ballot.
+  if (view.keeper != store.seating().keeper && store.is_kept())
+    takes_back_ |= replica_.has_kicked(view.founder) || replica_.has_kicked(view.kicker);
   if (is_admitted && store.seats_members() && !takes_back_) {
     if (view.host.member != replica_.id() && view.host_silence < kOwnKeeperWithin)
       return give_up("another member hosts it");
@@ -167,6 +176,8 @@ Reopening::Step Reopening::gather(Gathering& gathering, Alarm& alarm) {
       !gathering.collect(shares_history ? view.end.position : 0, alarm))
     return Step::kWait;
   absent_ = is_forced_ ? std::vector<std::string>{} : absent_from(gathering);
+  // What was gathered may have named yet another keeper, which is gone too.
+  if (is_at_other_keeper_) replica_.keeper.accept_any_keeper();
   if (absent_.empty() && (is_asked_ || heard_keeper_until_it_failed())) return Step::kStand;
   next_canvass_ = replica_.now() + kBetweenCanvasses;
   if (!is_asked_) return Step::kGiveUp;
@@ -219,7 +230,7 @@ void Reopening::end() {
   check_.reset();
   gathering_.reset();
   absent_.clear();
-  is_asked_ = is_forced_ = takes_back_ = false;
+  is_asked_ = is_forced_ = takes_back_ = is_at_other_keeper_ = false;
 }
 
 }  // namespace lanternhall::control

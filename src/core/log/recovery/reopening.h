@@ -67,6 +67,7 @@ class Reopening {
   bool is_asked_ = false;
   bool is_forced_ = false;
   bool takes_back_ = false;
+  bool is_at_other_keeper_ = false;
   HistoryId examined_history_ = 0;
   std::vector<std::string> absent_;
   std::string failure_;

@@ -110,16 +110,36 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
   return list;
 }
 
-std::vector<Change> with_warrants_of(const Ledger& ledger, std::vector<Change> earlier,
-                                     const CipherSuite& suite) {
+std::vector<Change> warrants_of(const Ledger& ledger, const CipherSuite& suite) {
+  std::vector<Change> orders;
   for (const Warrant& warrant : ledger.warrants()) {
-    std::erase_if(earlier, [&](const Change& order) {
-      return order.endorsement && order.endorsement->signature == warrant.consent.signature;
-    });
     if (const std::optional<Change> change = change_by(warrant, ledger, suite))
-      earlier.push_back(*change);
+      orders.push_back(*change);
   }
-  return earlier;
+  return orders;
+}
+
+std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& ledger,
+                                              const PeerConfig& config) {
+  if (!ledger.deed()) return std::nullopt;
+  keeper::Authority authority{salt_of(config), *ledger.deed()};
+  const std::span warrants = ledger.warrants();
+  // A member's first promotion was signed by one whose own came earlier still.
+  while (member != ledger.owner() && member != ledger.deed()->founder &&
+         !authority.promotions.full()) {
+    const auto first = std::ranges::find_if(warrants, [member](const Warrant& one) {
+      return one.kind == EntryKind::kPromote && one.target == member;
+    });
+    if (first == warrants.end()) break;
+    authority.promotions.push_back({first->author, first->consent.nonce, first->consent.signature});
+    member = config.suite->member_id(first->author);
+  }
+  for (auto last = warrants.rbegin(); last != warrants.rend() && !authority.kicked.full(); ++last) {
+    const Account* target = ledger.account(last->target);
+    if (last->kind == EntryKind::kKick && target && target->presence == Presence::kKicked)
+      authority.kicked.push_back(last->target);
+  }
+  return authority;
 }
 
 std::vector<Change> recalls(const Ledger& ledger, const LogStore& store, const PeerConfig& config) {
@@ -213,7 +233,9 @@ void endorse_order(Entry& order, const PeerConfig& config) {
   const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
   const std::optional<Change> change = change_by_order(order, target, suite);
   if (!change) return;
-  const uint64_t nonce = static_cast<uint64_t>(order.author.boot) + order.number;
+  const uint64_t unique = static_cast<uint64_t>(order.author.boot) + order.number;
+  const uint64_t nonce =
+      order.kind == EntryKind::kPromote ? keeper::promotion_nonce(order.seen, unique) : unique;
   const keeper::Endorsement endorsement =
       keeper::endorse(suite, suite.signing_key(config.identity), record_of(config), *change, nonce);
   order.consent = {nonce, endorsement.signature};

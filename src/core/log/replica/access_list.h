@@ -27,10 +27,12 @@ std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& 
 std::vector<keeper::Change> recalls(const Ledger& ledger, const LogStore& store,
                                     const PeerConfig& config);
 
-// The signed orders behind the list, for a keeper whose own list is older.
-std::vector<keeper::Change> with_warrants_of(const Ledger& ledger,
-                                             std::vector<keeper::Change> earlier,
-                                             const CipherSuite& suite);
+// The signed orders behind the list.
+std::vector<keeper::Change> warrants_of(const Ledger& ledger, const CipherSuite& suite);
+
+// What proves to an empty server that this member moderates. Nothing if the call has no owner.
+std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& ledger,
+                                              const PeerConfig& config);
 
 bool moderates(MemberId member, const Ledger& ledger);
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite);

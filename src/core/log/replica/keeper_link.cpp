@@ -3,6 +3,10 @@
 namespace lanternhall::control {
 
 keeper::RecordId record_of(const PeerConfig& config) {
+  return keeper::owned_record(*config.suite, config.deed, salt_of(config));
+}
+
+keeper::RecordId salt_of(const PeerConfig& config) {
   const CipherSuite& suite = *config.suite;
   const Secret beacon = config.beacon.value_or(Secret{});
   return keeper::record_of(

@@ -14,6 +14,8 @@ namespace lanternhall::control {
 
 // What the keeper knows the call by. A log that release 0.3 set aside has a record of its own.
 keeper::RecordId record_of(const PeerConfig& config);
+// What that is made of, besides the call's deed.
+keeper::RecordId salt_of(const PeerConfig& config);
 
 inline bool may_be_reopened(const keeper::View& view) {
   return view.standing == keeper::Standing::kForgotten ||

@@ -28,21 +28,6 @@ bool holds(const LogStore& store, std::span<const keeper::Entry> older, const ke
   return end.position > first && older[end.position - first - 1].term == end.term;
 }
 
-// A ledger keeps only its latest warrants, and none that a snapshot of release 0.5.0 covers.
-std::vector<keeper::Change> orders_after(Position after, const Salvaged& log, Ledger replayed,
-                                         const CipherSuite& suite) {
-  std::vector<keeper::Change> orders;
-  for (const auto& [position, held] : log.entries) {
-    if (const auto start = log.snapshots.find(position - 1); start != log.snapshots.end())
-      replayed.restore(start->second);
-    if (replayed.applied() + 1 != position) continue;
-    for (const auto& change : apply_for_keeper(decode_trusted(held.body), replayed, suite)) {
-      if (change.endorsement && position > after) orders.push_back(change);
-    }
-  }
-  return orders;
-}
-
 // A keeper that has lost a line has lost its age too, and must not keep it for a new period. So
 // each is dated by the later of its host's and its keeper's dates at the time, and one slow clock
 // makes none older. A line of a release that noted no time counts from the next entry that has one.
@@ -137,7 +122,11 @@ void KeeperSeat::ask_for_vote(Alarm& alarm) {
                             std::max(store.term(), view.newest.term + 1)};
   const bool is_new = store.seating().keeper == kAnyKeeper && !has_log;
   if (!is_new && !moderates(replica_.id(), replica_.whole_ledger())) return client_.refresh();
-  client_.stand({is_new ? Purpose::kCreate : Purpose::kReopen, reign, store.last()});
+  client_.stand(
+      {.purpose = is_new ? Purpose::kCreate : Purpose::kReopen,
+       .reign = reign,
+       .after = store.last(),
+       .authority = authority_of(replica_.id(), replica_.whole_ledger(), replica_.context.config)});
 }
 
 keeper::Entry KeeperSeat::next_entry(Ledger& ledger, std::span<const keeper::Entry> older) const {
@@ -239,11 +228,7 @@ void KeeperSeat::open_history(Position through) {
   std::erase_if(sequels,
                 [](const keeper::Sequel& sequel) { return sequel.snapshot.bytes.empty(); });
   opening.access = access_list(ledger, replica_.context.config);
-  const CipherSuite& suite = *replica_.context.config.suite;
-  if (!opening.afresh && !moderates(replica_.id(), ledger))
-    opening.warrants =
-        orders_after(client_.base().position, log, Ledger(replica_.transport), suite);
-  opening.warrants = with_warrants_of(ledger, std::move(opening.warrants), suite);
+  opening.warrants = warrants_of(ledger, *replica_.context.config.suite);
   client_.open(std::move(opening));
 }
 

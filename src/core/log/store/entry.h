@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/base/deed.h"
 #include "core/log/store/seating.h"
 
 namespace lanternhall::control {
@@ -208,6 +209,9 @@ struct Entry {
   // Every field since release 0.6 is an extension, which an entry of any kind may have. They stand
   // in the head, because a line's text must stay last for the keeper to erase it.
 
+  uint64_t skipped_indexes = 0;  // in a council entry that reopens the call
+  std::optional<Deed> deed;      // in a log's first entry
+
   // In an order: the last position that its author had applied, and in a deletion its index too.
   Position seen = 0;
   uint64_t seen_index = 0;
@@ -220,7 +224,7 @@ struct Entry {
   bool ends_orders = false;  // with `begins_meeting`: the call has had no host for six hours
 
   static void extensions(auto& self, auto& codec) {
-    codec.extensions(self.unknown_extensions, extension<10>(self.date_lag),
+    codec.extensions(self.unknown_extensions, extension<1>(self.skipped_indexes), extension<2>(self.deed), extension<10>(self.date_lag),
                      extension<15>(self.ends_orders), extension<25>(self.seen),
                      extension<26>(self.seen_index), extension<27>(self.is_carried));
   }

@@ -231,6 +231,10 @@ void LogStore::append(Term term, ByteView body) {
 void LogStore::truncate(Position keep) {
   records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
+  if (kept_ > keep) {
+    kept_ = keep;
+    ++header_;
+  }
   if (writing_) writing_->through = std::min(writing_->through, keep);
   if (council_position_ <= keep) return;
   lineage_.truncate(keep);

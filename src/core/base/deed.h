@@ -1,0 +1,20 @@
+#pragma once
+
+#include "core/base/ids.h"
+
+namespace lanternhall {
+
+// Whose a call is, and who started it. Both moderate from the start, and every other moderator's
+// right leads back to one of them. Calls from before release 0.6 have no deed.
+struct Deed {
+  PublicKey owner{};
+  MemberId founder = kNobody;
+
+  friend bool operator==(const Deed&, const Deed&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.owner, self.founder); }
+};
+
+// A deed's hash, which every invite to its call has.
+enum class DeedId : uint64_t { kNone };
+
+}  // namespace lanternhall
