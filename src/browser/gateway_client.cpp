@@ -19,13 +19,10 @@ struct BackOff {
   double spread = 0;  // each wait is within this share of its mean, either way
 };
 
-// A server of eight cores takes about 20,000 new sockets a second. At its full load, 100,000 pages
-// have routine business with it and 100,000 more stand by, and these waits keep them under that.
-constexpr BackOff back_off_for(GatewayClient::Need need) {
-  using enum GatewayClient::Need;
-  if (need == kUrgent) return {250ms, 4s, 0.25};
-  return {need == kRoutine ? 6s : 15s, 32s, 0.8};
-}
+constexpr BackOff kUrgently{250ms, 4s, 0.25};
+// At its full load a server has about 220,000 sockets, and its eight cores can open about 16,000 a
+// second. After a restart, these waits bring them back at 9,000 a second.
+constexpr BackOff kAtLeisure{15s, 32s, 0.8};
 
 }  // namespace
 
@@ -43,7 +40,7 @@ void GatewayClient::set_need(Time now, Need need) {
 Time GatewayClient::next_attempt() const {
   if (need_ == Need::kNone) return kNever;
   if (!is_failing() && need_ != Need::kStandby) return kLongAgo;
-  const auto [first, longest, spread] = back_off_for(need_);
+  const auto [first, longest, spread] = need_ == Need::kUrgent ? kUrgently : kAtLeisure;
   const uint32_t doublings = std::clamp(failures_, 1U, 8U) - 1;
   const Duration mean = std::min(first * (1 << doublings), longest);
   return (is_failing() ? failed_at_ : needed_since_) + scaled(mean, 1 + spread * wait_factor_);

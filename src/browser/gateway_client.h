@@ -22,8 +22,8 @@ class WebSocket {
 // One WebSocket, which is open while it is needed.
 //
 // When a server fails, all its pages lose their sockets in the same instant. So each failure is
-// followed by a random wait that doubles, and the less a page needs the socket, the longer it
-// waits. The wait is counted from the failure, so a need that rises takes effect at once.
+// followed by a random wait that doubles, and a page that can do without the socket waits far
+// longer. The wait is counted from the failure, so a need that becomes urgent takes effect at once.
 //
 // What is sent while the socket is down is lost, as it could be over UDP. Only the last few
 // datagrams wait for a socket that is opening.

@@ -58,7 +58,7 @@ void Servers::review(Time now) {
     if (now < in_use_until_.at(server)) {
       need = is_in_trouble_ || !has_quorum ? kUrgent : kRoutine;
     } else if (stands_by) {
-      need = is_in_trouble_ ? kUrgent : has_quorum ? kStandby : kRoutine;
+      need = is_in_trouble_ ? kUrgent : kStandby;
     } else if (now >= renew_at) {
       need = kStandby;
     }

@@ -2,12 +2,14 @@
 
 #include <atomic>
 #include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 
+#include "core/base/shards.h"
 #include "core/base/wire.h"
 #include "core/gateway/protocol.h"
+#include "runtime/os/entropy.h"
 #include "web/greeting.h"
 #include "web/quota.h"
 #include "web/requests.h"
@@ -53,10 +55,17 @@ class Pages {
     Worker* worker = nullptr;
     std::weak_ptr<Connection> connection;
   };
+  // A page can choose among addresses, so the hash has a secret seed.
+  struct Hash {
+    Hash() : of_ip(Reader(random_secret()).fixed<uint64_t>()) {}
+    size_t operator()(const Address& page) const { return of_ip(page.ip); }
+
+    SeededHash<decltype(Address::ip)> of_ip;
+  };
   // The table is in parts, so that threads seldom wait for each other.
   struct Part {
     std::mutex mutex;
-    std::map<Address, Listing> listings;
+    std::unordered_map<Address, Listing, Hash> listings;
   };
 
   Part& part_of(const Address& page) { return parts_[page.ip.back()]; }

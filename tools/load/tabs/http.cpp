@@ -42,7 +42,8 @@ web::TlsSession tls_for(const std::string& url) {
   if (!is_https(url)) return nullptr;
   web::TlsSession session(SSL_new(context));
   SSL_set_connect_state(session.get());
-  // As Chromium prefers where the processor has AES.
+  // As browsers prefer. A machine's own default may be P-384, which costs a server ten times more.
+  SSL_set1_groups_list(session.get(), "X25519:P-256:P-384");
   SSL_set_ciphersuites(session.get(), "TLS_AES_128_GCM_SHA256");
   SSL_set_tlsext_host_name(session.get(), std::string(gateway::host_in(url).value_or("")).c_str());
   return session;
