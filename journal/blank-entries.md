@@ -17,12 +17,10 @@ entry that is blank, deleted or from before the reader's first meeting, and the 
 
 ## When a meeting is over
 
-A server can withhold from a stranger once it has heard no host for 30 s. `models/keeper_meetings.pml` shows that this is not enough, in two ways.
-The stranger can be elected and list itself without marking a new meeting. And its own heartbeats make the old meeting look alive. So the vote
-says that the meeting has ended, the server remembers that with the certificate, and it takes no first write but the mark.
-
-The model then found a third way, which we had not foreseen. The stranger writes the mark at two servers, is elected again without that condition, and shows the new
-certificate to the third, which lags and now hears a host. So a server that lacks its host's base withholds too.
+Until 0.6 a server withheld text from a stranger once it had heard no host for 30 s. A model showed three ways round that: the stranger could be elected and
+list itself without marking a new meeting, its own heartbeats made the old meeting look alive, and it could show a later certificate to a server that lagged.
+A server now gives a stranger no text at any time, which closes the last two. For the first, the vote says that the candidate is a stranger, and the server takes no first write but
+the mark. See [the meeting's boundary](meeting-boundary.md).
 
 ## The moderator's link
 

@@ -1,37 +1,32 @@
 # How a server knows how long a call has had no host
 
-Too low a count gives a stranger an ended meeting's chat. Too high a count hides a live meeting's chat, or ends it. A server used to count from when it read a heartbeat, and guessed wherever that failed.
+In 0.5.1 this count decided who read a meeting's chat and when its mutes ended, so it had to be right in both directions. It used five signs: heartbeats, the partners' lists of live meetings, the
+boot clock, and the dates of the server, the last host, its guests and the asker. An outsider's fast clock could still end a meeting, and a host's could revive one.
 
 ## Decision
 
-No sign of a host counts for later than it can be shown to be. Every count is then an upper bound, so the least of them is right for all servers.
+The count no longer [decides who reads](meeting-boundary.md), and is made of running time alone. A server gives two answers, and each errs to its safe side.
 
-| sign | what dates it |
-| --- | --- |
-| A heartbeat | The server's own uptime, which the host carries forward from the last report. One without that counts for nothing. |
-| A partner's list of live meetings, every 2 s | The uptime in the question that it answers. It counts only once the log has an item of that reign, and so any mark of a new meeting. |
-| What was stored before the program restarted | The server's date, which the boot clock bears out. |
-| The same, if the machine restarted | The server's date, or the asker's if that makes the stop longer even by the fastest clock that was in the meeting. It is never passed on to partners. |
-| The same, if the server's date has gone back | The asker's date against the last host's, if the asker has been admitted. For a stranger the meeting is over. |
+| answer | used for | after a stop that the boot clock could not time |
+| --- | --- | --- |
+| `host_silence` | Under 30 s, a restarted member counts as having stayed. From 30 s, the next host begins a meeting. | It is a day, so the chat is withheld. |
+| `is_dormant` | If a quorum says that it has run for six hours with no host, mutes and limits end. | The stop counts for nothing, so the orders stand. |
 
-A host whose own clock leaps by 30 s sends no heartbeat until it has asked the servers (`Waking`). It goes on if they have just heard it. It also goes on if they slept too, and so did every member that it was hearing, of whom there must be one. All must have slept alike, to within 3 s, and for at most 15 minutes. That is a paused virtual machine, or a clock that skipped.
+A heartbeat still counts from when it was sent, by the server's uptime that it echoes, since it may have lain in a frozen server's socket. A row is written when a host begins to be heard and
+when it has been silent for 12 s. That was 3 s, which an idle host that writes every 5 s would have passed at every turn.
+
+Servers no longer tell each other of hosts. A working host reaches a quorum, so one of any two servers has heard it. The lists cost about 15 bytes a second for each live meeting and partner, and made reads wait for up to a second.
 
 ## Tried
 
 | option | result |
 | --- | --- |
-| A partner's word only for the time in which a server was down | It contained the leak of a frozen server, but a server that the host could not reach hid the chat. |
-| A stop with the date behind counts as a minute | A power cut of a few seconds ended the meeting. |
-| Ignoring heartbeats for a moment after a thaw | Not built. Nothing says how long a full socket takes to read. |
-| A row every 10 s for each live meeting, so that partners get notices | Not built. Rows count toward a call's limit. |
-| A woken host writes on, with heartbeats that do not count | A line that was unsent when the lid shut was saved a minute later. |
-| Only the host waits after a leap | Its members stood at once, and one of them ended the meeting. They now wait 1.5 s. |
-| Any one member who leapt too vouches | A laptop that ran the server, the host and a bot kept its meeting after the guests had left. |
-| The asker's date against only the server's and the host's | A guest whose clock was a minute fast ended the meeting at a restart of a second. |
-| Members who wake together keep their meeting while no server answers | Not built. Two tabs of one laptop would revive last week's meeting before its Wi-Fi was up. |
+| No rows at all, counting only from the server's start | Not built. A restart before the weekly meeting would have kept last week's mutes. |
+| A row every ten minutes | Not built. The six hours would be right, but a reload beside a restarting server could not be timed. |
+| Believing a restored server that says six hours | Found by reading. Its backup may be seven hours old though the meeting ran until a minute ago, so only a server that has lost nothing is believed. |
+| In 0.5.1: the asker's date against the server's and the host's | A guest whose clock was a minute fast ended the meeting at a restart of a second. |
+| In 0.5.1: a host whose clock leapt asked whether the servers and all members had leapt alike | A laptop that ran everything kept its chat open through 15 minutes of sleep, and a freeze from which one member woke 2 s early ended the meeting. |
 
 ## What it costs
 
-- Each request is about 6 bytes longer, and each append 12. Servers send each partner about 15 bytes a second for each live meeting.
-- After 30 s asleep, a host takes two round trips to step down, or 1.5 s if no server answers. Any other member stands 1.5 s later. If the servers slept too, both waits can be 4.5 s.
-- Between the boot of a server's machine and its host's return, an outsider whose date is half a minute ahead of all those finds the meeting over. A server that boots with the date at which it stopped looks the same.
+If two of three servers lose their disks in turn, or the machine of a lone one reboots, while every member restarts too, the minutes show two meetings, and latecomers get no earlier chat.

@@ -1,35 +1,68 @@
 # The meeting's boundary
 
-Five places guessed that a meeting was over, and six each carried out a part of ending it.
+In 0.5.1 one guess, that 30 s with no host ends a meeting, did three jobs. It hid the chat from newcomers, lifted mutes and limits, and switched devices off. Too early a guess lifted a mute, and too
+late a guess leaked chat, so neither side was safe and each fix refined it. That code had 29 of the release's bugs, and left twelve known ones. Four were reproduced on real processes: a stranger read
+a meeting that all had left in an outage, a fast clock revived a meeting at a reopening, a reopening lifted a busy meeting's mute, and a line from a long cut was stored in the next meeting.
 
 ## Decision
 
-- **The ledger ends a meeting**, in `Ledger::end_meeting`: at `end`, at an empty roster, or at a host's mark. Its members can then only leave.
-- **A host begins the next.** It drops whoever is left, itself included, ends their mutes, and logs `kNextMeeting`. Only then can anyone join. The keeper's boundary and the newcomers' snapshot follow the ledger's position.
-- **Only an election's winner marks an end**, and never one that has gone on hearing other members. Under `members`, one such voter prevents it too.
-- **A returning run names the end that it has applied**, and says whether it stayed with others. If so, its meeting's mutes and limits stand again. It keeps its requests and devices only if a mark split that meeting.
-- **Rules have a version**, which each council entry names. Entries of 0.5.0 keep their verdicts, and so their indexes.
+Each job has its own rule, with a safe side.
+
+| what | rule | when in doubt |
+| --- | --- | --- |
+| Earlier chat | The keeper gives a stranger no text. A new host that has not been there throughout closes the backlog. | It is withheld. |
+| Mutes and limits | They end at `end`, when nobody owes a goodbye, or after six hostless hours of [running time](how-long-without-a-host.md). | They stand. |
+| Devices and requests | After 30 s of hearing nobody, by its own clock, a member switches off and refuses requests. | They are off. |
+| Lines and streams | A line that waited is refused when its meeting ends. A listener drops the media of a run that has not rejoined. | They are dropped. |
+| The label | As before, 30 s with no host begins a meeting, and signs everyone off. | A meeting begins. |
+
+The ledger alone ends a meeting, in `Ledger::end_meeting`, and its orders, in `Ledger::end_orders`. `MeetingBoundary` decides which of four marks a new host writes. The new verdicts are under
+`Rules::kThird`. About 35 lines stay only to replay the logs of 0.5.1, in which limits came back with a returning member.
+
+`models/keeper_meetings.pml` has no clock, and lets the keeper's count come out either way. It holds, and fails without any one of its five rules.
+
+**Owing a goodbye.** An empty roster is not enough. A host can drop an office that is cut off, and then leave. So the ledger lists everyone who was dropped or signed off in silence, until they return.
+That also keeps an outsider from lifting an absent meeting's mutes by coming and leaving.
+
+**A restart counts as having stayed** if the keeper has timed the break at under 30 s, and the folder shows that the last run did not begin to leave. Without that, a chair who reloads while she waits
+would lose her agenda for everyone who comes later. Without the folder's flag, a chair who left in an outage and came straight back would hand the chat to a stranger.
+
+## A closing tab
+
+A page cannot tell a close from a reload, and only its Worker can seal a datagram. At `pagehide` the page tells the Worker and blocks for 60 ms. The Worker sends one word to every member, and a host
+logs it as a goodbye, which is no leave. The member is dropped after 5 s of silence, and a join before that cancels the goodbye with no event. A lone host logs its own goodbye, and stays on the
+roster until someone else comes.
+
+| option | result |
+| --- | --- |
+| A real leave at `pagehide` | Not built. A reload would cost the hand's place, and a lone chair's reload would end her meeting and its limits. |
+| Taking a closed DTLS connection for a goodbye | Not built. Browsers also close connections that they replace, only neighbours would see it, and nobody sees the last tab's. |
+| A sealed beacon that the server passes on | Not built. It needs a new route at the server, and fails in an outage. |
+
+A browser that is killed, or a phone that discards a tab, fires no `pagehide`. That is a crash, and takes 30 s as before. So did one of our first six closes, by a Firefox guest in the instant
+after it had connected, probably before it had a frame in which to send.
 
 ## What cannot hold
 
-A stranger and the server see the same whether the members have gone or are meeting out of reach. Any finite wait can split a meeting, and an endless one blocks next week's. So the wait is short, and a split is made
-harmless to the orders. The ledger keeps those of the last four meetings that nobody ended.
+A stranger and the server see the same whether the members have gone or are meeting out of reach. Any finite wait can split a meeting, and an endless one blocks next week's. So a winner waits 4.5 s after an
+outage or a sleep, and a split costs only the label, the backlog and the lines that waited.
 
 ## Tried
 
-| Option | Result |
+| option | result |
 | --- | --- |
-| The rules as a last byte, absent in old entries and snapshots | One that had lost its last byte passed for an old one, as two tests of damage showed. A flag now announces it. |
-| Emptying the roster at `end` | Not built. The tree and the host's list follow the roster, so members would lose their way to the `end` itself. |
-| Moving the boundary at the next meeting's first join | Not built. Newcomers start after the boundary, so nobody else would see that join. |
-| Waiting 6 s before every mark | Not built. The first to come each week would pay it, whenever someone had closed a tab. |
-| Waiting 6 s after an outage, a sleep, or word from a listed member | 15 stories failed, most by recovery's bound of 6 s. The wait is now 4.5 s from the outage's or the sleep's end. |
-| The same wait after a lone server's restart | Seven candidates stood again at one instant, and two were elected in turn. That server already holds ballots for 4 s, and now takes those of meeting members first. |
-| Leaving voters on the roster until they lose their seats | Not built. Their names would be shown to the next meeting. A dropped voter goes on voting, but hears its host, so it had to be made to knock. |
-| Refusing all of a returning run's requests | Not built. A line typed just after waking would be refused, where `MeetingEnds.*` expect it to be saved. |
+| Beginning a meeting whenever a newcomer finds nobody | Not built. A blip of 3 s at the host would sign everyone off and refuse their lines. Closing the backlog is a mark of its own for that reason. |
+| Giving the backlog back when those who stayed return | Not built. The keeper's boundary would have to move backwards, which altered software could ask for too. |
+| Refusing every waiting order when a meeting lapses | A stand-in's kick of the only other member was lost in an outage of 40 s, because he heard nobody while he shunned her. Orders now go on waiting if their author was awake and on the roster. |
+| Trusting the root to drop the media of an earlier meeting | Two guests who had been cut off together kept their own root, which fed the next meeting's stranger for 200 ms. Every listener now checks. |
+| Feeding no unknown member after 5 s with no host | A member whose join one neighbour had missed went unheard as an outage began. The limit is 30 s. |
+| The wait of 2 s for the last host, for everyone who is behind the keeper | A member who restarted as its host died took over 4 s to host. Those on the roster do not wait. |
+| In 0.5.1: waiting 6 s after an outage | 15 stories failed, most by recovery's bound of 6 s. |
+| In 0.5.1: emptying the roster at `end` | Not built. The tree follows the roster, so members would lose their way to the `end` itself. |
 
-A wrong guess: signing everyone off cost a member who returns without its folder the events since its join. `Snapshots` now keeps its starting point into the beginning of the next meeting.
+Two wrong guesses. We expected the waits to go with the guesses, but without them a newcomer whose path returns first closes a live meeting's backlog. And we took the leak of the two guests for a fault of the
+new story, though the old rules had it too.
 
-## The search
+## What it costs
 
-[The search of meetings](search-of-meetings.md) steers for boundaries. In 3 of its first 200 calls, someone who woke after `end` was elected, and held off a newcomer for 2 s while leaving. A host with nobody left to see off now gives way.
+A mute can outlast its meeting by six hours if one member crashed. A pause of every machine for over 30 s now switches everyone's devices off. A line that is typed in the first moment after waking is refused.

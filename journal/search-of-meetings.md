@@ -2,15 +2,16 @@
 
 `lanternhall search` drew no fault of over 9 s, so it never reached the end of a meeting. `--meetings` is a second family of calls. The first family's calls keep their numbers.
 
-Each call plays three episodes: `end` with an absentee, all leaving, all vanishing, a chair who oversleeps, all lids shut, an office offline, a power cut, a long outage with restarts, leaves, naps and orders, and a
+Each call plays three episodes: `end` with an absentee, all leaving, all vanishing for a minute or six hours, a stranger who finds nobody, lines in a long cut, a chair who oversleeps, all lids shut, an office offline, a power cut, a long outage with restarts, leaves, naps and orders, and a
 deletion or new invite by a moderator who was promoted unseen. Its links neither lose nor stall, and it has no NATs, since the first family covers those. It draws no `unban` and no `set_council`.
 
 A scenario file could not say "wait until they have all left", so the episodes are code. They know where each boundary must fall. Whatever can be judged without that knowledge is in the checker's `MeetingRules`, and
 so holds in every story and scenario too:
 
-- A meeting ends only by `end`, by an empty roster, or after a long time with no host. Nothing but leaves and the ends of mutes follows, and the next begins with nobody present or muted.
-- A mute comes back only just before the join of a run from its meeting, and must have come back by the join of one that stayed.
-- A newcomer is shown no event of an earlier meeting, and gets no media that was captured in one.
+- A meeting ends only by `end`, by an empty roster, or after a long time with no host. Nothing but leaves and the ends of mutes follows, and the next begins with nobody present. A server that has lost its disk may take any break for a long one.
+- A mute ends unasked only after `end`, everyone's goodbye or six hours with no host, and it must have ended after the first two. It never comes back.
+- A newcomer is shown no event of an earlier meeting, and gets no media that was captured in one. Nobody new is given text from before a newcomer who found nobody.
+- A line is not stored after the end of the meeting in which it was written.
 - A run that starts after a deletion is given none of that text.
 - `unknown` is an answer only for a run that skipped events, or that ends before the log has signed it off. A run that ends has answered everything.
 

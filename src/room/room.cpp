@@ -125,7 +125,7 @@ void Room::on_event(const CallEvent& event) {
       break;
     case Type::kMicrophoneOff:
       if (event.since_switched_on) break;  // a whole mute, which follow_members() has shown
-      if (event.name.empty()) {            // the meeting has ended without this member
+      if (event.name.empty()) {            // this member has been away from the meeting
         switch_off();
         perform(Record{false});
         break;

@@ -118,7 +118,7 @@ def test_a_recording_that_the_browser_ends_does_not_go_on_in_the_next_meeting(
     chair.resume()
     chair.wait_for("applied", woke_at, begins_meeting=True)
     ada.resume()
-    all_see([ada], "#log .notice, #log .warning", "The meeting ended while you were away")
+    all_see([ada], "#log .notice, #log .warning", "You were away from the meeting")
     ada.evaluate("finish()")
     saved(ada, "recording-*.webm")
     chair.wait_for("applied", text=ada.chat().line["text"])

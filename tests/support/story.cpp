@@ -197,6 +197,12 @@ void Story::kill(const std::string& name, DiskFate disk) {
   cast().kill(seat(name), disk);
 }
 
+void Story::close_tab(const std::string& name) {
+  tell(name, [](Peer& peer, Time now) { peer.announce_closing(now); });
+  call_.observer().leaving(now(), seat(name));
+  kill(name);
+}
+
 void Story::restart(const std::string& name) { cast().start(seat(name)); }
 void Story::pause(const std::string& name, Duration length) { cast().pause(seat(name), length); }
 void Story::wake(const std::string& name) { cast().resume(seat(name)); }

@@ -106,6 +106,8 @@ class Story final : private sim::Tap {
 
   // ---- Faults. None of them lets time pass.
   void kill(const std::string& name, DiskFate disk = DiskFate::kIntact);
+  // It says goodbye as a closing tab does, and is killed.
+  void close_tab(const std::string& name);
   void restart(const std::string& name);
   void pause(const std::string& name, Duration length = kForever);
   void wake(const std::string& name);

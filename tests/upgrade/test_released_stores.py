@@ -183,10 +183,10 @@ def date_members(
 
 
 @pytest.mark.parametrize("story", ["orders", "orders_on_three"])
-@pytest.mark.parametrize(("seconds_later", "goes_on"), [(10, True), (7 * 86400, False)])
-def test_the_upgrade_keeps_a_mute_only_in_a_meeting_that_goes_on(
+@pytest.mark.parametrize("seconds_later", [10, 7 * 86400])
+def test_the_upgrade_lifts_no_mute_whatever_the_date(
     call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch,
-    story: str, seconds_later: int, goes_on: bool
+    story: str, seconds_later: int
 ) -> None:
     notes = upgrade(story, call)
     date_members(seconds_later, notes, call, monkeypatch)
@@ -194,7 +194,7 @@ def test_the_upgrade_keeps_a_mute_only_in_a_meeting_that_goes_on(
     peer.wait_for("applied", index=peer.chat().acked()["index"])
 
     assert peer.events("applied", kind="mute")
-    assert bool(peer.events("applied", kind="unmute")) != goes_on
+    assert not peer.events("applied", kind="unmute")
 
 
 def add_stranger(call: Call) -> Peer:
@@ -209,47 +209,33 @@ def lines_at(peer: Peer) -> int:
 
 
 @pytest.mark.parametrize("story", ["orders", "orders_on_three", "orders_under_members"])
-@pytest.mark.parametrize(("seconds_later", "goes_on"), [(5, True), (60, False)])
-def test_a_latecomer_gets_the_chat_only_of_a_meeting_that_went_on_until_the_upgrade(
-    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch,
-    story: str, seconds_later: int, goes_on: bool
+def test_a_latecomer_gets_no_chat_from_before_the_upgrade_whatever_the_date(
+    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch, story: str
 ) -> None:
     notes = upgrade(story, call)
-    copied = notes["events"][-1]["time_ms"] / 1000 + seconds_later
-    for file in call.folder.glob("*/state.db"):
-        os.utime(file, (copied, copied))
-    date_members(seconds_later, notes, call, monkeypatch)
+    date_members(5, notes, call, monkeypatch)
     resume(call, notes)
+    stranger = add_stranger(call)
 
-    earlier = sum(event["kind"] == "chat" for event in notes["events"])
-    assert lines_at(add_stranger(call)) == 1 + (earlier if goes_on else 0)
+    assert lines_at(stranger) == 1
+    assert not stranger.events("forgotten")
 
 
 @pytest.mark.parametrize("story", ["orders", "orders_on_three"])
-@pytest.mark.parametrize(("seconds_later", "goes_on"), [(5, True), (60, False)])
-def test_a_newcomer_who_is_first_after_the_upgrade_ends_only_a_meeting_that_has_lapsed(
-    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch,
-    story: str, seconds_later: int, goes_on: bool
+def test_a_newcomer_who_is_first_after_the_upgrade_gets_no_chat_and_lifts_no_mute(
+    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch, story: str
 ) -> None:
     notes = upgrade(story, call)
-    date_members(seconds_later, notes, call, monkeypatch)
+    date_members(60, notes, call, monkeypatch)
     assert lines_at(add_stranger(call)) == 1
     peer = resume(call, notes)[0]
     lines_at(peer)
 
-    assert bool(peer.events("applied", kind="unmute")) != goes_on
+    assert peer.events("applied", kind="mute")
+    assert not peer.events("applied", kind="unmute")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a store of 0.5.0 cannot show a stranger that the meeting goes on")
-def test_a_newcomer_who_is_first_after_the_upgrade_gets_the_meetings_chat(
-    call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    date_members(5, upgrade("orders", call), call, monkeypatch)
-    assert lines_at(add_stranger(call)) > 1
-
-
-def test_a_reopening_after_the_upgrade_begins_a_meeting(
+def test_a_reopening_after_the_upgrade_begins_a_meeting_and_lifts_no_mute(
     call: Call, network: ImpairedNetwork, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     notes = upgrade("orders", call)
@@ -263,4 +249,5 @@ def test_a_reopening_after_the_upgrade_begins_a_meeting(
     chair.request("reopen", force=True).acked()
     chair.chat().acked()
 
-    assert chair.events("applied", kind="unmute")
+    assert chair.events("applied", kind="join")[-1]["begins_meeting"]
+    assert not chair.events("applied", kind="unmute")

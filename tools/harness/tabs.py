@@ -210,7 +210,7 @@ class Tab(Peer, Viewer):
             self.browser.resize(width, height)
 
     def visit(self, url: str) -> None:
-        """Loads the page afresh. Whatever member the tab was has crashed."""
+        """Loads the page afresh. Whatever member the tab was has ended with no leave."""
         with self._turn:
             if self.runs and self.alive:
                 self._collect(self.run)
@@ -219,6 +219,16 @@ class Tab(Peer, Viewer):
                 self.browser.open(address)
                 wait_until(lambda: str(self.evaluate("location.href")) == address, address,
                            LOADS_WITHIN_S)
+
+    def close_page(self) -> None:
+        """Chromium closes the tab, and can open no other. Firefox goes to an empty page."""
+        if not isinstance(self.browser, Browser):
+            return self.visit("about:blank")
+        with self._turn:
+            self._collect(self.run)
+            self.run.stopped_at = now()
+            self.browser.command("Target.createTarget", url="about:blank")
+            self.browser.command("Page.close")
 
     def wait_for_screen(self, screen: str) -> None:
         wait_until(lambda: str(self.evaluate("document.body?.dataset.screen")) == screen,

@@ -23,7 +23,7 @@
  *   | {kind: "kept minutes", number: number}
  *   | {kind: "room", text: string}
  *   | {kind: "media", port: MessagePort}
- *   | {kind: "online"}
+ *   | {kind: "online" | "closing"}
  *   | {kind: "view taken"}
  *   | {kind: "device", phone: boolean, hidden: boolean}
  *   | {kind: "model", id: number, readable: ReadableStream, writable: WritableStream}

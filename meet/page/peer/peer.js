@@ -17,12 +17,15 @@ export function whyUnsupported() {
   return "";
 }
 
+const GOODBYE_MS = 60;
+
 // Making one loads the member and connects it to the servers, so do that well before the user joins.
 export class Peer {
   #worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
   #connections = new Connections(this.#worker, (message) => this.#tell(message));
   #listening = new AbortController();
   #failure = "";
+  #isMember = false;
   #onStarted = () => {};
   /** @type {(why: string) => void} */
   #onFailed = () => {};
@@ -34,8 +37,7 @@ export class Peer {
     const { signal } = this.#listening;
     addEventListener("online", () => this.#tell({ kind: "online" }), { signal });
     document.addEventListener("visibilitychange", () => this.#tellDevice(), { signal });
-    // The others then learn at once that this tab has gone.
-    addEventListener("pagehide", () => this.#connections.closeAll(), { signal });
+    addEventListener("pagehide", () => this.#sayGoodbye(), { signal });
     this.#worker.onerror = () => this.#fail("The meeting's program could not be loaded, so reload this page.");
     this.#worker.onmessage = ({ data }) => this.#take(data);
   }
@@ -91,6 +93,15 @@ export class Peer {
     this.#worker.postMessage(message);
   }
 
+  // Only the Worker can say it, and the browser ends that as soon as this returns. So this waits, without yielding.
+  #sayGoodbye() {
+    if (this.#isMember) this.#tell({ kind: "closing" });
+    const until = performance.now() + (this.#isMember ? GOODBYE_MS : 0);
+    while (performance.now() < until);
+    // The others then learn at once that this tab forwards no more.
+    this.#connections.closeAll();
+  }
+
   #tellDevice() {
     const phone = matchMedia("(pointer: coarse) and (hover: none)").matches;
     this.#tell({ kind: "device", phone, hidden: document.hidden });
@@ -113,6 +124,7 @@ export class Peer {
     } else if (data.kind === "failed") {
       this.#fail(data.why);
     } else if (data.kind === "started") {
+      this.#isMember = true;
       this.#tellDevice();
       this.#onStarted();
     } else {

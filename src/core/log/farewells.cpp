@@ -29,7 +29,8 @@ void Farewells::say() {
 }
 
 void Farewells::say_closing() {
-  send_to_all(Closing{});
+  // There is no time to wait for an answer, so a second copy stands in for a repeat.
+  for (int copy = 0; copy < 2; ++copy) send_to_all(Closing{});
   on_closing(replica_.seat());
 }
 

@@ -18,7 +18,11 @@ class Farewells {
   void say_closing();
   void on_closing(const Seat& run) { keep(run, true); }
   void on_submit(const Contact& from, const Submit& submit);
-  bool has(MemberId member) const { return kept_.contains(member); }
+  // It has left for good.
+  bool has(MemberId member) const {
+    const auto kept = kept_.find(member);
+    return kept != kept_.end() && !kept->second.may_reload;
+  }
   void poll(Leader* leader);
 
  private:

@@ -116,6 +116,7 @@ function obey({ data }) {
   if (data.kind === "device") input("device", Number(data.phone), Number(data.hidden));
   if (data.kind === "online") loading.then(() => input("network_changed"));
   if (data.kind === "model") frames.takeModel(data);
+  if (data.kind === "closing") input("closing");
   if (data.kind === "offer") input("offer", data.id, data.sdp);
   if (data.kind === "connected" || data.kind === "direct" || data.kind === "failed") input(data.kind, data.id);
 }
