@@ -54,6 +54,7 @@ outage or a sleep, and a split costs only the label, the backlog and the lines t
 | Beginning a meeting whenever a newcomer finds nobody | Not built. A blip of 3 s at the host would sign everyone off and refuse their lines. Closing the backlog is a mark of its own for that reason. |
 | Giving the backlog back when those who stayed return | Not built. The keeper's boundary would have to move backwards, which altered software could ask for too. |
 | Refusing every waiting order when a meeting lapses | A stand-in's kick of the only other member was lost in an outage of 40 s, because he heard nobody while he shunned her. Orders now go on waiting if their author was awake and on the roster. |
+| Refusing requests from the instant of waking | A program that wrote as it resumed was refused, though it was back 50 ms later and its meeting had gone on. For 5 s such a request now waits, and names the old meeting like any other. |
 | Trusting the root to drop the media of an earlier meeting | Two guests who had been cut off together kept their own root, which fed the next meeting's stranger for 200 ms. Every listener now checks. |
 | Feeding no unknown member after 5 s with no host | A member whose join one neighbour had missed went unheard as an outage began. The limit is 30 s. |
 | The wait of 2 s for the last host, for everyone who is behind the keeper | A member who restarted as its host died took over 4 s to host. Those on the roster do not wait. |
@@ -65,4 +66,4 @@ new story, though the old rules had it too.
 
 ## What it costs
 
-A mute can outlast its meeting by six hours if one member crashed. A pause of every machine for over 30 s now switches everyone's devices off. A line that is typed in the first moment after waking is refused.
+A mute can outlast its meeting by six hours if one member crashed. A pause of every machine for over 30 s now switches everyone's devices off. The lines that an office wrote while an outsider split its meeting are refused.

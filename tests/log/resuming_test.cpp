@@ -302,7 +302,7 @@ TEST(Resuming, AHostThatWakesAfterLaterMeetingsCostsNobodyItsLog) {
   call[2].start();
 
   EXPECT_TRUE(says(call, call[2], "third meeting", 15s));
-  call.run_for(3s);  // it refuses requests until it is back
+  call.run_for(3s);  // a line for its own meeting would be refused
   EXPECT_TRUE(says(call, call[0], "awake"));
   EXPECT_THAT(call[0].chats(), ElementsAre("second meeting", "third meeting", "awake"));
 }

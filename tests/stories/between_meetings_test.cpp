@@ -284,6 +284,19 @@ TEST_P(BetweenMeetings, AMemberWhoHearsNobodyForThirtySecondsSwitchesOffAndRefus
   EXPECT_EQ(call.diary("cy").all<MicrophoneMuted>().size(), 1U);
 }
 
+TEST_P(BetweenMeetings, ALineThatIsWrittenOnWakingIsSavedOnlyIfItsMeetingGoesOn) {
+  meet({"ada", "bo", "cy"});
+  call.pause("cy", 40s);
+  call.run_for(40s + 1ms);
+  say(call, "cy", "I am back");
+  call.pause("cy");
+  call.run_for(35s);
+  leave_in_turn({"bo", "ada"});
+  call.join("stranger");
+  call.wake("cy");
+  EXPECT_EQ(call.await(call.chat("cy", "for the chair"), 20s), Answer::kRefused);
+}
+
 TEST_P(BetweenMeetings, LinesOfTwoWhoWereCutOffTogetherStayOutOfTheNextMeeting) {
   meet({"ada", "bo", "cy", "di", "ed"});
   call.partition({"di", "ed"});

@@ -26,7 +26,7 @@ class ClosingTab : public testing::TestWithParam<std::string> {
     EXPECT_TRUE(call.run_until([&] { return call.state(name) == PeerState::kConnected; }));
   }
 
-  Story call{{.video_kbps = 0, .council = CouncilPolicy::kServers}};
+  Story call{{.video_kbps = 0, .fsync_ms = 100, .council = CouncilPolicy::kServers}};
 };
 
 TEST_P(ClosingTab, IsOffTheRosterWithinTenSeconds) {

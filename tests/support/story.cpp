@@ -200,6 +200,7 @@ void Story::kill(const std::string& name, DiskFate disk) {
 void Story::close_tab(const std::string& name) {
   tell(name, [](Peer& peer, Time now) { peer.announce_closing(now); });
   call_.observer().leaving(now(), seat(name));
+  run_for(60ms);
   kill(name);
 }
 

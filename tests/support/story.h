@@ -106,7 +106,7 @@ class Story final : private sim::Tap {
 
   // ---- Faults. None of them lets time pass.
   void kill(const std::string& name, DiskFate disk = DiskFate::kIntact);
-  // It says goodbye as a closing tab does, and is killed.
+  // It says goodbye, and is killed 60 ms later, as a closing tab is.
   void close_tab(const std::string& name);
   void restart(const std::string& name);
   void pause(const std::string& name, Duration length = kForever);

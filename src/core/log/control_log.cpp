@@ -196,8 +196,10 @@ void ControlLog::on_timer() { settle(); }
 std::string_view ControlLog::objection_to(const Request& request) const {
   if (stopped() || replica_.attendance.is_leaving()) return "this peer is no longer in the call";
   if (request.kind == RequestKind::kReopen) return {};
-  // It could not tell for whom the request is meant.
-  if (replica_.isolation.is_isolated() && replica_.attendance.has_attended())
+  // It could not tell for whom the request is meant. One that has just woken has had no chance to
+  // hear anybody, so its request waits, and is refused if its meeting turns out to have ended.
+  if (replica_.isolation.is_isolated() && replica_.attendance.has_attended() &&
+      replica_.now() - kHostIsGoneAfter >= replica_.isolation.woke_at())
     return "you have been out of touch with the meeting for 30 seconds, so try again once you are "
            "back";
   if (has_text(request.kind) && !has_room_for_chat()) return kNoRoomForChat;

@@ -32,7 +32,7 @@ void Ledger::end_meeting(Sitting how) {
     if (!has_said_goodbye(member.id)) owe_goodbye_.insert(member.id);
   }
   if (rules_ == Rules::kSecond && how == Sitting::kLapsed) suspend_limits();
-  if (rules_ < Rules::kThird || how == Sitting::kEnded) end_orders();
+  if (rules_ < Rules::kThird || how == Sitting::kEnded || owe_goodbye_.empty()) end_orders();
   if (rules_ == Rules::kFirst) return;
   // The root then takes none of a run's media from before that run learnt of this.
   for (const auto& [id, account] : accounts_) {
