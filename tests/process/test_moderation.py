@@ -1,7 +1,6 @@
 """Mute and kick really stop media, and one member cannot spoil the call for the others."""
 
 import json
-import os
 import shutil
 import time
 

@@ -104,7 +104,7 @@ class Story final : private sim::Tap {
   // Any other input, as in `[](Peer& peer, Time now) { peer.prepare_to_sleep(now); }`.
   void tell(const std::string& name, const std::function<void(Peer&, Time)>& input);
 
-  // ---- Faults. None of them lets time pass.
+  // ---- Faults. Only close_tab() lets time pass.
   void kill(const std::string& name, DiskFate disk = DiskFate::kIntact);
   // It says goodbye, and is killed 60 ms later, as a closing tab is.
   void close_tab(const std::string& name);

@@ -3,7 +3,6 @@
 The archive has a folder for each story of record_kept_calls.py.
 """
 
-import os
 import re
 import shutil
 import time

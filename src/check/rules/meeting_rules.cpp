@@ -23,13 +23,13 @@ void MeetingRules::on_started(Seat seat) {
   state.meeting = state.switched_off_in = 0;
   state.switched_off_at = kLongAgo;
   state.heard_by = kNoSeat;
-  state.has_connected = state.leaves_connected = false;
+  state.has_connected = state.is_leaving = state.leaves_connected = false;
   state.lines.clear();
 }
 
 void MeetingRules::on_leaving(Seat seat) {
   SeatState& state = seats_[seat];
-  if (call_.members[seat].departed) return;
+  if (std::exchange(state.is_leaving, true)) return;
   ++state.leaves_asked;
   state.leaves_connected = state.has_connected && !call_.members[seat].disconnected;
 }

@@ -52,6 +52,7 @@ class MeetingRules {
     uint64_t deleted_through = 0;  // before it began
     size_t meeting = 0;            // that it was last connected in
     bool has_connected = false;
+    bool is_leaving = false;
     bool leaves_connected = false;
     struct Line {
       size_t meeting = 0;
