@@ -22,7 +22,8 @@ void Witness::applied(const Applied& event) {
 }
 
 std::optional<uint64_t> Witness::arrival_of(const std::string& name) const {
-  const auto join = std::ranges::find_if(history_, [&](const auto& one) { return one.second.from == name; });
+  const auto join =
+      std::ranges::find_if(history_, [&](const auto& one) { return one.second.from == name; });
   return join == history_.end() ? std::nullopt : std::optional(join->first);
 }
 

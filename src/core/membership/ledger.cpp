@@ -682,8 +682,9 @@ void Ledger::write_additions(Writer& out) const {
   const Bytes orders = judged_orders_.encode();
   const Bytes keys = keys_of_absent_moderators();
   const std::array<ByteView, 2> blobs{orders, keys};
-  Encoder{out}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
-                          extension<25>(blobs[0]), extension<26>(blobs[1]));
+  Encoder{out}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
+                          extension<16>(said_goodbye_), extension<25>(blobs[0]),
+                          extension<26>(blobs[1]));
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -744,8 +745,8 @@ void Ledger::read_additions(Reader& in) {
   if (in.remaining() == 0) in.fail();
   ByteView orders;
   ByteView keys;
-  Decoder{in}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_), extension<16>(said_goodbye_),
-                         extension<25>(orders), extension<26>(keys));
+  Decoder{in}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
+                         extension<16>(said_goodbye_), extension<25>(orders), extension<26>(keys));
   if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }
 

@@ -88,8 +88,7 @@ bool Elections::may_open(const Visitor& visitor, const Record* record) const {
 bool Elections::awaits_opening(const Visitor& visitor, const Record& record) const {
   const Promises::Host& host = record.promises().host;
   if (!host.opens || host.reign != record.promises().promised || record.tip().reign >= host.reign ||
-      host.holder.member == visitor.holder.member ||
-      record.host_silence() >= kOpenerIsGoneAfter)
+      host.holder.member == visitor.holder.member || record.host_silence() >= kOpenerIsGoneAfter)
     return false;
   const std::vector<Visitor*> present = connections_.of(record.id());
   const auto opener = std::ranges::find(present, host.holder, &Visitor::holder);

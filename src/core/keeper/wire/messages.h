@@ -26,11 +26,11 @@ struct Runs {
 struct Vote {
   Runs runs;
   Run era = 0;
-  Tip tip;                   // the voter's
-  std::optional<Tip> proof;  // see Founding
+  Tip tip;                     // the voter's
+  std::optional<Tip> proof;    // see Founding
   std::optional<Title> title;  // likewise
-  bool is_stranger = false;  // that log has never admitted the candidate
-  Digest tag{};              // also covers the record, the candidate and its ballot
+  bool is_stranger = false;    // that log has never admitted the candidate
+  Digest tag{};                // also covers the record, the candidate and its ballot
 
   static void fields(auto& self, auto& codec) {
     codec(self.runs, self.era, self.tip, self.proof, self.title, self.is_stranger, self.tag);

@@ -20,8 +20,8 @@ struct Mandate {
   // If the keeper has elected it, and waits for its first write.
   std::optional<keeper::Purpose> by_keeper;
   uint64_t skipped_indexes = 0;  // see Entry
-  bool is_meeting = false;  // another member who backs it has been with the meeting throughout
-  Duration silence{};       // for which every member on the roster is taken to have been missed
+  bool is_meeting = false;       // another member who backs it has been with the meeting throughout
+  Duration silence{};  // for which every member on the roster is taken to have been missed
   Boundary boundary = Boundary::kNone;  // decided as it takes office
 };
 

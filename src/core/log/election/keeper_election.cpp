@@ -567,7 +567,8 @@ Holdup KeeperElection::holdup() const {
   if (!client || !replica_.store.is_kept()) return {};
   keeper::View view = client->view();
   if (!creates() && has_lost_call(view.standing)) return {Obstacle::kKeeperForgot};
-  view.other_keeper = catch_up_.has_met_other_keeper() && !creates();  // any keeper will do for a new call
+  view.other_keeper =
+      catch_up_.has_met_other_keeper() && !creates();  // any keeper will do for a new call
   return {client->in_touch() ? Obstacle::kNone : why_unanswered(view)};
 }
 

@@ -38,8 +38,8 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
                .seating = mandate.seating,
                .begins_meeting = mandate.boundary != Boundary::kNone,
                .only_closes_backlog = mandate.boundary == Boundary::kBacklog,
-.skipped_indexes = mandate.skipped_indexes,
-.ends_orders = mandate.boundary == Boundary::kOrders});
+               .skipped_indexes = mandate.skipped_indexes,
+               .ends_orders = mandate.boundary == Boundary::kOrders});
   const Position inherited = first_position_ - 1;
   // What the winner had to read from the keeper, the others lack too.
   const Position shared =

@@ -224,7 +224,8 @@ struct Entry {
   bool ends_orders = false;  // with `begins_meeting`: the call has had no host for six hours
 
   static void extensions(auto& self, auto& codec) {
-    codec.extensions(self.unknown_extensions, extension<1>(self.skipped_indexes), extension<2>(self.deed), extension<10>(self.date_lag),
+    codec.extensions(self.unknown_extensions, extension<1>(self.skipped_indexes),
+                     extension<2>(self.deed), extension<10>(self.date_lag),
                      extension<15>(self.ends_orders), extension<25>(self.seen),
                      extension<26>(self.seen_index), extension<27>(self.is_carried));
   }
