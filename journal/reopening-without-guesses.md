@@ -56,6 +56,10 @@ Seniority needs an order that an empty server can check. A promotion's nonce was
 
 Seniority alone would let any senior moderator who was rightly kicked take over a call that a junior had once reopened. So it decides only between two who have each kicked the other, and only if no receipt or backup orders the kicks. A moderator who is still listed needs only to know of the reopener's kick.
 
+## Guests whom release 0.5.0 left out
+
+That release's openings did not list former guests, so the server withholds their chat until a host recalls them. Such a guest who came first stored the lines blank, and was told that they were forgotten. It has nothing with which to prove its past to the server. So the server now says which text it withholds, and the guest takes no reading that lacks text which its own log shows it is owed. It waits for any member whose word reaches as far back.
+
 ## What it costs
 
 - A meeting of guests no longer goes on by itself after a loss. Its sound and video do, and its events wait for a moderator.

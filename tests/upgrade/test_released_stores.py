@@ -103,6 +103,19 @@ def test_the_shortest_visit_of_any_member_recalls_all_such_guests(
         assert notes["events"][-1] in applied(peer)
 
 
+def test_such_a_guest_who_comes_first_waits_for_its_chat(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = upgrade("reopened_without_many_guests", call, REOPENINGS)
+    guest = call.add("guest0")
+    wait_until(lambda: "cannot give this peer" in str(guest.events("state")), "the guest to wait")
+    call.add("ada").chat().acked()
+    guest.wait_for("applied", index=guest.chat().acked()["index"])
+
+    assert not guest.events("forgotten")
+    assert notes["events"][-1] in applied(guest)
+
+
 def test_a_reopening_takes_in_a_folder_that_missed_one_under_0_5_0(
     call: Call, network: ImpairedNetwork
 ) -> None:

@@ -92,6 +92,7 @@ struct View {
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
   bool is_dormant = false;                    // see Report. A quorum says so
   bool is_closed = false;                     // see Report
+  Withheld withheld;                          // from this member
 };
 
 enum class Office : uint8_t {

@@ -145,6 +145,7 @@ void Quorum::review_log() {
   view_.full = is_full();
   view_.may_take_back = newest->may_take_back;
   view_.wants_recalls = newest->wants_recalls;
+  view_.withheld = newest->withheld;
   view_.founder = newest->founder;
   view_.kicker = newest->kicker;
   // A server that has promised a later reign may have copied the log too late for it to count.

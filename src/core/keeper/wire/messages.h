@@ -256,6 +256,7 @@ struct Report {
   bool is_dormant = false;      // the server has run for kOrdersEndAfter since it last heard a host
   bool is_closed = false;       // nobody has joined since the log ended a meeting
   bool wants_recalls = false;   // see Change::Kind::kRecall
+  Withheld withheld;
   // For one who is shut out: its link was the call's once, and is not just newer than this log.
   bool link_was_replaced = false;
 
@@ -265,7 +266,7 @@ struct Report {
           self.answer, self.uptime, self.chat_days, self.minutes_behind);
     codec.flags(self.may_take_back, self.is_dormant, self.is_closed, self.wants_recalls);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
-    if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder);
+    if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder, self.withheld);
     if (self.standing == Standing::kBanned) codec(self.kicker);
     if (self.standing == Standing::kShutOut) codec(self.link_was_replaced);
   }

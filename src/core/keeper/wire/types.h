@@ -38,6 +38,14 @@ struct LogEnd {
   static void fields(auto& self, auto& codec) { codec(self.term, self.position); }
 };
 
+// The entries that a server gives to one reader without their text, though it may have that.
+struct Withheld {
+  Position after = 0;
+  Position through = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.after, self.through); }
+};
+
 // One host's time in office. Each reopening of a call begins a greater history.
 struct Reign {
   uint64_t history = 0;

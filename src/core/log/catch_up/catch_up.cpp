@@ -190,6 +190,27 @@ bool CatchUp::drop_late_snapshot() {
   return true;
 }
 
+// Release 0.5.0 left former guests out of an opening's list, so the keeper takes them for newcomers
+// until a host has recalled them. A line that was stored without its text would stay so.
+bool CatchUp::drop_withheld_reading() {
+  const LogStore& store = replica_.store;
+  const Account* own = replica_.whole_ledger().account(replica_.id());
+  if (!own || replica_.whole_ledger().deed() ||
+      store.tag_at(own->reads_after + 2) != TermTag::kUnknown)
+    return false;
+  const keeper::Withheld& withheld = replica_.keeper.open().view().withheld;
+  const KeeperLink::Reading& reading = replica_.keeper.reading();
+  const Position last = std::min(reading.last(), withheld.through);
+  for (Position at = std::max({store.last(), reading.after, withheld.after}) + 1; at <= last;
+       ++at) {
+    const std::optional<Entry> entry = decode(reading.entries[at - reading.after - 1].body);
+    if (!entry || !entry->is_blank) continue;
+    replica_.keeper.take_reading();
+    return true;
+  }
+  return false;
+}
+
 bool CatchUp::take_reading() {
   const bool fits = std::ranges::all_of(replica_.keeper.before_gaps(),
                                         [this](const auto& stretch) { return take(stretch); });

@@ -53,6 +53,8 @@ class CatchUp {
 
   // True if the reading is dropped, and the log must be read again from its first entry.
   bool drop_late_snapshot();
+  // True if the reading is dropped, since it lacks text that this member is owed and may yet get.
+  bool drop_withheld_reading();
   // False if this peer must first apply the events that it has.
   bool skip_what_the_keeper_lacks();
   // False if the keeper's log contradicts what this peer knows to be committed.

@@ -207,6 +207,12 @@ void KeeperElection::read_at_other_keeper() {
 
 KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& alarm) {
   if (catch_up_.poll(turn(), alarm)) return {};
+  if (catch_up_.drop_withheld_reading()) {
+    catch_up_.read_again_after(kBetweenReads);
+    wait(Obstacle::kUnreadable, {});
+    alarm.no_later_than(replica_.now());
+    return {};
+  }
   const keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const bool is_kept = !replica_.store.seats_members();
@@ -480,6 +486,10 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   }
   if (catch_up_.drop_late_snapshot()) {
     stand(standing.purpose, replica_.now() + 2 * kPatience);
+    return {};
+  }
+  if (!opens && catch_up_.drop_withheld_reading()) {
+    wait(Obstacle::kUnreadable, kBetweenVainTries);
     return {};
   }
   if (waits_as_stranger() || (!opens && lets_members_go_first())) return {};
