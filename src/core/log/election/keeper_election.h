@@ -100,6 +100,10 @@ class KeeperElection {
   Outcome step(const Reading& reading, Alarm& alarm);
   Outcome step(const Claiming& claiming, Alarm& alarm);
 
+  // In reading_and_reopening.cpp.
+  void read_at_other_keeper();
+  Outcome take_log();
+
   // In members_council.cpp.
   bool has_news() const;
   Outcome wait_beside_members(Alarm& alarm);
@@ -117,8 +121,6 @@ class KeeperElection {
   Mandate begin_reign(const Standing& standing, const LogEnd& base, bool was_empty);
   bool awaits_last_host(Alarm& alarm);
   bool lets_members_go_first();
-  void read_at_other_keeper();
-  Outcome take_log();
   void wait(Obstacle obstacle, Duration before_next_try);
 
   Replica& replica_;
