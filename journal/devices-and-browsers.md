@@ -71,3 +71,9 @@ A Chromium was the root of eight programs, which sent one talker at 1,400 kbit/s
 | 10% | 152, and 205 | 98, and 155 | 28 and 5 |
 
 The standard transform drops copies silently, and so might the old API one day. A trial connection in the preview cannot tell, since no frame is made before the user's click. So real connections are checked by their statistics until one has sent a packet.
+
+## A picture that stepped back
+
+On an overloaded machine, a change of size once began two frames in the past. By reading, `FrameLine` compares the two sizes by each packet's estimated age, and a datagram that lay in a stalled forwarder's socket looks younger than it is.
+That has not been reproduced. The keyframe cannot be dropped, since all that follows builds on it, and waiting for the next one would freeze the picture for longer than the step. So the page decodes such frames and does not draw them,
+going by the sender's own capture times. A program's player still gets them, with timestamps that run on.

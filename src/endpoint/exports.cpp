@@ -16,7 +16,8 @@ void LANTERNHALL_IMPORT(close_encoder)(int track, int size);
 void LANTERNHALL_IMPORT(open_decoder)(const void* name, size_t size, int track, const void* codec,
                                       size_t codec_size);
 size_t LANTERNHALL_IMPORT(decode)(const void* name, size_t size, int track, const void* frame,
-                                  size_t frame_size, bool keyframe, int quarter_turns);
+                                  size_t frame_size, bool keyframe, int quarter_turns,
+                                  bool is_shown);
 void LANTERNHALL_IMPORT(close_decoder)(const void* name, size_t size, int track);
 void LANTERNHALL_IMPORT(add_row)(const void* name, size_t size, const void* track,
                                  size_t track_size);
@@ -52,9 +53,9 @@ struct JsBrowser final : Browser {
     js_open_decoder(id.name.data(), id.name.size(), number_of(id.track), codec.data(),
                     codec.size());
   }
-  size_t decode(PictureId id, const rtp::CodedFrame& frame) override {
+  size_t decode(PictureId id, const rtp::CodedFrame& frame, bool is_shown) override {
     return js_decode(id.name.data(), id.name.size(), number_of(id.track), frame.bytes.data(),
-                     frame.bytes.size(), frame.keyframe, frame.quarter_turns);
+                     frame.bytes.size(), frame.keyframe, frame.quarter_turns, is_shown);
   }
   void close_decoder(PictureId id) override {
     js_close_decoder(id.name.data(), id.name.size(), number_of(id.track));

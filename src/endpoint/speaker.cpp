@@ -67,7 +67,7 @@ void Speaker::take_video(Time now, Track track, ByteView datagram) {
   if (time && std::chrono::abs(*time - sound_.captured) < kSoundLeadsFor) {
     heard = sound_.heard + (*time - sound_.captured);
   }
-  open_player(now, track).take(now, datagram, heard);
+  open_player(now, track).take(now, datagram, time, heard);
 }
 
 // A screen that is listed but has not come is asked for. One that comes may not be listed yet.

@@ -34,7 +34,10 @@ std::optional<Delivery> Receiver::receive(Time now, const MediaPacket& media) {
   }
   delivery.captured = capture_time(notes_[input], *packet);
   delivery.retimed = delivery.captured && std::exchange(fresh_notes_[input], false);
+  const uint8_t size_before = camera_size_;
   if (layered) delivery.media.payload = join_sizes(now, delivery, *packet);
+  // The joined timestamps never go back, so only a report shows that a new size begins in the past.
+  delivery.retimed |= delivery.captured && camera_size_ != size_before;
   if (delivery.media.payload.empty()) return std::nullopt;
   if (media.kind == MediaKind::kVideo) {
     remember(layered ? parse(delivery.media.payload).value_or(*packet).ssrc : packet->ssrc);

@@ -31,7 +31,7 @@ class TwoEndpoints : public testing::Test {
         const rtp::Packet packet = rtp::parse(record.bytes).value_or(rtp::Packet{});
         if (record.track == Track::kAudio) sound_stamps.push_back(packet.timestamp);
         const Duration age = record.track == Track::kAudio ? 24ms : ada->encoding_takes;
-        const rtp::WallTime captured{(now - age).time_since_epoch()};
+        const rtp::WallTime captured{(now - age - further_age).time_since_epoch()};
         Bytes passed;
         room::append_record(
             passed, {Kind::kSenderReport,
@@ -73,12 +73,23 @@ class TwoEndpoints : public testing::Test {
   FakePage bo{200};
   room::MediaStatus status;
   bool member_runs = true;
+  Duration further_age{};  // of what Ada's page sends
   std::function<std::optional<Duration>(Track)> delay = [](Track /*track*/) { return 20ms; };
   std::multimap<Time, Bytes> on_the_way;
   std::vector<uint32_t> sound_stamps;
   int keyframes_asked = 0;
   int replays_asked = 0;
 };
+
+TEST_F(TwoEndpoints, APictureThatBeginsAgainInThePastIsShownOnceItHasCaughtUp) {
+  ada->endpoint.set_sending(Track::kVideo, true);
+  run(2s);
+  tell(*ada, {Kind::kKeyframe, Track::kVideo, 0});
+  further_age = 110ms;
+  run(1s);
+  EXPECT_EQ(bo.figure("ada", "camera", "framesDecoded") - bo.shown("ada").size(), 3);
+  EXPECT_EQ(bo.damaged_frames, 0);
+}
 
 TEST_F(TwoEndpoints, ACleanPictureIsShownAsSoonAsItIsWhole) {
   for (const Track track : {Track::kAudio, Track::kVideo}) ada->endpoint.set_sending(track, true);

@@ -79,7 +79,7 @@ bool FakePage::encode(EncoderId id, Time captured, bool keyframe) {
   return true;
 }
 
-size_t FakePage::decode(PictureId id, const rtp::CodedFrame& frame) {
+size_t FakePage::decode(PictureId id, const rtp::CodedFrame& frame, bool is_shown) {
   const Picture picture{id.name, id.track};
   pending_.emplace(now_, [this, picture, works = can_decode] {
     const PictureId same{picture.first, picture.second};
@@ -89,7 +89,7 @@ size_t FakePage::decode(PictureId id, const rtp::CodedFrame& frame) {
   const auto label = Reader(ByteView(frame.bytes).subspan(kHeaderBytes)).fixed<Label>();
   if (label.builds_on != 0 && !decoded_[picture].contains(label.builds_on)) ++damaged_frames;
   decoded_[picture].insert(label.number);
-  shown_[picture].push_back({now_, Time{Duration{label.captured_us}}, label.height});
+  if (is_shown) shown_[picture].push_back({now_, Time{Duration{label.captured_us}}, label.height});
   return 0;
 }
 

@@ -69,7 +69,7 @@ class FakePage final : private Browser {
   bool encode(EncoderId id, Time captured, bool keyframe) override;
   void close_encoder(EncoderId id) override { settings.erase(id); }
   void open_decoder(PictureId id, std::string_view /*codec*/) override { close_decoder(id); }
-  size_t decode(PictureId id, const rtp::CodedFrame& frame) override;
+  size_t decode(PictureId id, const rtp::CodedFrame& frame, bool is_shown) override;
   void close_decoder(PictureId id) override { decoded_.erase({std::string(id.name), id.track}); }
 
   Time now_;

@@ -116,7 +116,7 @@ def test_the_newest_line_is_in_view_unless_the_user_scrolled_back(call: Call) ->
     user.wait_to_see("#log p", "on a phone")
 
     ada.browser.evaluate("document.getElementById('lines').scrollTop = 0")
-    user.wait_to_see("#log p:first-child", "ada joined")
+    user.wait_to_see("#log p:first-child", "Meeting of")
     bo.request("chat", text="unread")
     user.wait_to_see("#newer")
     assert user.sees("#log p:first-child")

@@ -48,8 +48,8 @@ class Decoders {
 
   // Replaces any that the picture had. `codec` is named as in WebCodecs.
   virtual void open_decoder(PictureId id, std::string_view codec) = 0;
-  // Returns how many frames wait in the decoder.
-  virtual size_t decode(PictureId id, const rtp::CodedFrame& frame) = 0;
+  // Returns how many frames wait in the decoder. One that is not shown is only built on.
+  virtual size_t decode(PictureId id, const rtp::CodedFrame& frame, bool is_shown) = 0;
   // Also takes the picture off the screen.
   virtual void close_decoder(PictureId id) = 0;
 };

@@ -11,6 +11,8 @@ constexpr DelayEstimator::Options kDelay{
 // A frame that is shown this much late looks no worse, so only greater jitter is evened out.
 constexpr Duration kUnnoticedJitter = 25ms;
 constexpr Duration kLongestWait = 600ms;
+// A longer step back is one of the sender's clock.
+constexpr Duration kLongestRepeat = 500ms;
 constexpr size_t kMostWaiting = 120;
 constexpr size_t kMostInDecoder = 90;
 constexpr Duration kAskEvery = 1s;
@@ -30,9 +32,10 @@ std::string codec_name(const rtp::Stream& stream) {
 VideoPlayer::VideoPlayer(Time now, Decoders& decoders, PictureId id)
     : decoders_(decoders), id_(id), estimator_(kDelay), lacking_since_(now) {}
 
-void VideoPlayer::take(Time now, ByteView datagram, std::optional<Time> heard) {
+void VideoPlayer::take(Time now, ByteView datagram, std::optional<rtp::WallTime> captured,
+                       std::optional<Time> heard) {
   arrived_ = now;
-  uint32_t timestamp = 0;  // that `heard` speaks of
+  uint32_t timestamp = 0;  // that `captured` and `heard` speak of
   track_.take(now, {{.kind = MediaKind::kVideo, .payload = datagram}}, [&](ByteView spliced) {
     const rtp::Packet packet = rtp::parse(spliced).value_or(rtp::Packet{});
     stream_ = track_.stream().value_or(stream_);
@@ -41,15 +44,26 @@ void VideoPlayer::take(Time now, ByteView datagram, std::optional<Time> heard) {
   });
   while (std::optional<rtp::CodedFrame> frame = assembler_.pop()) {
     Time due = now;
+    bool is_shown = true;
     if (id_.track == Track::kVideo) {
       const Duration later = rtp::time_from(timestamp, frame->timestamp, rtp::kVideoClockHz);
       due =
           std::max(smoothed(now, frame->timestamp), heard ? *heard + later - kUnnoticedLead : now);
+      is_shown = !captured || moves_on(*captured + later, frame->keyframe);
     }
-    waiting_.push_back({std::min(due, now + kLongestWait), stream_, std::move(*frame)});
+    waiting_.push_back({std::min(due, now + kLongestWait), stream_, std::move(*frame), is_shown});
     lacking_since_ = kNever;
   }
   blocked_since_ = assembler_.blocked_since();
+}
+
+// The call changes a camera's size by its estimate of each frame's age, which a stalled forwarder
+// upsets. The new size may then begin before the old one ended, and is shown once it has caught up.
+bool VideoPlayer::moves_on(rtp::WallTime captured, bool is_keyframe) {
+  const bool is_past = captured < newest_ && newest_ - captured < kLongestRepeat;
+  is_catching_up_ = is_past && (is_catching_up_ || is_keyframe);
+  if (!is_catching_up_) newest_ = captured;
+  return !is_catching_up_;
 }
 
 Time VideoPlayer::smoothed(Time now, uint32_t timestamp) {
@@ -76,7 +90,7 @@ void VideoPlayer::decode(Time now, const Waiting& next) {
   }
   // A screen's replay comes all at once, and every frame of it is needed.
   const size_t most = id_.track == Track::kScreen ? kMaxSlidePackets : kMostInDecoder;
-  if (decoders_.decode(id_, next.frame) > most) start_over(now);
+  if (decoders_.decode(id_, next.frame, next.is_shown) > most) start_over(now);
 }
 
 void VideoPlayer::start_over(Time now) {

@@ -19,8 +19,9 @@ class VideoPlayer {
   VideoPlayer(const VideoPlayer&) = delete;
   ~VideoPlayer() { decoders_.close_decoder(id_); }
 
-  // `heard` is when the sound that was captured with this packet will be.
-  void take(Time now, ByteView datagram, std::optional<Time> heard);
+  // `captured` is by the sender's clock, and `heard` is when the sound of that moment will be.
+  void take(Time now, ByteView datagram, std::optional<rtp::WallTime> captured,
+            std::optional<Time> heard);
   void on_decoded();
   // True once it is clear that this browser cannot decode the picture. It goes on trying.
   bool on_failed(Time now);
@@ -37,8 +38,10 @@ class VideoPlayer {
     Time due;
     rtp::Stream stream;
     rtp::CodedFrame frame;
+    bool is_shown = true;
   };
 
+  bool moves_on(rtp::WallTime captured, bool is_keyframe);
   Time smoothed(Time now, uint32_t timestamp);
   void decode(Time now, const Waiting& next);
   Time ask_at() const;
@@ -51,8 +54,10 @@ class VideoPlayer {
   Timeline timeline_;
   DelayEstimator estimator_;
   std::deque<Waiting> waiting_;
-  std::string codec_;   // of the decoder, if there is one that works
-  Time lacking_since_;  // when it was last left with nothing to build on
+  rtp::WallTime newest_{};       // when the last frame that is shown was captured
+  bool is_catching_up_ = false;  // with that frame
+  std::string codec_;            // of the decoder, if there is one that works
+  Time lacking_since_;           // when it was last left with nothing to build on
   Time blocked_since_ = kNever;
   Time arrived_ = kLongAgo;
   Time asked_ = kLongAgo;

@@ -10,7 +10,7 @@ const MOST_PIXELS = 1 << 26;
 const VP8_COLOURS = { matrix: "smpte170m", primaries: "bt709", transfer: "iec61966-2-1", fullRange: false };
 
 export class Decoders {
-  /** @type {Map<string, { decoder: VideoDecoder, quarterTurns: number }>} */
+  /** @type {Map<string, { decoder: VideoDecoder, quarterTurns: number, hidden: Set<number> }>} */
   #all = new Map();
   /** @type {Map<string, Decoded>} The latest of each. A page that is busy, or shows a dialog, gets no backlog. */
   #undrawn = new Map();
@@ -42,12 +42,13 @@ export class Decoders {
             frame.close();
             return this.#fail(name, track, "The picture is too large.");
           }
-          this.#show({ name, track, frame, quarterTurns: entry.quarterTurns });
+          if (entry.hidden.delete(frame.timestamp)) frame.close();
+          else this.#show({ name, track, frame, quarterTurns: entry.quarterTurns });
           this.#input("decoded", track, name);
         },
         error: (error) => this.#fail(name, track, error),
       });
-      const entry = { decoder, quarterTurns: 0 };
+      const entry = { decoder, quarterTurns: 0, hidden: new Set() };
       this.#all.set(`${track} ${name}`, entry);
       decoder.configure({ codec, optimizeForLatency: true, ...(codec === "vp8" ? { colorSpace: VP8_COLOURS } : {}) });
     } catch (error) {
@@ -58,14 +59,16 @@ export class Decoders {
   /**
    * @param {string} name
    * @param {number} track
-   * @param {{ data: Uint8Array, keyframe: number, quarterTurns: number }} frame
+   * @param {{ data: Uint8Array, keyframe: number, quarterTurns: number, isShown: number }} frame
    */
-  decode(name, track, { data, keyframe, quarterTurns }) {
+  decode(name, track, { data, keyframe, quarterTurns, isShown }) {
     const entry = this.#all.get(`${track} ${name}`);
     if (!entry) return 0;
     entry.quarterTurns = quarterTurns;
+    const timestamp = ++this.#chunks;
+    if (!isShown) entry.hidden.add(timestamp);
     try {
-      entry.decoder.decode(new EncodedVideoChunk({ type: keyframe ? "key" : "delta", timestamp: ++this.#chunks, data }));
+      entry.decoder.decode(new EncodedVideoChunk({ type: keyframe ? "key" : "delta", timestamp, data }));
     } catch (error) {
       this.#fail(name, track, error);
     }

@@ -33,8 +33,8 @@ const imports = {
   encode: (...call) => encoders.encode(...call),
   close_encoder: (...call) => encoders.close(...call),
   open_decoder: (at, size, track, codec, length) => decoders.open(module.text(at, size), track, module.text(codec, length)),
-  decode: (at, size, track, frame, length, keyframe, quarterTurns) =>
-    decoders.decode(module.text(at, size), track, { data: module.view(frame, length), keyframe, quarterTurns }),
+  decode: (at, size, track, frame, length, keyframe, quarterTurns, isShown) =>
+    decoders.decode(module.text(at, size), track, { data: module.view(frame, length), keyframe, quarterTurns, isShown }),
   close_decoder: (at, size, track) => decoders.close(module.text(at, size), track),
   add_row: (at, size, track, length) => rows.push({ name: module.text(at, size), track: module.text(track, length) }),
   add_figure: (at, size, value) => (rows[rows.length - 1][module.text(at, size)] = value),
