@@ -34,6 +34,8 @@ An order lapses by the log, and by no timer. It lapses when the call's orders en
 
 ## What it costs
 
+The code grew by about 500 lines, though the lists, their leases and two copies of the ledger's rules went. The ledger's record of orders and the host's storing of them are new. The queue of 707 lines became four files of 84 to 264.
+
 A line now waits for its author's earlier orders to be answered, which is one round trip to the keeper. A snapshot has about 30 bytes for each run that has given orders since they last ended, and 8 for each order that could be retried.
 
 An `end` waits for a vanished member's shown line until that member is dropped, which takes 30 s. So does the `end` of a chair who has crashed.

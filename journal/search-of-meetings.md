@@ -39,9 +39,9 @@ Seeds 99101 to 99110, with 2,000 calls each and no pages, were run once on 12e31
 | No host for 6 s | 10 | | Open. [One cause](bugs/sleep-in-an-outage-delays-the-next-host.md) was mended before this run. |
 | A newcomer got 80 ms of an earlier meeting's media | 1 | 99106, 1686 | [Mended](bugs/meeting-that-freezes-with-its-server.md) after this run. |
 | A member was told that fresh chat was forgotten | 1 | 99103, 945 | [Mended](bugs/member-whose-kick-lapses-loses-chat.md) after this run. |
-| One who had seen its own leave got `unknown` | 1 | 99108, 922 | Open. In a like call, 721 of seed 88001, the member had been dropped, and was then kicked. |
-| A member was not shown an unsaved line | 1 | 99102, 1243 | Open and untraced. Its author's kick and unban both waited. |
-| Media went to a member after its kick was applied | 1 | 99104, 1003 | Open and untraced. The member had been unbanned, and had joined again 20 ms before. |
+| One who had seen its own leave got `unknown` | 1 | 99108, 922 | Mended. The member had been dropped, and a link told it of its kick before the log did. That notice names the join that it ends, which shows that nothing was stored since. A kick that only the keeper reports still leaves the answer `unknown`. |
+| A member was not shown an unsaved line | 1 | 99102, 1243 | Its author's kick and unban both waited, and the reader had restarted. The lists that carried those were [replaced](carried-orders.md) before the cause was found. A story with the same steps passes now, and was not run before. |
+| Media went to a member after its kick was applied | 1 | 99104, 1003 | Mended. Its parent had restarted, and went by an unban that it held but had not applied. Call 157 of seed 41001 fails without the fix. Four tries at a story did not, since the parent must apply the kick alone while the unban waits for its disk. |
 
 In three of the stalls, the member did not say so. One call broke a rule of meetings. The search was not run again after those two fixes. Before it, 5,000 calls of seed 88001 found [another](bugs/newcomer-ends-the-meeting-that-let-it-in.md), and 2,000 with `--pages`, of seed 88002, had 12 stalls and nothing else.
 

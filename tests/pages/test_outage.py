@@ -48,7 +48,7 @@ def test_a_removal_holds_though_the_chair_goes_before_the_server_is_back(
     all_see([chair], "#waiting", "good riddance")
     if going == "leaves":
         click(chair, "#leave")
-        chair.wait_for_screen("ending")
+        all_see([chair], "#ending")
     else:
         chair.visit("about:blank")
     call.server.launch()

@@ -241,6 +241,33 @@ TEST_F(WaitingOrders, AnEndThatASleeperHoldsEndsNoLaterMeeting) {
   EXPECT_EQ(count_of(call, "flo", EventKind::kEnd), 0U);
 }
 
+TEST_F(WaitingOrders, OneWhoRestartsIsShownTheLinesOfAMemberWhoseKickWasTakenBack) {
+  lose_server();
+  call.order("ada", kKick, "bo");
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    call.run_for(3500ms);
+    call.kill("di");
+    call.restart("di");
+  }
+  call.run_for(5s);
+  call.order("ada", kUnban, "bo");
+  call.run_for(10s);
+  call.chat("bo", "thank you");
+  call.run_for(3s);
+  EXPECT_EQ(call.diary("di").all<UnsavedLine>().size(), 1U);
+}
+
+TEST_F(WaitingOrders, OneWhoWasDroppedAndThenKickedIsToldThatItsRequestIsRefused) {
+  using enum control::MessageType;
+  for (const auto type : {kAppendReply, kSubmit, kErrand, kKnock}) call.lose(type).from("cy");
+  call.count_as_cut_off("cy", true);
+  const Ticket hand = call.order("cy", kRaiseHand, "");
+  ASSERT_TRUE(call.run_until([&] { return count_of(call, "cy", EventKind::kLeave) == 1; }, 45s));
+  for (const auto type : {kAppend, kNews}) call.lose(type).to("cy");
+  ASSERT_EQ(call.await(call.order("ada", kKick, "cy")), Answer::kAcked);
+  EXPECT_EQ(call.await(hand), Answer::kRefused);
+}
+
 // Flo starts from a snapshot that was taken after Ada had left, and must reach the same verdict.
 TEST_F(WaitingOrders, ANewcomerAcceptsTheOrderOfAModeratorWhomItNeverMet) {
   call.partition({"ada", "bo"});

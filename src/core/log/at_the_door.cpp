@@ -23,6 +23,11 @@ Verdict verdict_of(Rejection::Why why) {
 
 }  // namespace
 
+bool ControlLog::shuts_out(MemberId member) const {
+  return caught_up_ && (guests_.is_unknown(member) || guests_.is_on_trial(member) ||
+                        waiting_orders_.is_uninformed(member) || comes_after_own_meeting(member));
+}
+
 void ControlLog::on_rejected(const Rejection& rejection) {
   if (rejection.why == Rejection::Why::kKicked) {
     // A member whose log is behind may not know that the ban was lifted.
@@ -33,7 +38,12 @@ void ControlLog::on_rejected(const Rejection& rejection) {
     if (leader() && !replica_.attendance.has_joined()) return;
     if (!stopped() && keeper_election_.forks().appeal(Verdict::kKicked))
       return alarm_.no_later_than(replica_.now());
-    stop(Standing::kKicked, explain(Verdict::kKicked), false);
+    // If the kick ends a join that this peer has seen dropped, no request of it was stored since.
+    const Account* own = replica_.ledger().account(replica_.id());
+    const bool saw_departure = own && own->boot == replica_.seat().boot &&
+                               own->presence == Presence::kExpired &&
+                               own->incarnation == rejection.join;
+    stop(Standing::kKicked, explain(Verdict::kKicked), saw_departure);
   } else if (!replica_.attendance.has_joined() && !leader() &&
              !guests_.was_welcomed_within(kMembersLagBy)) {
     rejection.why == Rejection::Why::kMustWait

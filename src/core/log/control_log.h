@@ -85,10 +85,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   std::optional<CouncilPolicy> council_policy() const;
   // The invite has changed, and this may be whom that was to keep out: no join of it has been
   // applied. Or it could feed someone whose kick waits.
-  bool shuts_out(MemberId member) const {
-    return caught_up_ && (guests_.is_unknown(member) || guests_.is_on_trial(member) ||
-                          waiting_orders_.is_uninformed(member) || comes_after_own_meeting(member));
-  }
+  bool shuts_out(MemberId member) const;
   // A member that is shut out has called. It may be one whose join this peer has missed.
   void check_on(MemberId stranger);
   void on_unban(MemberId member, Reader& proof);

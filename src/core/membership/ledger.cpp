@@ -305,7 +305,7 @@ void Ledger::apply_council(const Entry& entry) {
   summary_.seating = entry.seating;
   summary_.seating.policy = in_force;
   if (entry.rules > rules_) {
-    if (rules_ < Rules::kThird && entry.rules >= Rules::kThird) forget_keys_of_the_absent();
+    if (rules_ < Rules::kThird && entry.rules >= Rules::kThird) begin_judging_orders();
     rules_ = entry.rules;
     suspended_.clear();
     end_meeting_if_empty();

@@ -282,7 +282,7 @@ class Ledger {
   Outcome carry_out(const Entry& request);
   Bytes keys_of_absent_moderators() const;
   bool restore_keys_of_absent_moderators(ByteView bytes);
-  void forget_keys_of_the_absent();
+  void begin_judging_orders();
   void apply_muting(const Entry& order, const Account& author, Account& subject);
   Applied apply_to_meeting(const Entry& request, const Account& author);
   void set_door(DoorState door);

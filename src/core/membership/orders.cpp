@@ -74,8 +74,10 @@ bool Ledger::restore_keys_of_absent_moderators(ByteView bytes) {
   return in.ok() && in.remaining() == 0;
 }
 
-// An earlier snapshot lacks them, so a peer that has replayed the whole log must not know more.
-void Ledger::forget_keys_of_the_absent() {
+// An earlier snapshot has no cutoff and no keys of the absent, so a peer that has replayed the
+// whole log must not know more than one that started from there.
+void Ledger::begin_judging_orders() {
+  judged_orders_.cut_off(applied_);
   for (auto& [id, account] : accounts_) {
     if (account.presence != Presence::kPresent) account.key = {};
   }

@@ -94,8 +94,10 @@ GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
                       .trust = trust_in(member, caught_up, false),
                       .trust_after_a_ban = trust_in(member, caught_up, true)};
   if (const Account* account = replica_.ledger().account(member)) {
+    // A peer that relays media must not go by an unban that may never be committed.
+    const Ledger& sure = replica_.attendance.is_vouched_for() ? replica_.ledger() : known;
     row.banned = account->presence == Presence::kKicked && member != replica_.id() &&
-                 !is_let_back_in(member, known, replica_) && !is_on_trial(member);
+                 !is_let_back_in(member, sure, replica_) && !is_on_trial(member);
     row.newest_run = account->boot;
     row.last_join = account->incarnation;
     row.is_present = account->presence == Presence::kPresent;
