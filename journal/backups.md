@@ -25,6 +25,19 @@ The first plan was to write the file that `--restore` leaves. That is wrong for 
 
 The backup has an empty `keeper.db-wal`. Without it, copying the backup over a killed server's folder would leave that server's journal for SQLite to apply to the wrong file.
 
+## What a backup refuses
+
+An operator restores the latest backup, and prunes the older ones. So a copy that is useless must not be called a backup. Following the manual on real processes showed four faults in the first version.
+
+| what happened | what changed |
+| --- | --- |
+| A store with one flipped bit, on which the server refused to start, was backed up without a word. The restored server refused it too. | The command checks each blob's checksum, and counts the rows. It does so in its own process, so the server pays nothing. |
+| An emptied server that had yet to catch up gave a backup with no calls. | A store that is marked as distrusted is refused. Refusing every server that does not serve was rejected, since the survivor of three is then the one most worth copying. |
+| The backup of a server that had gone on alone lacked its former key. After a restore, its two former partners came back and served the old history. | The former key is copied too. |
+| The manual said to move backups to another machine. Its restore then moved the live folder away, found nothing to copy, and started an empty server with a new key. | The commands copy first, and stop the server only if that has worked. |
+
+A server reads an idle call's rows only when someone asks for them. So one damaged row can now stop its backups before the server itself notices. That was preferred to backups that all hold the same damage.
+
 ## Going on alone
 
 One of three that was restored alone kept the key. Members took it for their keeper, were told that it had forgotten, and reopened, while the other two went on out of its reach. It now refuses to start under that key. Members ignore another key until a moderator reopens there.

@@ -189,8 +189,9 @@ void copy_from_stopped(const fs::path& path, const fs::path& key_file,
   if (!fs::exists(key))
     throw std::runtime_error(key.native() + " is missing. Give the server's key with --key-file");
   check_journal(folder.database());
-  keeper::read_backup(folder.database(), keeper::load_key(key),
-                      std::bind_front(&keeper::BackupWriter::add, &backup));
+  const keeper::BackupSink sink = std::bind_front(&keeper::BackupWriter::add, &backup);
+  keeper::read_backup(folder.database(), keeper::load_key(key), sink);
+  keeper::read_former_key(key, sink);
 }
 
 }  // namespace

@@ -4,13 +4,15 @@ import json
 import re
 import shlex
 import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from harness import PROGRAM, Call, wait_until
+from harness import PROGRAM, ROOT, Call, wait_until
 from harness.keeper import Hosts, Server
 from harness.peer import Peer
 from harness.preload import DATE_AHEAD, preload
@@ -148,6 +150,58 @@ def test_a_backup_overwrites_nothing(call: Call, server: Server) -> None:
     assert not (call.folder / "mistyped").exists() and not (call.folder / "new").exists()
 
 
+@pytest.mark.parametrize("damage", [
+    "UPDATE journal SET body = zeroblob(length(body)) WHERE row = (SELECT max(row) FROM journal)",
+    "DELETE FROM journal WHERE row = (SELECT min(row) FROM journal)",
+    "UPDATE facts SET body = zeroblob(length(body)) WHERE fact = 0",
+    "INSERT INTO heads VALUES(zeroblob(16), zeroblob(40))",
+], ids=["changed row", "lost row", "changed counts", "changed head"])
+def test_no_backup_is_made_of_a_damaged_store(call: Call, server: Server, damage: str) -> None:
+    Hosts(call, server).store_more()
+    server.kill()
+    with closing(sqlite3.connect(server.folder / "keeper.db")) as store, store:
+        assert store.execute(damage).rowcount == 1
+    done = run("backup", "--state-dir", server.folder, "--to", call.folder / "backup")
+    assert (done.returncode, "is damaged" in done.stderr) == (1, True), done.stderr
+    assert not (call.folder / "backup" / "keeper.db").exists()
+
+
+def test_no_backup_is_made_of_an_emptied_server_until_it_has_caught_up(
+    call: Call, three: list[Server]
+) -> None:
+    Hosts(call, *three).store_more()
+    for server in three:
+        server.kill()
+    for file in three[0].folder.glob("keeper.db*"):
+        file.unlink()
+    three[0].start()
+    three[0].wait_until_it_says("is waiting to catch up")
+    words = "backup", "--state-dir", three[0].folder, "--to", call.folder / "backup"
+    done = run(*words)
+    assert (done.returncode, "yet to catch up" in done.stderr) == (1, True), done.stderr
+    for server in three[1:]:
+        server.start()
+    wait_until(lambda: run(*words).returncode == 0, "a backup", 60)
+
+
+@pytest.mark.parametrize("has_backups", [False, True])
+def test_the_manuals_restore_takes_the_latest_backup_or_changes_nothing(
+    tmp_path: Path, has_backups: bool
+) -> None:
+    section = (ROOT / "docs/operating.md").read_text().partition("## Restore")[2]
+    commands = section.split("```")[1].removeprefix("sh").replace("/var/", f"{tmp_path}/")
+    folders = ["lib/lanternhall", *(f"backups/lanternhall/{day}" for day in "12" if has_backups)]
+    for name in folders:
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "keeper.db").write_text(name)
+    # As when they are pasted, a command that fails does not stop the next.
+    stand_ins = 'systemctl() { echo "$1"; }; chown() { :; }'
+    done = subprocess.run(["bash", "-c", stand_ins + commands], capture_output=True, text=True)
+    assert done.stdout.split() == (["stop", "start"] if has_backups else [])
+    assert (tmp_path / "lib/lanternhall/keeper.db").read_text() == folders[-1]
+    assert folders[0] in [file.read_text() for file in tmp_path.glob("lib/*/keeper.db")]
+
+
 def test_one_of_three_that_starts_on_its_backup_catches_up_and_no_call_notices(
     call: Call, three: list[Server]
 ) -> None:
@@ -165,7 +219,10 @@ def test_one_of_three_that_starts_on_its_backup_catches_up_and_no_call_notices(
     assert not any("must be reopened" in server.log.read_text() for server in three)
 
 
-def test_one_of_three_goes_on_alone_only_under_a_new_key(call: Call, three: list[Server]) -> None:
+@pytest.mark.parametrize("is_restored_again", [False, True])
+def test_one_of_three_goes_on_alone_only_under_a_new_key(
+    call: Call, three: list[Server], is_restored_again: bool
+) -> None:
     ada = call.add(servers=",".join(one.address for one in three))
     ada.chat().acked()
     for server in three:
@@ -184,6 +241,11 @@ def test_one_of_three_goes_on_alone_only_under_a_new_key(call: Call, three: list
         line.answer(20)
     reopen(ada)
     ada.chat().acked()
+    if is_restored_again:
+        backup = back_up(alone, call.folder / "backup")
+        alone.kill()
+        alone.folder = backup
+        alone.start()
     for server in three[1:]:
         server.start()
         server.wait_until_it_says("calls have gone on there")

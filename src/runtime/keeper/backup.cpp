@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/keeper/server/checksum.h"
+#include "core/keeper/server/journal.h"
 #include "core/keeper/server/server.h"
 #include "runtime/keeper/store_file.h"
 #include "runtime/os/files.h"
@@ -13,6 +15,8 @@ namespace fs = std::filesystem;
 using enum BackupPart::Kind;
 
 constexpr const char* kDraft = "unfinished.db";
+constexpr const char* kDamaged =
+    "the store is damaged, so no server could rely on a copy of it. Keep the earlier backups";
 
 const fs::path& checked_empty(const fs::path& folder) {
   if (!fs::exists(folder)) return folder;
@@ -46,6 +50,13 @@ void read_backup(const fs::path& store, const Secret& secret, const BackupSink& 
   }
 }
 
+void read_former_key(const fs::path& key_file, const BackupSink& sink) {
+  const fs::path file = former_key_beside(key_file);
+  if (!fs::exists(file)) return;
+  const Secret former = load_key(file);
+  sink({.kind = kFormerKey, .body = former});
+}
+
 BackupWriter::BackupWriter(const fs::path& folder) : folder_(checked_empty(folder)) {}
 
 BackupWriter::~BackupWriter() {
@@ -57,10 +68,32 @@ BackupWriter::~BackupWriter() {
 
 fs::path BackupWriter::draft() const { return folder_.path() / kDraft; }
 
+void BackupWriter::check(const BackupPart& part) {
+  if (part.kind == kFact && part.number < 0) return;  // it is no shard's, and has no checksum
+  const Bytes row = part.kind == kRow ? encode(row_of_key(part.number)) : Bytes{};
+  const auto content = content_of(real_suite(), part.body, part.kind == kHead ? part.record : row);
+  if (!content) throw std::runtime_error(kDamaged);
+  if (part.kind == kRow) ++rows_;
+  if (part.kind != kFact) return;
+  const std::optional<Meta> meta = decode<Meta>(*content);
+  if (!meta) throw std::runtime_error(kDamaged);
+  if (meta->distrusted) {
+    throw std::runtime_error(
+        "the server has yet to catch up with the other two, so its copy may lack calls. Back up "
+        "one of those, or wait");
+  }
+  rows_expected_ += meta->last;
+}
+
 void BackupWriter::add(const BackupPart& part) {
-  if (part.kind > kHead || (part.kind == kStart) == store_.has_value())
+  if (part.kind > kFormerKey || (part.kind == kStart) == store_.has_value())
     throw std::runtime_error("the server's answer makes no sense");
+  if (part.kind == kFormerKey) {
+    former_secret_ = Reader(part.body).fixed<Secret>();
+    return;
+  }
   if (part.kind != kStart) {
+    check(part);
     Database::Statement& insert = inserts_[static_cast<size_t>(part.kind) - 1].reset();
     (part.kind == kHead ? insert.bind(part.record) : insert.bind(part.number))
         .bind(part.body)
@@ -80,12 +113,14 @@ void BackupWriter::add(const BackupPart& part) {
 
 void BackupWriter::finish() {
   if (!store_) throw std::runtime_error("the server sent nothing");
+  if (rows_ != rows_expected_) throw std::runtime_error(kDamaged);
   mark_as_backup(*store_);
   store_->execute("COMMIT");
   inserts_.clear();
   store_.reset();
   sync_to_disk(draft());
   load_key(folder_.default_key(), secret_);
+  if (former_secret_) load_key(former_key_beside(folder_.default_key()), former_secret_);
   // If the backup is copied over a server's files, SQLite must not apply their journal to it.
   write_private_file(folder_.database().native() + "-wal", "", IfPresent::kKeep, Lasting::kYes);
   fs::rename(draft(), folder_.database());

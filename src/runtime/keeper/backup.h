@@ -13,12 +13,12 @@
 namespace lanternhall::keeper {
 
 struct BackupPart {
-  enum class Kind : uint8_t { kStart, kFact, kRow, kHead };
+  enum class Kind : uint8_t { kStart, kFact, kRow, kHead, kFormerKey };
 
   Kind kind = Kind::kStart;
   int64_t number = 0;  // the store's format, or the key of a fact or a row
   ByteView record;     // the key of a head
-  ByteView body;       // at the start, the keeper's secret
+  ByteView body;       // a blob, or the keeper's secret at the start, or its former one
 
   static void fields(auto& self, auto& codec) {
     codec(self.kind, self.record, self.body);
@@ -30,8 +30,12 @@ using BackupSink = std::function<void(const BackupPart& part)>;
 
 // In the server's process, or with its folder's lock.
 void read_backup(const std::filesystem::path& store, const Secret& secret, const BackupSink& sink);
+// A server that has gone on alone needs its former key to tell its former partners to stop.
+void read_former_key(const std::filesystem::path& key_file, const BackupSink& sink);
 
 // Makes a state folder of the parts. It has no keeper.db until that is whole, synced and marked.
+// An operator restores the latest backup, so none is made of a store that is damaged, or whose
+// server knows that it lacks what its partners have.
 class BackupWriter {
  public:
   // The folder must be new or empty, so that no earlier backup is lost to one that fails.
@@ -44,11 +48,15 @@ class BackupWriter {
 
  private:
   std::filesystem::path draft() const;
+  void check(const BackupPart& part);
 
   Folder folder_;
   std::optional<Database> store_;
   std::vector<Database::Statement> inserts_;  // of facts, rows and heads
   Secret secret_{};
+  std::optional<Secret> former_secret_;
+  uint64_t rows_expected_ = 0;  // by the shards' own counts
+  uint64_t rows_ = 0;
 };
 
 }  // namespace lanternhall::keeper

@@ -41,5 +41,9 @@ class Folder {
 
 // The keeper's secret. Creates the file if it is missing, with `given` or a random one.
 Secret load_key(const std::filesystem::path& file, const std::optional<Secret>& given = {});
+// Where one of three servers that has gone on alone keeps the key of the three.
+inline std::filesystem::path former_key_beside(const std::filesystem::path& key_file) {
+  return key_file.native() + ".former";
+}
 
 }  // namespace lanternhall::keeper

@@ -83,7 +83,7 @@ class Service {
   class Shard;
 
   ServerConfig config_for(const ServiceOptions& options);
-  std::filesystem::path former_key_file() const { return key_file_.native() + ".former"; }
+  std::filesystem::path former_key_file() const { return former_key_beside(key_file_); }
   void stop();
   // False if the disk fails first, or it takes too long.
   bool await_shards(Duration within, const std::function<bool(size_t shard)>& is_ready);

@@ -162,6 +162,7 @@ void Service::tell_of_stops() {
 void Service::back_up(const BackupSink& sink) {
   const SqliteWriter::LongRead reading(writer_);
   read_backup(folder_.database(), secret_, sink);
+  read_former_key(key_file_, sink);
 }
 
 }  // namespace lanternhall::keeper

@@ -8,8 +8,6 @@
 namespace lanternhall::keeper {
 namespace {
 
-int64_t key_of_row(size_t shard, RowId row) { return static_cast<int64_t>(shard << 48 | row); }
-
 uint64_t free_bytes_in(Database& database) {
   return database.integer("PRAGMA freelist_count") * database.integer("PRAGMA page_size");
 }

@@ -12,6 +12,13 @@ inline constexpr int64_t kOwnerFact = -1;
 inline constexpr int64_t kFileFact = -2;
 inline constexpr int64_t kCommitsFact = -3;
 
+// The key of a row in the table `journal` begins with its shard.
+inline constexpr int kRowBits = 48;
+constexpr int64_t key_of_row(uint64_t shard, uint64_t row) {
+  return static_cast<int64_t>(shard << kRowBits | row);
+}
+constexpr uint64_t row_of_key(uint64_t key) { return key % (uint64_t{1} << kRowBits); }
+
 // Creates it if it is missing. Throws std::runtime_error, naming the cause. Of one that
 // `is_restored`, it takes whatever is whole.
 Database open_store(const std::filesystem::path& file, bool is_restored);

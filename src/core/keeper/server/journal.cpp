@@ -3,20 +3,13 @@
 #include <utility>
 
 #include "core/keeper/server/chain.h"
+#include "core/keeper/server/checksum.h"
 
 namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kRetryAfter = 500ms;
 constexpr size_t kLatestRows = 100'000;
-using Checksum = uint32_t;
-
-// The name is covered too, so that a blob in the wrong place is noticed.
-Checksum checksum_of(const CipherSuite& suite, ByteView bytes, ByteView name) {
-  Secret key{};
-  std::ranges::copy(name, key.begin());
-  return static_cast<Checksum>(suite.short_hash(key, bytes));
-}
 
 }  // namespace
 
@@ -110,10 +103,9 @@ Bytes Journal::with_checksum(ByteView bytes, ByteView name) const {
 }
 
 Bytes Journal::checked(std::optional<Bytes> blob, ByteView name) const {
-  if (!blob || blob->size() < sizeof(Checksum)) return {};
-  const auto checksum = Reader(ByteView(*blob).last(sizeof(Checksum))).fixed<Checksum>();
-  blob->resize(blob->size() - sizeof checksum);
-  return checksum == checksum_of(suite_, *blob, name) ? std::move(*blob) : Bytes{};
+  if (!blob || !content_of(suite_, *blob, name)) return {};
+  blob->resize(blob->size() - sizeof(Checksum));
+  return std::move(*blob);
 }
 
 void Journal::poll(Time now, Alarm& alarm) {
