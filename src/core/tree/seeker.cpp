@@ -212,9 +212,20 @@ void Seeker::improve() {
 
 // ---- Without a feed ----
 
+// Late datagrams that trickle in do not end a search that the parent has caused. A root that lags
+// is not left, since every other feed passes its link too: it hands over instead. Nor is a parent
+// that the application chose.
+bool Seeker::leaves_lagging_parent() const {
+  if (upstream_.parent() == upstream_.root() || upstream_.pinned()) return false;
+  if (!search_) return standby_.outpaces_parent();
+  return search_->blames_parent && upstream_.lag().is_likely(around_.now()) &&
+         around_.now() - search_->began < kLongWait;
+}
+
 Time Seeker::trouble_at() const {
   const MemberId parent = upstream_.parent();
-  if (parent == kNobody || standby_.has_outlived_parent()) return kLongAgo;
+  if (parent == kNobody || standby_.has_outlived_parent() || leaves_lagging_parent())
+    return kLongAgo;
   const Duration limit = upstream_.silence_limit();
   // Only a standby that is heard meanwhile makes a brisk feed's short limit safe.
   Time silent = std::max(upstream_.suspect_at(), upstream_.heard_at() + limit);
@@ -246,7 +257,7 @@ Time Seeker::rollback_at() const {
 bool Seeker::standby_would_help() const {
   return standby_.member() != kNobody &&
          (upstream_.parent() == kNobody || standby_.heard_alone_at() != kNever ||
-          standby_.is_ahead());
+          standby_.is_ahead() || standby_.outpaces_parent());
 }
 
 Urgency Seeker::urgency() const {
@@ -257,7 +268,9 @@ Urgency Seeker::urgency() const {
 
 void Seeker::begin_search() {
   if (upstream_.epoch() != Epoch{}) leads_.clear();
-  search_ = Search{.began = around_.now(), .ask_first = handoff_.rollback_parent()};
+  search_ = Search{.began = around_.now(),
+                   .ask_first = handoff_.rollback_parent(),
+                   .blames_parent = standby_would_help()};
   // With the standby silent too, the fault is probably this peer's own, and hails cost nothing.
   if (standby_.member() != kNobody && !standby_would_help()) {
     search_->next_hail = around_.now();

@@ -60,6 +60,7 @@ class Seeker {
   struct Search {
     Time began;
     MemberId ask_first = kNobody;
+    bool blames_parent = false;  // the standby has shown that this peer's own link works
     Time next_step = began;
     Time next_guess = began;
     Time next_offer = began;
@@ -81,6 +82,7 @@ class Seeker {
   void improve();
   void follow_plan(const Advice& advice);
 
+  bool leaves_lagging_parent() const;
   Time trouble_at() const;
   Time rollback_at() const;
   bool standby_would_help() const;

@@ -23,6 +23,13 @@ bool Standby::is_ahead() const {
                                 upstream_.silence_limit() / upstream_.beacon_interval());
 }
 
+bool Standby::outpaces_parent() const {
+  if (member() == kNobody || pulsed_at_ <= upstream_.lag().since()) return false;
+  const Contact* standby = around_.transport.find(member());
+  return standby != nullptr && standby->lateness < Lag::kLate &&
+         lease_->position.leads(upstream_.position(), kRescueLead);
+}
+
 bool Standby::has_outlived_parent() const {
   return member() != kNobody && lease_->position.label.epoch > upstream_.epoch() &&
          !survey_.in_transfer() && around_.now() >= upstream_.missed_at();
@@ -40,6 +47,7 @@ void Standby::on(MemberId from, const Pulse& pulse) {
     alone_at_ = now;
     around_.alarm.no_later_than(std::max(now, upstream_.time_to_call(from)));
   }
+  if (outpaces_parent()) around_.run_soon();
   if (lease_->answered || pulse.ask != lease_->ask) return;
   lease_->answered = true;
   lease_->next_ask = lease_->asked_at + kStandbyLease / 3;

@@ -29,6 +29,9 @@ class Standby {
   Time heard_alone_at() const;
   // It has the root's packets, and this peer has long had none.
   bool is_ahead() const;
+  // The parent lags, and a later pulse has come on time with a newer beacon. So the queue is not on
+  // this peer's own link, and the standby's feed does not pass through it.
+  bool outpaces_parent() const;
   // It follows a root that has taken over, and the parent is silent.
   bool has_outlived_parent() const;
 

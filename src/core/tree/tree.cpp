@@ -133,6 +133,7 @@ void Tree::on_feed(const Contact& from, Reader& body) {
   if (!on_active_edge() || header.position.label.epoch < upstream_.position().label.epoch) return;
   handoff_.on_claim_honoured();
   upstream_.note_heard(header);
+  upstream_.note_lateness(from.lateness);
   seeker_.on_heard();
   around_.media.doubt_root(root_is_in_doubt());
 }

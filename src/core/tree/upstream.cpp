@@ -158,6 +158,7 @@ void Upstream::swap_to(MemberId parent, Generation generation, bool rescued) {
 
 void Upstream::set_parent(MemberId parent) {
   around_.context.place.parent = parent;
+  lag_ = {};
   around_.media.on_parent_changed();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/tree/lag.h"
 #include "core/tree/lapses.h"
 #include "core/tree/silence.h"
 #include "core/tree/surroundings.h"
@@ -42,6 +43,7 @@ class Upstream {
   bool pinned() const { return around_.now() < pinned_until_; }
   bool rescued() const { return rescued_; }
   Time attached_at() const { return attached_at_; }
+  const Lag& lag() const { return lag_; }      // of the parent's datagrams
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
   // How long a member that sends at each heartbeat may be silent before it is suspected.
   Duration silence_limit() const { return silence_limit_ + idle_slack(); }
@@ -90,6 +92,8 @@ class Upstream {
   void pin();
   void drop_parent();
   void note_heard(const FeedHeader& header);
+  // How much longer than usual the parent's newest datagram took.
+  void note_lateness(Duration lateness) { lag_.note(around_.now(), lateness); }
   // `held`: for how long this peer has kept the datagram back itself.
   void note_age(const FeedHeader& header, const Contact& parent, Duration held);
   void note_pulse() { pulsed_at_ = around_.now(); }
@@ -168,6 +172,7 @@ class Upstream {
   Time pinned_until_ = kLongAgo;
   Time pulsed_at_ = kLongAgo;  // by the standby
   Time heard_at_ = kLongAgo;
+  Lag lag_;
   Time fed_at_ = kLongAgo;
   Time heard_above_at_ = kLongAgo;
   Duration age_{};

@@ -1,0 +1,38 @@
+#include "stories/open_microphones.h"
+
+// What calls of tabs and phones need: slow links that fade, and processors that each datagram
+// costs.
+namespace lanternhall::story {
+namespace {
+
+TEST(ARelayWhoseUplinkFades, IsLeftByItsChildBeforeTheAudioIsTooLateToPlay) {
+  Story call({.video_kbps = 900});
+  LinkKind deep_queue = kCable;
+  deep_queue.queue_ms = 600;
+  call.join("ada", {.link = kFibre});
+  call.join("bo", {.link = deep_queue});
+  call.join_all({"cy", "di"}, {.link = kPhone});
+  for (const char* name : {"bo", "cy"}) call.place(name, "ada");
+  call.place("di", "bo");
+  call.run_for(3s);
+  call.mark();
+  call.impair({"bo"}, {.up_kbps = 400});
+  EXPECT_TRUE(call.run_until([&] { return call.parent("di") != "bo"; }, 400ms));
+  call.run_for(3s);
+  EXPECT_LT(call.gap("di"), 250ms);
+}
+
+TEST(AChildWhoseOwnLinkGetsSlower, StaysWithItsParent) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di"});
+  for (const char* name : {"bo", "cy"}) call.place(name, "ada");
+  call.place("di", "bo");
+  call.run_for(3s);
+  call.mark();
+  call.impair({"di"}, {.delay_ms = 90}, 2s);
+  call.run_for(4s);
+  EXPECT_EQ(call.count("di", TraceKind::kSwapped), 0U);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
