@@ -34,5 +34,18 @@ TEST(AChildWhoseOwnLinkGetsSlower, StaysWithItsParent) {
   EXPECT_EQ(call.count("di", TraceKind::kSwapped), 0U);
 }
 
+TEST(ARootsOnlyChild, TakesOverWithoutARollCall) {
+  Story call({.video_kbps = 0});
+  call.join("ada", {.link = kPhone, .max_children = 1});
+  call.join("bo", {.link = kCable});
+  call.join_all({"cy", "di"}, {.link = kPhone});
+  call.give_floor("cy");
+  call.run_for(3s);
+  ASSERT_EQ(call.parent("bo"), "ada");
+  call.mark();
+  call.kill("ada");
+  EXPECT_TRUE(call.run_until([&] { return call.count("bo", TraceKind::kRootBegan) > 0; }, 190ms));
+}
+
 }  // namespace
 }  // namespace lanternhall::story

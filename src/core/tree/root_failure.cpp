@@ -24,10 +24,11 @@ void RootFailure::tick() {
   const Time now = around_.now();
   if (around_.call.is_present()) joined_at_ = std::min(joined_at_, now);
   const MemberId backup = survey_.backup();
-  if (upstream_.parent() != upstream_.root() || backup == kNobody || backup == around_.self() ||
-      upstream_.rival() != kNobody || now > upstream_.heard_at() + 3 * upstream_.silence_limit()) {
+  if (upstream_.parent() != upstream_.root() || backup == kNobody || upstream_.rival() != kNobody ||
+      now > upstream_.heard_at() + 3 * upstream_.silence_limit()) {
     return;
   }
+  if (backup == around_.self()) return accuse_as_only_child();
   if (now >= std::max(next_accusation_, upstream_.time_to_call(backup))) {
     next_accusation_ = now + upstream_.silence_limit() / 8;
     const Duration limit = upstream_.suspect_at() - upstream_.heard_at();
@@ -38,23 +39,41 @@ void RootFailure::tick() {
   around_.alarm.no_later_than(std::max(next_accusation_, upstream_.time_to_call(backup)));
 }
 
+// A backup that is the root's only child has nobody to agree with it. But any member that it still
+// hears shows that the silence is not its own link's.
+void RootFailure::accuse_as_only_child() {
+  const TreeMap map = survey_.map();
+  if (map.root() == TreeMap::kNone || map[map.root()].load > 1) return;
+  if (!around_.has_come(upstream_.missed_at())) return;
+  around_.alarm.no_later_than(around_.now() + kHeartbeatInterval / 2);
+  const auto is_witness = [&](const Contact& other) {
+    return other.id != upstream_.root() && other.last_heard > upstream_.missed_at() + kScan / 2;
+  };
+  if (std::ranges::any_of(around_.transport.contacts(), is_witness))
+    note_accuser({around_.self(), upstream_.silence_limit(), upstream_.lost_in_bursts()});
+}
+
 void RootFailure::on(MemberId from, const Accuse& accusation) {
   // One that has heard the root since this peer did is a witness for it.
   if (accusation.position.label.epoch != upstream_.epoch() || survey_.backup() != around_.self() ||
       accusation.position.leads(upstream_.position(), kRescueLead + 1)) {
     return;
   }
+  note_accuser({from, accusation.limit, accusation.lost_in_bursts});
+  around_.run_soon();
+}
+
+void RootFailure::note_accuser(const Accuser& accuser) {
   if (accused_at_ <= upstream_.fed_at()) {
     accused_since_ = around_.now();
     accusers_.clear();
     agreed_limit_.reset();
   }
   accused_at_ = around_.now();
-  if (std::ranges::count(accusers_, from, &Accuser::member) == 0) {
-    accusers_.push_back({from, accusation.limit, accusation.lost_in_bursts});
+  if (std::ranges::count(accusers_, accuser.member, &Accuser::member) == 0) {
+    accusers_.push_back(accuser);
     count_accusers();
   }
-  around_.run_soon();
 }
 
 // This peer's own gauge may have been raised by its own link, or by the relay above it. The

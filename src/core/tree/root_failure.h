@@ -20,8 +20,9 @@ struct RollCall {
 };
 
 // How a member finds that the root is gone, and that it is its own turn. The backup needs one
-// child of the root to agree. Anyone else first makes sure that those ahead of it are silent too.
-// Each question sets the alarm for when its answer may change.
+// child of the root to agree, or any witness if it is the only child. Anyone else first makes sure
+// that those ahead of it are silent too. Each question sets the alarm for when its answer may
+// change.
 class RootFailure {
  public:
   RootFailure(Surroundings& around, const Upstream& upstream, const Survey& survey)
@@ -50,6 +51,8 @@ class RootFailure {
     Duration lost_in_bursts;
   };
 
+  void accuse_as_only_child();
+  void note_accuser(const Accuser& accuser);
   void count_accusers();
   Time bursts_sat_out_at() const;
   Time root_suspected_at() const;
