@@ -152,7 +152,7 @@ TEST_F(ACleanCall, ThatHasSeenAScanSitsOutTheNextMinutesLater) {
 TEST_F(ACleanCall, WhoseMembersHaveJustLostBurstsSitsOutTheRootsFirst) {
   call.run_for(10s);
   call.mark();
-  for (const std::string name : {"bo", "cy", "di", "eve"}) {
+  for (const std::string name : {"bo", "cy", "di", "eve", "bo", "cy", "di", "eve"}) {
     call.impair({name}, {.loss = {.share = 1}}, 65ms);
     call.run_for(200ms);
   }
@@ -162,9 +162,11 @@ TEST_F(ACleanCall, WhoseMembersHaveJustLostBurstsSitsOutTheRootsFirst) {
   EXPECT_EQ(call.count("", TraceKind::kRootBegan), 0U);
 }
 
-TEST_F(ACleanCall, WhoseRootHasLatelyLostAShortBurstSitsOutALongOne) {
+TEST_F(ACleanCall, WhoseRootHasLatelyLostTwoShortBurstsSitsOutALongOne) {
   call.run_for(10s);
   call.mark();
+  call.lose(Channel::kFeed).from("ada").times(4 * 3);
+  call.run_for(2s);
   call.lose(Channel::kFeed).from("ada").times(4 * 3);
   call.run_for(2200ms);
   call.impair({"ada"}, {.loss = {.share = 1}}, 200ms);

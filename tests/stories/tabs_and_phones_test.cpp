@@ -47,5 +47,18 @@ TEST(ARootsOnlyChild, TakesOverWithoutARollCall) {
   EXPECT_TRUE(call.run_until([&] { return call.count("bo", TraceKind::kRootBegan) > 0; }, 190ms));
 }
 
+TEST(OneOrdinaryBurstOfLoss, DoesNotMakeTheBackupWaitLonger) {
+  Story call({.video_kbps = 0});
+  call.join("ada", {.link = kFibre});
+  call.join_all({"bo", "cy", "di"});
+  call.run_for(5s);
+  call.impair({"ada"}, {.loss = {.share = 1}}, 65ms);
+  call.run_for(400ms);
+  ASSERT_EQ(call.host(), "ada");
+  call.mark();
+  call.kill("ada");
+  EXPECT_TRUE(call.run_until([&] { return call.count("", TraceKind::kRootBegan) > 0; }, 250ms));
+}
+
 }  // namespace
 }  // namespace lanternhall::story

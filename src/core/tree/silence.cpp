@@ -25,6 +25,9 @@ constexpr Duration kBurst = 45ms;
 // If it took several datagrams, a pause of this length is a burst too.
 constexpr Duration kShortBurst = 35ms;
 constexpr Duration kMostForOneBurst = 50ms;
+// Wi-Fi and mobile links have a short burst now and then, which foretells no longer one.
+constexpr Duration kOrdinaryBurst = 150ms;
+constexpr Duration kOrdinaryBurstsApart = 3s;
 constexpr Duration kBurstMemory = 30s;
 // When bursts begin, the first few may be short by chance. They count as if a long one were among
 // them.
@@ -56,8 +59,9 @@ void SilenceGauge::observe(const Pause& pause, Time now) {
   if (steady_from_ == kNever) steady_from_ = now + kSteadyAfter;
   if (pause.length > kHeartbeatInterval) note_pause(pause.length, now);
   if (pause.lost >= kFewestMissed && by_loss > kShortBurst) {
-    lost_in_bursts_ =
-        lost_in_bursts(now) + std::min(by_loss - kHeartbeatInterval, kMostForOneBurst);
+    const Duration lost = std::min(by_loss - kHeartbeatInterval, kMostForOneBurst);
+    const bool is_ordinary = now - lost_at_ > kOrdinaryBurstsApart && by_loss < kOrdinaryBurst;
+    lost_in_bursts_ = lost_in_bursts(now) + (is_ordinary ? Duration{} : lost);
     lost_at_ = now;
   }
   if (by_loss > kBurst) note_burst({by_loss, pause.lost, pause.own}, now);

@@ -33,7 +33,8 @@ class SilenceGauge {
   // The pause that a living parent may make though nothing is wrong. It is that of a Wi-Fi scan,
   // until this peer's feeds have long been steadier.
   Duration hiccup(Time now) const;
-  // How much of the feed bursts have taken in the last moments. No one burst counts for much.
+  // How much of the feed bursts have taken in the last moments. No one burst counts for much, and a
+  // short one by itself for nothing.
   Duration lost_in_bursts(Time now) const;
   Duration limit_for_bursts(Time now) const;
   // What stalls alone call for. Nothing, unless they recur or one has changed the root.
