@@ -60,5 +60,28 @@ TEST(OneOrdinaryBurstOfLoss, DoesNotMakeTheBackupWaitLonger) {
   EXPECT_TRUE(call.run_until([&] { return call.count("", TraceKind::kRootBegan) > 0; }, 250ms));
 }
 
+// Of all that the member sends to the root about media, in a second.
+size_t uploads_in_a_second(Story& call, const std::string& name, size_t largest = SIZE_MAX) {
+  constexpr int kSeconds = 4;
+  size_t count = 0;
+  Rule& rule = call.watch(Channel::kMedia).from(name).to("ada").only_if([&](Reader body) {
+    const auto type = body.fixed<media::MessageType>();
+    count += type == media::MessageType::kUpload && body.remaining() <= largest ? 1 : 0;
+    return true;
+  });
+  call.run_for(kSeconds * 1s);
+  rule.end();
+  return count / kSeconds;
+}
+
+TEST(ACameraWhoseOwnerIsSilent, SendsTheRootFewHeartbeats) {
+  Story call({.fps = 15, .layers_kbps = {140, 450, 1400}, .cameras = 3});
+  call.join("ada", {.link = kFibre});
+  call.join_all({"bo", "cy"}, {.link = kPhone});
+  call.run_for(5s);
+  EXPECT_GE(uploads_in_a_second(call, "cy"), 15U);
+  EXPECT_LE(uploads_in_a_second(call, "cy", sizeof(media::HopHeader)), 2U);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -8,6 +8,8 @@ constexpr uint8_t kQuickHeartbeats = 4;
 constexpr Duration kQuickHeartbeatInterval = 4ms;
 // On a path that loses nothing, the next frame at 30 a second is heartbeat enough.
 constexpr Duration kPauseBetweenFrames = 37ms;
+constexpr Duration kPauseInAQuietUpload = 200ms;
+constexpr int kMostDoublings = 3;
 // With more loss, slow heartbeats would now and then all go missing for a whole silence limit.
 constexpr float kMostLossToIdle = 0.02F;
 // A backlog that outlasts a keyframe's burst means overload, which redundancy would only deepen.
@@ -236,7 +238,20 @@ Duration Outlet::pause_after(const Hop& hop, std::optional<Priority> sent) const
   if (feed && gate_.beats_slowly() && path.loss() <= kMostLossToIdle && !path.bursty()) {
     return kIdleInterval + kIdleGrace;
   }
-  return sent == Priority::kVideo && path.loss() == 0 ? kPauseBetweenFrames : kHeartbeatInterval;
+  const Duration usual =
+      sent == Priority::kVideo && path.loss() == 0 ? kPauseBetweenFrames : kHeartbeatInterval;
+  return feed ? usual : pause_in_upload(hop, usual);
+}
+
+// The root receives every camera's heartbeats, and each costs a browser as much as a full datagram.
+// So they grow rarer while the report is awaited, and a tile or a silence leaves it to its next
+// packet to show a loss.
+Duration Outlet::pause_in_upload(const Hop& hop, Duration usual) const {
+  const bool is_urgent = std::ranges::any_of(hops_, [this](const auto& one) {
+    return one->direction == Direction::kUpload &&
+           context_.now - one->sender.urgent_at() < kPauseInSpeech;
+  });
+  return (is_urgent ? usual : kPauseInAQuietUpload) * (1 << hop.heartbeats_in_a_row);
 }
 
 bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
@@ -249,6 +264,7 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
     context_.driver.trace({.kind = TraceKind::kUploadSent, .other = hop.sender.to()});
   }
   // After the stamp, which may have ended an idle spell.
+  hop.heartbeats_in_a_row = waiting ? 0 : std::min(hop.heartbeats_in_a_row + 1, kMostDoublings);
   hop.next_heartbeat = context_.now + pause_after(hop, waiting);
   if (hop.fenced) return false;
   if (hop.quick_heartbeats > 0) --hop.quick_heartbeats;

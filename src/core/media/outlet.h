@@ -35,6 +35,7 @@ struct Hop {
   uint8_t quick_heartbeats = 0;
   bool confirmed = false;  // a report has come
   Onward onward = Onward::kNothing;
+  uint8_t heartbeats_in_a_row = 0;
   bool fenced = false;  // the gate refused, so nothing goes before the next heartbeat
 
   bool video_allowed = true;  // always on a feed
@@ -107,6 +108,7 @@ class Outlet {
   Scarcity scarcity() const;
   void offer_overtakers(Hop& hop, Stream& stream, Number keyframe);
   bool link_stalled();
+  Duration pause_in_upload(const Hop& hop, Duration usual) const;
   Duration pause_after(const Hop& hop, std::optional<Priority> sent) const;
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);

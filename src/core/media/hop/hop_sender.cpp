@@ -84,6 +84,8 @@ std::optional<HopSender::BlockId> HopSender::admit(Stream& stream, const Stream:
 
 void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size,
                       Scarcity scarcity) {
+  const bool is_tile = stream.is_layered() && stream.name().track == VideoTrack::kCamera;
+  if (stream.is_video() ? !is_tile : is_talk(slot.audio_level)) urgent_at_ = context_.now;
   const bool echo = stream.name().speaker == to_;
   const bool framed = context_.now - stream.last_frame_end() < kLongestFrame;
   if (echo && stream.is_video() && framed && !slot.mark.ends_group()) return;

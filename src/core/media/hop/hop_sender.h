@@ -68,6 +68,8 @@ class HopSender {
   // Whether some packet has been neither acknowledged nor given up.
   bool has_unfinished() const { return !blocks_.empty(); }
   void drop_finished();
+  // When it was last offered anything but silence and the layers of a camera.
+  Time urgent_at() const { return urgent_at_; }
 
   void outline(Footprint& footprint) const {
     blocks_.outline(footprint);
@@ -171,6 +173,7 @@ class HopSender {
   Ring<Sent> sent_;  // a datagram's position is its Sequence
   Ring<Job> carried_;
   uint32_t fresh_bytes_waiting_ = 0;
+  Time urgent_at_ = kLongAgo;
   Time insured_at_ = kLongAgo;
   Time late_sent_at_ = kLongAgo;
   Time last_frame_ = kLongAgo;
