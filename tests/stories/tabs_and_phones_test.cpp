@@ -83,5 +83,24 @@ TEST(ACameraWhoseOwnerIsSilent, SendsTheRootFewHeartbeats) {
   EXPECT_LE(uploads_in_a_second(call, "cy", sizeof(media::HopHeader)), 2U);
 }
 
+TEST(APhoneOnFibre, IsPassedOverAsTheRootForALaptopOnASlowLine) {
+  Story call({.layers_kbps = {140, 450, 1400}, .cameras = 8, .has_pages = true});
+  call.join("ada", {.link = kFibre, .client = Client::kTab});
+  call.join("bo", {.link = kPhone, .client = Client::kTab});
+  call.join_all(numbered(6), {.link = kFibre, .client = Client::kPhone});
+  call.run_for(8s);
+  ASSERT_EQ(call.await(call.transfer_host("ada")), Answer::kAcked);
+  EXPECT_EQ(call.host(), "bo");
+}
+
+TEST(APhoneOnFibre, OffersFewerSlotsThanALaptopThere) {
+  Story call({.video_kbps = 1500, .has_pages = true});
+  call.join_all({"ada", "bo"}, {.link = kFibre, .client = Client::kTab});
+  call.join("cy", {.link = kFibre, .client = Client::kPhone});
+  call.run_for(10s);
+  EXPECT_EQ(call.stats("bo").capacity, 8U);
+  EXPECT_LE(call.stats("cy").capacity, 4U);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -325,6 +325,10 @@ void Congestion::revise_budget() {
              .wary = uplink.wary(),
              .deaf = downlink_health_.deaf() && !uplink.crowded(),
              .hears_late = downlink_health_.late() && !uplink.crowded()};
+  // A phone's processor is full long before a fast link is, and then all that it relays is late.
+  constexpr uint32_t kMostRoomOfALastResortKbps = 8000;
+  if (context_.last_resort)
+    budget_.room_kbps = std::min(budget_.room_kbps, kMostRoomOfALastResortKbps);
 }
 
 }  // namespace lanternhall::link

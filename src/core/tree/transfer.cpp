@@ -150,6 +150,8 @@ MemberId Transfer::best_placed() const {
   heirs = likeliest_heirs(map, std::move(heirs));
   return around_.host_role.best_successor([&](MemberId member) {
     constexpr double kMostHalvings = 500;
+    // More than any thinning of pictures comes to, so that a phone's fast link does not win.
+    constexpr double kHalvingsOfALastResort = 300;
     if (!may_succeed(member)) return 0.;
     const int node = map.index_of(member);
     if (survey_.capped(member)) return std::exp2(-kMostHalvings - kMostHalvings / 2);
@@ -159,7 +161,7 @@ MemberId Transfer::best_placed() const {
     const int added = plan_replacement(map, map.root(), node, !role_.hurried()).cost - present;
     const int upload = map.remoteness(node) + map[node].profile.lag_ms;
     const double halvings = (1.0 * added / map.size() + upload) / kCostThatHalvesMerit +
-                            (map[node].profile.last_resort ? kMostHalvings / 10 : 0);
+                            (map[node].profile.last_resort ? kHalvingsOfALastResort : 0);
     return std::exp2(-std::clamp(halvings, -kMostHalvings, kMostHalvings));
   });
 }
