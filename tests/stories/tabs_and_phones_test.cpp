@@ -9,12 +9,13 @@ TEST(ARelayWhoseUplinkFades, IsLeftByItsChildBeforeTheAudioIsTooLateToPlay) {
   Story call({.video_kbps = 900});
   LinkKind deep_queue = kCable;
   deep_queue.queue_ms = 600;
-  call.join("ada", {.link = kFibre});
+  call.join("ada", {.link = kFibre, .max_children = 2});
   call.join("bo", {.link = deep_queue});
   call.join_all({"cy", "di"}, {.link = kPhone});
   for (const char* name : {"bo", "cy"}) call.place(name, "ada");
   call.place("di", "bo");
-  call.run_for(3s);
+  call.run_for(61s);  // until the parent is no longer the application's choice
+  ASSERT_EQ(call.parent("di"), "bo");
   call.mark();
   call.impair({"bo"}, {.up_kbps = 400});
   EXPECT_TRUE(call.run_until([&] { return call.parent("di") != "bo"; }, 400ms));
@@ -24,10 +25,12 @@ TEST(ARelayWhoseUplinkFades, IsLeftByItsChildBeforeTheAudioIsTooLateToPlay) {
 
 TEST(AChildWhoseOwnLinkGetsSlower, StaysWithItsParent) {
   Story call;
-  call.join_all({"ada", "bo", "cy", "di"});
+  call.join("ada", {.max_children = 2});
+  call.join_all({"bo", "cy", "di"});
   for (const char* name : {"bo", "cy"}) call.place(name, "ada");
   call.place("di", "bo");
-  call.run_for(3s);
+  call.run_for(61s);
+  ASSERT_EQ(call.parent("di"), "bo");
   call.mark();
   call.impair({"di"}, {.delay_ms = 90}, 2s);
   call.run_for(4s);
@@ -36,8 +39,8 @@ TEST(AChildWhoseOwnLinkGetsSlower, StaysWithItsParent) {
 
 TEST(ARootsOnlyChild, TakesOverWithoutARollCall) {
   Story call({.video_kbps = 0});
-  call.join("ada", {.link = kPhone, .max_children = 1});
-  call.join("bo", {.link = kCable});
+  call.join("ada", {.link = kFibre, .max_children = 1});
+  call.join("bo", {.link = kPhone});
   call.join_all({"cy", "di"}, {.link = kPhone});
   call.give_floor("cy");
   call.run_for(3s);
@@ -100,6 +103,21 @@ TEST(APhoneOnFibre, OffersFewerSlotsThanALaptopThere) {
   call.run_for(10s);
   EXPECT_EQ(call.stats("bo").capacity, 8U);
   EXPECT_LE(call.stats("cy").capacity, 4U);
+}
+
+TEST(ACameraThatNobodyWatches, UploadsNothingInABigCallUntilItsOwnerTalks) {
+  Story call({.layers_kbps = {100}, .cameras = 14, .has_pages = true});
+  call.join("ada", {.link = kFibre, .client = Client::kTab});
+  call.join_all(numbered(13), {.client = Client::kTab});
+  for (const std::string& name : numbered(13))
+    call.tell(name, [](Peer& peer, Time now) { peer.watch(now, {.tiles = 1}); });
+  call.tell("ada", [](Peer& peer, Time now) { peer.watch(now, {.tiles = 0}); });
+  call.run_for(8s);
+  EXPECT_EQ(uploads_in_a_second(call, "m12"), 0U);
+  call.mark();
+  call.give_floor("m12");
+  call.run_for(1s);
+  EXPECT_LT(call.gap("m3"), 100ms);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kReviewInterval = 250ms;
 // Arrivals usually bring a review about, so its own timer seldom has to fire.
 constexpr Duration kReviewGrace = 50ms;
+constexpr Duration kSilenceSentFor = 2s;
 // More uplink than both of these would not make a peer a better parent or root.
 constexpr uint32_t kAmpleUplinkKbps = 50'000;
 constexpr uint32_t kAmpleFeeds = 14;
@@ -251,6 +252,13 @@ void Media::price_view() {
                       sources.empty() ? UINT32_MAX : affordable);
 }
 
+// The root of a big call has too few seats to pass on every silence, and would only pay for it.
+// A program's sound may be faint on purpose, so only a page withholds it.
+bool Media::withholds_silence() const {
+  return transport_.self().profile.page && transport_.contacts().size() >= media::kManyOthers &&
+         context_.now - sounded_at_ > kSilenceSentFor;
+}
+
 void Media::publish(const MediaPacket& packet, bool stale) {
   const bool video = packet.kind == MediaKind::kVideo;
   const bool screen = packet.track == VideoTrack::kScreen;
@@ -277,6 +285,8 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   if (video && screen && !packet.keyframe) repeat_slide_until(kNever);
   MediaPacket judged = packet;
   if (!video) judged.audio_level = noise_floor_.judge(packet.audio_level, packet.sound_length);
+  if (!video && media::audible(judged.audio_level)) sounded_at_ = context_.now;
+  if (!video && withholds_silence()) return;
   send_own(*stream, studio_.label(judged));
   pictures_.advance();
   switchboard_.follow_news();

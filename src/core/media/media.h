@@ -91,6 +91,7 @@ class Media {
   void on_upload(const Contact& sender, Reader& body, media::Onward onward);
   void note_audio_age(const media::Entry& entry, Time arrived);
   void follow_mute();
+  bool withholds_silence() const;
   void repeat_slide_until(Time time);
   void send_own(media::Stream& stream, const media::Packet& packet);
   void review_if_due();
@@ -115,6 +116,7 @@ class Media {
   media::Feeds feeds_;
   media::AudioAge audio_age_;
   media::LateSpeech late_speech_;
+  Time sounded_at_ = kLongAgo;  // this member's microphone
   Time next_review_;
 };
 

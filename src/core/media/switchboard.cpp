@@ -305,8 +305,16 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
   claim.shares = std::move(shares);
 }
 
+// The lineup is full without this member's pictures, so nobody can ask for them, and no order
+// comes.
+bool Switchboard::is_crowded_out() const {
+  const auto is_own = [this](const Source& source) { return source.id.member == self(); };
+  return lineup_.sources.size() == kMaxSources && std::ranges::none_of(lineup_.sources, is_own);
+}
+
 // An order speaks for one root's tree. While there is another, that wants no less than before.
 void Switchboard::restate_upload() {
+  if (is_crowded_out()) return restate(upload_, {.open = false}, true);
   restate(upload_, order_, true);
   // The root that this peer has just replaced may be alive, and keep all the listeners.
   const bool took_over = is_root_ && context_.now < old_order_ends_;
@@ -454,6 +462,10 @@ void Switchboard::order_from_senders() {
     for (; want != demand_.wants.end() && want->id.member == sender; ++want) {
       order.wants.push_back(*want);
     }
+    // The room changes often, and is no news to the many whose pictures are not wanted.
+    const bool is_idle =
+        std::ranges::all_of(order.wants, [](const Want& one) { return one.lanes == 0; });
+    if (is_idle && transport_.contacts().size() >= kManyOthers) order.room = Wish{}.room;
     if (sender == self()) {
       take_order(sender, std::move(order));
     } else {

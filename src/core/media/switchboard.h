@@ -11,6 +11,9 @@
 
 namespace lanternhall::media {
 
+// In a call of so many other members, what each idle sender costs the root begins to count.
+inline constexpr size_t kManyOthers = 12;
+
 // Decides which video each of this peer's hops carries. It shares the uplink among its children's
 // wishes and its own upload, passes the lineup down, and passes up what its subtree then needs.
 class Switchboard {
@@ -76,6 +79,7 @@ class Switchboard {
   uint32_t guaranteed_kbps() const;
   Allowance path_allowance(Headroom& headroom, MemberId to, uint32_t audio_kbps) const;
   void restate(Claim& claim, const Wish& wish, bool own_only) const;
+  bool is_crowded_out() const;
   void restate_upload();
   void share_uplink(Allowance uplink);
   void serve(Edge& edge, Hop& hop);

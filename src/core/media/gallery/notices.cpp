@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kAnswerTime = 20ms;
 constexpr uint8_t kQuickTries = 4;
+// 32 kbit/s for each receiver and topic.
+constexpr Duration kTimeForAByte = 250us;
+constexpr Duration kLongestBurst = 500ms;
 // No datagram is overtaken by more, so after it any version is news, as from a new run.
 constexpr Duration kLongestReordering = 1s;
 // Every other notice is lost only when its receiver starts afresh, which its sender nearly always
@@ -30,6 +33,14 @@ void Notices::post_bytes(MemberId to, Topic topic, ByteView body) {
 }
 
 void Notices::send(Posted& posted) {
+  if (const Time turn = posted.paid_until - kLongestBurst; context_.now < turn) {
+    posted.next_send = turn;
+    deadline_ = std::min(deadline_, turn);
+    return;
+  }
+  posted.paid_until =
+      std::max(posted.paid_until, context_.now) + kTimeForAByte * std::ssize(posted.body);
+
   Message message(Channel::kMedia, Priority::kRoutine);
   Encoder{message}(MessageType::kNotice, posted.header);
   message.raw(posted.body);

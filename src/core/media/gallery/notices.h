@@ -16,7 +16,8 @@ enum class Topic : uint8_t {
 };
 
 // Keeps other members told of the latest on a topic. A change goes at once, and again until it is
-// acknowledged; an older one that arrives late is ignored.
+// acknowledged; an older one that arrives late is ignored. A long notice that changes all the time,
+// as the lineup of a crowd does, is held to a few a second.
 class Notices {
  public:
   // The longest that a receiver goes without hearing an offer again, loss aside.
@@ -56,6 +57,7 @@ class Notices {
     Header header;
     Bytes body;
     Time next_send;
+    Time paid_until = kLongAgo;  // what has been sent, at the rate that a topic may take
     uint8_t tries = 0;
     bool current = true;
   };
