@@ -33,6 +33,11 @@ constexpr int kPlayableAge = media::kPlayable / 1ms;
 constexpr int kComfortableAge = media::kLongestTrip / 1ms + kMapNoise / 2;
 constexpr int kPlanningMargin = 3 * kMapNoise / 2;
 constexpr int kLatenessWeight = 4;
+// Pictures that can be thinned are priced by the share that is lost, which would outweigh that.
+constexpr int kLayeredLatenessWeight = 20;
+// The map leaves out each hop's jitter, which adds up in the deep tree of a crowd.
+constexpr int kFewestInACrowd = 50;
+constexpr int kMarginOfACrowd = 3 * kMapNoise;
 // One far member must not make every tree look late.
 constexpr int kLongestPlannedUpload = kComfortableAge / 2;
 
@@ -162,7 +167,8 @@ int TreeMap::picture_cost(int parent, int child) const {
 }
 
 int TreeMap::lateness_cost(int trip) const {
-  return kLatenessWeight * std::max(longest_upload_ + trip - kComfortableAge, 0) +
+  return (layered() ? kLayeredLatenessWeight : kLatenessWeight) *
+             std::max(longest_upload_ + trip - kComfortableAge, 0) +
          (trip > longest_trip_ ? kUnplayableCost : 0);
 }
 
@@ -225,7 +231,8 @@ void TreeMap::make_root(int node) {
           std::clamp(audio_trip(speaker, node), longest_upload_, kLongestPlannedUpload);
     }
   }
-  longest_trip_ = kPlayableAge - longest_upload_;
+  longest_trip_ = kPlayableAge - longest_upload_ -
+                  (layered() && size() >= kFewestInACrowd ? kMarginOfACrowd : 0);
   derive();
 }
 
