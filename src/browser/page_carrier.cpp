@@ -37,7 +37,7 @@ link::Carrier::News PageCarrier::review(const Needs& /*needs*/) {
 link::Carrier::Addresses PageCarrier::connect(link::Link& link) {
   Addresses addresses;
   addresses.push_back(TicketPost::address_of(link));
-  connections_.want(parts_.context.now, addresses[0], !parts_.directory.in_touch(link));
+  connections_.seek(parts_.context.now, addresses[0], !parts_.directory.in_touch(link));
   return addresses;
 }
 

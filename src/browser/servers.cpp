@@ -8,6 +8,16 @@
 namespace lanternhall::browser {
 namespace {
 
+// Of a URL such as turn:a.example:3478?transport=tcp, or turns:[2001:db8::1].
+std::string host_of_turn(std::string_view url) {
+  const std::string_view rest = url.substr(url.find(':') + 1);
+  return std::string(
+      rest.substr(0, rest.starts_with('[') ? rest.find(']') : rest.find_first_of(":?")));
+}
+
+}  // namespace
+namespace {
+
 // Longer than the pauses of an anchor or a deputy, so that theirs stay open.
 constexpr Duration kKeepUnusedFor = 40s;
 // An open socket is given a new password sooner, without asking.
@@ -174,11 +184,20 @@ void Servers::take_ice_servers(Time now, size_t server, const gateway::Welcome& 
   std::erase_if(turns_, [&](const auto& known) { return known.second.urls == offered.urls; });
   turns_[server] = offered;
   json all = json::array({stun});
+  std::map<std::string, json> by_host;
   ice_servers_.relays.clear();
   for (const auto& [from, turn] : turns_) {
     all.push_back({{"urls", turn.urls}, {"username", turn.user}, {"credential", turn.password}});
     ice_servers_.relays.push_back(turn.mapping);
+    for (const std::string& url : turn.urls) {
+      json& one = by_host[host_of_turn(url)];
+      one["urls"].push_back(url);
+      one.update({{"username", turn.user}, {"credential", turn.password}});
+    }
   }
+  ice_servers_.with_one_turn.clear();
+  for (const auto& [host, one] : by_host)
+    ice_servers_.with_one_turn.push_back(text_of(json::array({stun, one})));
   ice_servers_.with_turn = text_of(all);
   // TURN over UDP answers STUN too, and it takes two witnesses to show a symmetric NAT.
   constexpr std::string_view kScheme = "turn:";

@@ -100,12 +100,13 @@ void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option
       ->type_name("URL[,...]")
       ->delimiter(',')
       ->needs(http);
-  CLI::Option* turn = command
-                          .add_option("--turn", options.turn_urls,
-                                      "A TURN server for pages that can reach nobody without it")
-                          ->type_name("URL[,...]")
-                          ->delimiter(',')
-                          ->needs(http);
+  CLI::Option* turn =
+      command
+          .add_option("--turn", options.turn_urls,
+                      "TURN servers, of which a page that needs one takes the quickest")
+          ->type_name("URL[,...]")
+          ->delimiter(',')
+          ->needs(http);
   turn->needs(command
                   .add_option("--turn-secret-file", options.turn_secret_file,
                               "A file with that server's static-auth-secret")

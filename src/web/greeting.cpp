@@ -86,9 +86,11 @@ void Greeting::check() const {
         "--page-url takes an address such as https://meet.example, with the scheme of --urls and "
         "no path");
   }
-  if (turn_urls.size() > gateway::kMostTurnUrls || !std::ranges::all_of(turn_urls, is_turn_url)) {
+  if (turn_urls.size() > gateway::kMostTurnUrls ||
+      fmt::formatted_size("{}", fmt::join(turn_urls, "")) > gateway::kMostBytesOfTurnUrls ||
+      !std::ranges::all_of(turn_urls, is_turn_url)) {
     throw std::runtime_error(
-        "--turn takes up to four addresses such as turn:a.example:3478, "
+        "--turn takes up to 24 addresses, of 1,500 characters in all, such as turn:a.example:3478, "
         "turn:a.example:3478?transport=tcp or turns:a.example:443");
   }
   if (!turn_urls.empty() && turn_secret.empty()) {

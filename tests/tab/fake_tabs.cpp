@@ -264,7 +264,10 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
     for (const Server& one : servers_) {
       if (servers_.size() > 1) welcome.servers.push_back({one.name, one.url});
     }
-    if (has_turn) welcome.turn.emplace().urls.push_back("turn:example.org");
+    if (has_turn) {
+      welcome.turn.emplace();
+      for (const std::string& url : turn_urls) welcome.turn->urls.push_back(url);
+    }
     pass(from.place, from.greeted_as, welcome);
   }
   if (!is_known(from.greeted_as)) return;

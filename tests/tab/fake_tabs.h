@@ -125,6 +125,7 @@ class FakeSite {
   size_t serves_page = 0;  // where the page's name leads first
   uint8_t version = gateway::kVersion;
   bool has_turn = false;
+  std::vector<std::string> turn_urls{"turn:example.org"};
   std::vector<std::pair<Time, size_t>> dialled;  // each attempt at a socket, with its place
   FakeInternet internet;
   std::string transcript;  // every tab's events

@@ -52,6 +52,7 @@ std::string FakeWebRtc::offer(const End& end, size_t tracks, bool has_gathered) 
     if (has_gathered && has_udp) {
       sdp += fmt::format("a=candidate:2 1 udp 90 192.0.2.{} 4000 typ srflx\r\n", 1 + number_ % 250);
     }
+    if (end.has_relay) sdp += "a=candidate:3 1 udp 10 198.51.100.1 50000 typ relay\r\n";
     sdp += fmt::format(
         "a=ice-ufrag:{}\r\na=ice-pwd:{:p<22}\r\na=fingerprint:sha-256 {}\r\na=mid:{}\r\n"
         "a=ssrc:{} cname:c\r\n",
@@ -70,6 +71,14 @@ void FakeWebRtc::open(ConnectionId id, size_t tracks, std::string_view ice_serve
       .user = fmt::format("user{}x{}", number_, id), .offered = tracks, .has_turn = has_turn};
   if_open_after(20ms, id, [=, this](End& end) { inputs_.offer(id, offer(end, tracks, false)); });
   if (!has_network) return;
+  for (const auto& [server, time] : turn_times) {
+    if (ice_servers.find(server) == ice_servers.npos) continue;
+    ends_[id].turns.push_back(server);
+    if_open_after(60ms + time, id, [=, this](End& end) {
+      end.has_relay = true;
+      inputs_.offer(id, offer(end, tracks, true));
+    });
+  }
   if_open_after(60ms, id, [=, this](End& end) { inputs_.offer(id, offer(end, tracks, true)); });
 }
 
@@ -104,6 +113,8 @@ void FakeWebRtc::try_to_meet(ConnectionId id) {
                         has(ours.answer, "a=setup:active") != has(theirs.answer, "a=setup:active");
       if (!meet || ours.other != nullptr || ours.severed || theirs.severed) continue;
       if ((!has_udp && !ours.has_turn) || (!other->has_udp && !theirs.has_turn)) continue;
+      turns_in_use = ours.turns;
+      other->turns_in_use = theirs.turns;
       std::tie(ours.other, ours.others_id) = std::pair(other, others_id);
       std::tie(theirs.other, theirs.others_id) = std::pair(this, id);
       for (const auto& end : {std::pair(this, id), std::pair(other, others_id)}) {

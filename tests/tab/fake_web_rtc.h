@@ -70,6 +70,10 @@ class FakeWebRtc final : public WebRtc {
   bool has_network = true;
   bool has_udp = true;  // without it, only TURN gets through
   size_t opened_with_turn = 0;
+  // How long each of these TURN servers takes to allocate. Any other names no candidate.
+  std::map<std::string, Duration> turn_times;
+  // Those of them that the newest connection to meet another was offered.
+  std::vector<std::string> turns_in_use;
   Time checks_began_at;
   bool has_audio = true;
 
@@ -80,6 +84,8 @@ class FakeWebRtc final : public WebRtc {
     std::vector<size_t> blanks;
     size_t offered = 0;  // tracks. Those with blanks have been answered
     bool has_turn = false;
+    std::vector<std::string> turns;
+    bool has_relay = false;
     bool has_candidate = false;
     bool resting = false;
     bool severed = false;

@@ -307,6 +307,28 @@ TEST_F(Meeting, TakesATabWithoutUdpByTurnAndOffersThatToNobodyElse) {
   EXPECT_TRUE(all_chat(tabs, 3s));
 }
 
+TEST_F(Meeting, UsesTheQuickestTurnServerAndTheNextOnceThatHasDied) {
+  site.has_turn = true;
+  site.turn_urls = {"turn:a.example", "turn:b.example:3478", "turns:b.example:443",
+                    "turn:c.example"};
+  Tabs tabs = gather(2);
+  FakeTab& walled = open("walled");
+  walled.web_rtc.has_udp = false;
+  walled.web_rtc.turn_times = {{"a.example", 200ms}, {"b.example", 20ms}, {"c.example", 90ms}};
+  ASSERT_TRUE(time.run_until([&] { return walled.is_connected(); }, 3s));
+  time.run_for(10s);
+  EXPECT_THAT(walled.web_rtc.turns_in_use, testing::ElementsAre("b.example"));
+  EXPECT_EQ(walled.web_rtc.open_now(), 2U);
+  for (const FakeTab* tab : tabs) EXPECT_EQ(tab->web_rtc.opened_with_turn, 0);
+
+  walled.web_rtc.turn_times["b.example"] = 1h;
+  walled.web_rtc.sever();
+  time.run_for(5s);
+  EXPECT_THAT(walled.web_rtc.turns_in_use, testing::ElementsAre("c.example"));
+  tabs.push_back(&walled);
+  EXPECT_TRUE(all_chat(tabs, 3s));
+}
+
 TEST_F(Meeting, TellsATabWithoutUdpThatThereIsNoTurn) {
   join("ada");
   FakeTab& walled = open("walled");

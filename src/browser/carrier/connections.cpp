@@ -32,12 +32,22 @@ std::unique_ptr<gateway::End> Connections::open(Time /*now*/, const Address& add
   const bool is_stranded = needs_turn_ && network_ != Network::kPlain && !has_live(false);
   const bool with_turn =
       !servers_.with_turn.empty() && (is_stranded || (other.is_urgent && other.failures > 0));
-  auto made = std::make_unique<Connection>(web_rtc_, next_id(),
-                                           with_turn ? servers_.with_turn : servers_.stun);
+  auto made =
+      std::make_unique<Connection>(web_rtc_, next_id(), with_turn ? probes_.best() : servers_.stun);
+  if (with_turn) other.failures > 0 ? probes_.doubt() : probes_.prepare();
   made->assign(own_<address, other.failures> 0 && network_ == Network::kPlain);
   made->set_relayed(with_turn);
   needs_turn_ = is_stranded;
   return made;
+}
+
+void Connections::seek(Time now, const Address& address, bool urgent) {
+  const auto other = others().find(address);
+  if (other != others().end() && other->second.live && other->second.doubted_since == kNever &&
+      static_cast<const Connection&>(*other->second.live).is_relayed()) {
+    probes_.doubt();
+  }
+  want(now, address, urgent);
 }
 
 bool Connections::has_live(bool relayed) const {
@@ -53,14 +63,17 @@ Time Connections::turn_due() const {
   }
   Time paired_at = kNever;
   for (const auto& [address, other] : others()) paired_at = std::min(paired_at, other.paired_at);
-  return paired_at == kNever ? kNever : paired_at + kTryWithoutTurnFor;
+  if (paired_at == kNever) return kNever;
+  return std::max(paired_at + kTryWithoutTurnFor, probes_.awaited_until());
 }
 
 void Connections::on_timer(Time now) {
   if (gathered_by_ <= now) {
     network_ = std::exchange(gathered_, Network::kNone);
     gathered_by_ = kNever;
+    if (network_ != Network::kPlain) probes_.prepare();
   }
+  probes_.on_timer(now, [this] { return next_id(); });
   if (turn_due() <= now) {
     needs_turn_ = true;
     begin_attempts_afresh(now);
@@ -78,11 +91,13 @@ void Connections::judge_network(Time now, const Offer& offer) {
     if (is_ipv4(seen) || !is_ipv4(seen_at_)) seen_at_ = seen;
   }
   network_ = std::max(network_, shown);
+  if (network_ == Network::kSymmetric) probes_.prepare();
   gathered_ = std::max(gathered_, shown);
   gathered_by_ = now + kGatherFor;
 }
 
 void Connections::on_offer(Time now, ConnectionId id, std::string_view sdp) {
+  probes_.on_offer(now, id, sdp);
   Connection* offering = connection(id);
   if (offering == nullptr || !offering->on_offer(now, sdp, servers_.relays)) return;
   if (const std::optional<Offer>& offer = offering->offer()) judge_network(now, *offer);

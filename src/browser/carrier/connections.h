@@ -1,15 +1,8 @@
 #pragma once
 
-#include "browser/carrier/connection.h"
+#include "browser/carrier/turn_probes.h"
 
 namespace lanternhall::browser {
-
-// Each text is RTCConfiguration.iceServers as JSON.
-struct IceServers {
-  std::string stun;
-  std::string with_turn;  // empty if the operator has none
-  std::vector<RelayMapping> relays;
-};
 
 // A page's connections. TURN is their last resort. It is offered to the browser if this network
 // looks hard and no member can be reached without it, or for a member who can be reached in no
@@ -22,6 +15,8 @@ class Connections final : public gateway::Dialler {
   Connections(WebRtc& web_rtc, Listener& listener, const Address& own, const IceServers& servers)
       : Dialler(listener, kMostPages), web_rtc_(web_rtc), own_(own), servers_(servers) {}
 
+  // As want(). A connection through TURN that is in doubt puts its server in doubt too.
+  void seek(Time now, const Address& address, bool urgent);
   // False if it is dropped.
   bool send(Time now, const Address& to, ByteView datagram);
   bool takes(const Address& to, Priority priority) const;
@@ -36,7 +31,7 @@ class Connections final : public gateway::Dialler {
 
   void on_timer(Time now) override;
   Time deadline() const override {
-    return std::min({Dialler::deadline(), gathered_by_, turn_due()});
+    return std::min({Dialler::deadline(), gathered_by_, turn_due(), probes_.deadline()});
   }
 
   // Where STUN has last seen this browser, with no port to speak of. IPv4 is preferred.
@@ -61,6 +56,7 @@ class Connections final : public gateway::Dialler {
   WebRtc& web_rtc_;
   Address own_;
   const IceServers& servers_;
+  TurnProbes probes_{web_rtc_, servers_};
   Address seen_at_;
   Network network_ = Network::kPlain;
   // The most that offers have shown since gathering began, and when that is taken for the truth.

@@ -18,7 +18,8 @@ inline constexpr size_t kMaxMessageBytes = 4096;
 inline constexpr size_t kMaxSignalBytes = 1130;
 inline constexpr size_t kMaxUrlBytes = 280;
 inline constexpr size_t kMostServers = 3;
-inline constexpr size_t kMostTurnUrls = 4;
+inline constexpr size_t kMostTurnUrls = 24;
+inline constexpr size_t kMostBytesOfTurnUrls = 1500;
 // A page gets a new password for TURN with each Welcome, long before the last runs out.
 inline constexpr Duration kTurnPasswordLasts = 1h;
 inline constexpr Duration kRenewTurnEvery = 20min;
@@ -54,7 +55,7 @@ struct Server {
   static void fields(auto& self, auto& codec) { codec(self.address, self.url); }
 };
 
-// The operator's TURN server, and credentials for it that soon expire.
+// The operator's TURN servers, and credentials for them that soon expire.
 struct Turn {
   ShortList<std::string_view, kMostTurnUrls> urls;
   std::string_view user;
