@@ -33,7 +33,7 @@ export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppres
 .PHONY: virtual-time-tests cpu-bound-tests real-time-tests lengthy-tests process-tests fuzz-runs
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf bench-wake-ups
 .PHONY: bench-gallery bench-roofline
-.PHONY: bench-swarm bench-swarm-scenarios bench-sweep
+.PHONY: bench-swarm bench-swarm-scenarios bench-sweep bench-compare
 .PHONY: bench-meet outside planted-bugs long-search fresh-seeds
 .NOTPARALLEL:
 .DEFAULT_GOAL := all
@@ -192,6 +192,10 @@ bench-sim: all
 
 bench-roofline: everything
 	build/roofline $(or $(ARGS),$(patsubst %,scenarios/%.toml,host-loss meetings thin-listeners deep-buckets))
+
+# OLD names another build of the program.
+bench-compare: all
+	$(call benchmark,compare) $(OLD)
 
 bench-sweep: all
 	$(call benchmark,sweep)

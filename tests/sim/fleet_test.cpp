@@ -134,7 +134,10 @@ void play_shipped(const std::filesystem::path& file, std::optional<CouncilPolicy
   for (scenario::Incident& incident : scenario.incidents) incident.share = 1;
   // A crowd of 150 or 300 tabs takes minutes, so only the crowd of 60 is played.
   if (scenario.name.starts_with("top-of-the-hour")) {
-    for (scenario::CallGroup& group : scenario.groups) group.count = group.name == "of-60" ? 1 : 0;
+    for (scenario::CallGroup& group : scenario.groups) {
+      group.count = group.name == "of-60" ? 1 : 0;
+      group.chat_per_min = 20;  // so that so short a call has some
+    }
   }
   const Fleet fleet = scenario_fleet(scenario, 1e-5, "lanternhall sim " + file.string());
   const FleetOutcome outcome = run_fleet(fleet, kThreads, kPlaces);
