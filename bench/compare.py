@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 import tomllib
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from statistics import mean
 from typing import Any
@@ -25,8 +25,8 @@ SCENARIOS = {path.stem: path for path in sorted((ROOT / "scenarios").glob("*.tom
              if path.stem != "cellular"}
 SEARCHES = {"search": ["search"], "search-pages": ["search", "--pages"]}
 # Roughly what a core plays in a second.
-PEER_SECONDS = 3000
-PEER_SECONDS_WITH_CAMERAS = 600
+PEER_SECONDS = 1500
+PEER_SECONDS_WITH_CAMERAS = 400
 SEARCHED_CALLS = 6
 FIGURES = {"audio_on_time": ".4f", "frames_on_time": ".3f", "talker_kbps": ".0f",
            "tiles_seen": ".3f", "wire_ratio": ".2f", "parent_changes_per_peer_hour": ".0f",
@@ -84,15 +84,17 @@ def main() -> None:
             return [*SEARCHES[name], "--calls", round(SEARCHED_CALLS * options.cpu_s)]
         return ["sim", SCENARIOS[name], "--scale", scale_for(SCENARIOS[name], options.cpu_s)]
 
+    def compare(name: str) -> str:
+        command = [*command_for(name), "--seed", options.seed]
+        old, new = (play(program, command) for program in (options.old, options.new))
+        before, after = (figures_of(report, name in SEARCHES) for report in (old, new))
+        changes = [f"{key} {value}>{after[key]}" for key, value in before.items()
+                   if value != after[key]]
+        return f"{name} ({new['calls']} calls): {', '.join(changes) or 'the same'}"
+
     with ThreadPoolExecutor(max(CORES // 2, 1)) as pool:
-        runs = {name: [pool.submit(play, program, [*command_for(name), "--seed", options.seed])
-                       for program in (options.old, options.new)] for name in options.only}
-        for name, (old, new) in runs.items():
-            before, after = (figures_of(run.result(), name in SEARCHES) for run in (old, new))
-            changes = [f"{key} {value}>{after[key]}" for key, value in before.items()
-                       if value != after[key]]
-            print(f"{name} ({new.result()['calls']} calls): {', '.join(changes) or 'the same'}",
-                  flush=True)
+        for done in as_completed([pool.submit(compare, name) for name in options.only]):
+            print(done.result(), flush=True)
 
 
 if __name__ == "__main__":
