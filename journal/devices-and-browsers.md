@@ -62,13 +62,16 @@ None could be run. Chromium has no `MediaStreamTrackProcessor` in Workers, even 
 
 ## Copies of one frame
 
-Making a blank frame for each datagram was a seventh of a relay's cost, and its stock capped bursts. Chromium's older `createEncodedStreams()` sends copies of a frame, so one model does for a whole connection, whose tracks then rest.
-A Chromium was the root of eight programs, which sent one talker at 1,400 kbit/s and seven tiles, and it played nothing. Its four cores were full, with no steal time. These are single runs of 6 s.
+Each datagram needed a blank frame to be encoded and passed between threads, and their stock capped bursts. Chromium's older `createEncodedStreams()` sends copies of a frame, so one model does for a whole connection, whose tracks then rest.
+A Chromium was the root of eight programs, which sent one talker at 1,400 kbit/s and seven tiles, and it played nothing. Its four cores were full, with no steal time. Old and new ran in turn, three times, for 6 s at each loss. Figures are the whole browser's, in percent of a core.
 
-| loss | blanks: % of a core, and µs a datagram | copies | freezes at the children, with blanks and with copies |
-| --- | --- | --- | --- |
-| none | 113, and 242 | 89, and 153, while it also measured its uplink | 3 and 1 |
-| 10% | 152, and 205 | 98, and 155 | 28 and 5 |
+| loss | blanks | copies |
+| --- | --- | --- |
+| none | 113, 104, 104 | 89, 60, 66 |
+| 10% | 152, 133, 128 | 98, 87, 88 |
+
+The first run with copies sent a quarter more datagrams than the others, probably as padding. In the first pair, the children counted 28 freezes at 10% loss with blanks, and 5 with copies. The aim was half the old cost, and this is about 60 to 65%.
+Larger packets, slower tiles, a cheaper inner cipher and SIMD have not been tried.
 
 The standard transform drops copies silently, and so might the old API one day. A trial connection in the preview cannot tell, since no frame is made before the user's click. So real connections are checked by their statistics until one has sent a packet.
 
