@@ -142,6 +142,6 @@ def test_a_moderator_sees_whom_a_reopening_waits_for_and_goes_on_without_them(
 
     ada.press("#force-reopen")
     ada.press("#agree")
-    ada.request("chat", text="without him").acked()
+    wait_until(lambda: "was reopened here" in ada.texts("#log")[0], "the note in the chat")
     wait_until(lambda: not ada.texts("#awaited:not([hidden])"), "the notice to go")
     bo.resume()
