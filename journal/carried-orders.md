@@ -30,7 +30,7 @@ An order has one form, which is its signed log entry. Orders have their own numb
 | | **Everything through the position that its author had applied** | Kept. The server's erasure had to learn that the order and its last line are different items |
 | A new invite | Hand it on like the rest | Not built. A relay that has missed a kick would give the kicked person the secret |
 
-An order lapses by the log, and by no timer. It lapses when the call's orders end, and when its author comes back alone from a meeting that has ended. An `end` or a deletion lapses with any end of its meeting.
+An order lapses by the log, and by no timer. It lapses when the call's orders end, and when its author comes back alone from a meeting that has ended. It also lapses once its author has made a request in a later run, or has been kicked. Only kicks, mutes and their undoing outlive a meeting that has merely fallen silent.
 
 ## What it costs
 
@@ -45,5 +45,10 @@ An `end` waits for a vanished member's shown line until that member is dropped, 
 - With separate numbers, an order first passed even the line that was sent just before it, because the host made that line wait for its share. `Orders.DoNotWaitATimeoutBehindALongLineThatIsLost` showed it. Numbered lines are now offered again just ahead of an order.
 - A retry was recognised by its author alone, which was safe while an earlier run's requests ended at the new run's join. A carried order can come later than that, so the ledger now remembers the tokens of orders.
 - A host that holds its own kick used to object to other candidates, which was harmless while such a kick lapsed. Now the member who shuns it must be able to take over.
+- At first only an `end` or a deletion lapsed with its meeting, and nothing ordered one moderator's runs. A test on real processes had a sleeper bring `door open` into the next meeting, over an acknowledged lock, and an old `end` throw out a chair who had come back and gone on. Hence the rules above, and the host stores a run's held orders before it takes anything from the next run.
+- Each author used to offer its own waiting limit on chat when the servers returned, so two moderators' limits could be stored in reverse. The host now stores those in the order in which it got them.
+- A host whose kick waited for a successor went on logging its own orders ahead of it. It now takes none from an author whose kick it holds.
+
+One case is left. A member who slept can still bring a vanished moderator's order within the same meeting, after another moderator has ordered the opposite.
 
 The tests are in `tests/stories/waiting_orders_test.cpp` and `tests/pages/test_outage.py`.

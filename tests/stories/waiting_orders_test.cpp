@@ -268,6 +268,78 @@ TEST_F(WaitingOrders, OneWhoWasDroppedAndThenKickedIsToldThatItsRequestIsRefused
   EXPECT_EQ(call.await(hand), Answer::kRefused);
 }
 
+TEST_F(WaitingOrders, OfTwoModeratorsLimitsOnChatTheLaterStands) {
+  ASSERT_EQ(call.await(call.order("ada", kPromote, "bo")), Answer::kAcked);
+  lose_server();
+  const Ticket limit = call.order("bo", kWhoMayChat, "moderators");
+  call.run_for(4s);
+  const Ticket lift = call.order("ada", kWhoMayChat, "everyone");
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  expect_acked({limit, lift});
+  ASSERT_TRUE(call.settle());
+  EXPECT_FALSE(call.peer("cy").meeting().only_moderators_chat);
+}
+
+TEST_F(WaitingOrders, AReloadedChairsOrdersFollowThoseOfHerEarlierRun) {
+  lose_server();
+  call.order("ada", kKick, "bo");
+  call.order("ada", kWhoMayChat, "moderators");
+  call.run_for(2s);
+  call.kill("ada");
+  call.restart("ada");
+  call.run_for(8s);
+  const std::vector later{call.order("ada", kMute, "cy"),
+                          call.order("ada", kWhoMayChat, "everyone")};
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  expect_acked(later);
+  call.run_for(5s);
+  EXPECT_EQ(count_of(call, "cy", EventKind::kKick), 1U);
+  EXPECT_FALSE(call.peer("cy").meeting().only_moderators_chat);
+}
+
+TEST_F(WaitingOrders, AHostWhoseKickWaitsStoresNoLaterOrderOfHisOwn) {
+  ASSERT_EQ(call.await(call.order("ada", kPromote, "bo")), Answer::kAcked);
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(2s);
+  call.set_rendezvous_up(false);
+  call.run_for(200ms);
+  const Ticket kick = call.order("ada", kKick, "bo");
+  call.run_for(1500ms);
+  call.order("bo", kDeleteChat, "");
+  call.order("bo", kKick, "di");
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  expect_acked({kick});
+  call.run_for(5s);
+  EXPECT_EQ(count_of(call, "cy", EventKind::kKick), 1U);
+  EXPECT_THAT(call.diary("cy").all<ChatDeleted>(), IsEmpty());
+}
+
+TEST(AnOrderThatASleeperHolds, LapsesOnceItsAuthorHasComeBackAndGoneOnOrItsMeetingIsOver) {
+  for (const bool is_next_meeting : {false, true}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo"});
+    call.run_for(3s);
+    call.set_rendezvous_up(false);
+    call.run_for(7s);
+    call.order("ada", kDoor, "locked");
+    call.order("ada", kEnd, "");
+    call.run_for(2s);
+    call.pause("bo");
+    call.kill("ada");
+    call.set_rendezvous_up(true);
+    call.run_for(is_next_meeting ? 40s : 4s);
+    is_next_meeting ? call.arrive("cy") : call.restart("ada");
+    say(call, is_next_meeting ? "cy" : "ada", "we go on", 20s);
+    call.wake("bo");
+    call.run_for(15s);
+    ASSERT_TRUE(call.is_up("bo")) << is_next_meeting;
+    EXPECT_EQ(call.peer("bo").meeting().door, DoorState::kOpen) << is_next_meeting;
+  }
+}
+
 // Flo starts from a snapshot that was taken after Ada had left, and must reach the same verdict.
 TEST_F(WaitingOrders, ANewcomerAcceptsTheOrderOfAModeratorWhomItNeverMet) {
   call.partition({"ada", "bo"});

@@ -16,6 +16,20 @@ constexpr Duration kCheckOnEvery = 200ms;
 constexpr Duration kElectedWithin = 1s;
 constexpr uint64_t kMostHops = 16;
 
+// What the host holds goes first: the orders of an earlier run of that member, which its requests
+// would make lapse, and its own kick, if it means to give orders.
+bool must_wait(const Seat& run, const Submit& submit, const UnsavedOrders& unsaved,
+               const WaitingOrders& waiting) {
+  if (unsaved.all().empty()) return false;
+  const std::optional<Entry> first = decode(Reader(submit.requests).blob());
+  if (first && is_order(first->kind) && waiting.kicks(run.member)) return true;
+  return std::ranges::any_of(unsaved.all(), [&](const UnsavedOrders::Held& held) {
+    const Entry order = held.entry();
+    return order.author.member == run.member && order.author != run &&
+           lane_of(order.kind) == OrderLane::kPrompt;
+  });
+}
+
 }  // namespace
 
 void ControlLog::compare_with(MemberId neighbour) {
@@ -107,7 +121,8 @@ bool ControlLog::handle(const Contact& from, const Submit& submit) {
       (is_order(oldest->kind) ? !replica_.ledger().awaits(*oldest)
                               : oldest->number <= author->last_request))
     event_push_.remind(from.id);
-  return leader()->on_submit(from, submit);
+  return must_wait({from.id, from.boot}, submit, unsaved_orders_, waiting_orders_) ||
+         leader()->on_submit(from, submit);
 }
 
 bool ControlLog::handle(const Contact& from, const Deferral& deferral) {
@@ -219,8 +234,8 @@ void ControlLog::offer_requests() {
   if (!orders.empty()) offer({replica_.commit(), orders, true}, orders_.timer());
 }
 
-// The host stores the orders that it holds, a batch at a time and each run's in their turn. An
-// `end` or a limit on chat is left to its author while that is there, who knows of its own lines.
+// The host stores the orders that it holds, a batch at a time and each moderator's in their turn.
+// An `end` is left to its author while that is there, who knows of its own lines.
 void ControlLog::store_carried_orders() {
   const Ledger& ledger = replica_.ledger();
   if (unsaved_orders_.all().empty() || !hosting() || !ledger.in_session() || is_in_outage(replica_))
@@ -231,20 +246,25 @@ void ControlLog::store_carried_orders() {
       !lines_wait() && std::ranges::none_of(unsaved_orders_.all(), [](auto& each) {
         return lane_of(each.entry().kind) == OrderLane::kPrompt;
       });
-  std::set<Seat> held_up;
+  std::set<MemberId> held_up;
   for (const UnsavedOrders::Held& held : unsaved_orders_.all()) {
     const Entry order = held.entry();
-    if (lane_of(order.kind) == OrderLane::kAfterChat &&
-        (!may_close || ledger.present(order.author)))
+    if (lane_of(order.kind) == OrderLane::kAfterChat && !may_close) continue;
+    const bool is_left_to_author = order.kind == EntryKind::kEnd && ledger.present(order.author);
+    if (!is_left_to_author && !held_up.contains(order.author.member) &&
+        leader()->take_carried(order))
       continue;
-    if (held_up.contains(order.author) || !leader()->take_carried(order))
-      held_up.insert(order.author);
+    held_up.insert(order.author.member);
+    if (order.kind == EntryKind::kKick && !order.targets.empty() &&
+        waiting_orders_.kicks(order.targets[0]))
+      held_up.insert(order.targets[0]);
   }
 }
 
 void ControlLog::offer(const Submit& submit, const OfferTimer& timer) {
   if (leader()) {
-    leader()->on_submit(replica_.transport.self(), submit);
+    if (!must_wait(replica_.seat(), submit, unsaved_orders_, waiting_orders_))
+      leader()->on_submit(replica_.transport.self(), submit);
     return;
   }
   const MemberId parent = replica_.tree.parent();

@@ -26,11 +26,23 @@ const Account* Ledger::author_of(const Entry& request) const {
   return !run && outlives_its_run ? moderator(request.author.member) : run;
 }
 
-// An `end` or a deletion is meant for one meeting, even if that has only fallen silent.
+// A sleeper may bring an order long after it was given. Only orders about people outlive their
+// meeting, and none counts once its author has come back in a later run and gone on without it.
 bool Ledger::is_too_late_for(const Entry& order) const {
-  const bool is_of_one_meeting =
-      order.kind == EntryKind::kEnd || order.kind == EntryKind::kDeleteChat;
-  return judged_orders_.has_lapsed(order) || (is_of_one_meeting && order.seen < meeting_ended_);
+  using enum EntryKind;
+  const bool outlives_meeting =
+      order.kind == kKick || order.kind == kUnban || order.kind == kMute || order.kind == kUnmute;
+  if (judged_orders_.has_lapsed(order) || (!outlives_meeting && order.seen < meeting_ended_))
+    return true;
+  const Account* author = account(order.author.member);
+  if (!author || author->boot == order.author.boot || author->incarnation <= order.seen)
+    return false;
+  const auto has_ordered = [&](EntryKind like) {
+    return has_judged({.kind = like, .author = {author->member.id, author->boot}, .number = 1});
+  };
+  // A limit on chat waits for lines, which may be that run's.
+  if (order.kind == kWhoMayChat) return has_ordered(kWhoMayChat);
+  return author->last_request > 0 || has_ordered(kMute) || has_ordered(kWhoMayChat);
 }
 
 Outcome Ledger::apply_order(const Entry& order) {
@@ -44,7 +56,12 @@ Outcome Ledger::apply_order(const Entry& order) {
   }
   judged_orders_.note(order, verdict == Verdict::kAccepted, applied_);
   last_answer_ = applied_;
-  return verdict == Verdict::kAccepted ? carry_out(order) : Outcome{verdict};
+  if (verdict != Verdict::kAccepted) return {verdict};
+  // Its waiting orders must not come back to life with an unban and a new promotion.
+  if (const Account* kicked = order.kind == EntryKind::kKick ? target_of(order) : nullptr;
+      kicked && kicked->member.moderator)
+    judged_orders_.cut_off({kicked->member.id, kicked->boot}, applied_);
+  return carry_out(order);
 }
 
 Outcome Ledger::foresee(Entry order) {

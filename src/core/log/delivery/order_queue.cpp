@@ -220,6 +220,11 @@ ByteView OrderQueue::poll(std::span<uint8_t> buffer, uint64_t chat_saved_before,
   bool is_fresh = timer_.has_new_leader();
   for (Signed& order : signed_) {
     if (lane_of(order.kind) == OrderLane::kAfterChat && order.serial >= chat_saved_before) continue;
+    // The host stores the limits that members hold in the order in which they were given.
+    if (order.kind == EntryKind::kWhoMayChat && unsaved_.holds(decode_trusted(order.body))) {
+      chat_saved_before = 0;
+      continue;
+    }
     if (!timer_.has_receiver() || order.body.size() + kLengthBytes > out.room()) break;
     out.blob(order.body);
     is_fresh |= !std::exchange(order.is_offered, true);
