@@ -21,7 +21,11 @@ That the keeper and the ledger admit the same people is checked by its effects, 
 
 Three old bugs are planted in `tests/planted`. Of 100 calls, an `end` that marks no boundary shows in 12, a newcomer who ends a live meeting in 7, and a promotion that the keeper misses in 5.
 
-Seeds 901 to 908, with 500 calls each, were run once, after the fixes. They had no leak and no wrong order. Eight calls had a member without a host or audio for over 6 s. One meeting was split by a sleeper who woke as the
+Under the rules of 0.6, four are planted. Of 100 calls, silence that lifts orders shows in 56, an `end` that marks no boundary in 12, a missed promotion in 13, and a newcomer who ends a live meeting in 2.
+Seeds 88231 and 550917, with 1,800 calls, had no leak and no lifted order. One call of the first showed a mistake of the checker, which did not count the goodbye of a member who had been kicked and let back.
+In 7 of the second's 1,200, a member went over 6 s without a host or media, against 7 of 2,000 on another seed under 0.5.1. The two traces that were read are of a newcomer who arrives as all the sleepers wake.
+
+The rest is of 0.5.1. Seeds 901 to 908, with 500 calls each, were run once, after the fixes. They had no leak and no wrong order. Eight calls had a member without a host or audio for over 6 s. One meeting was split by a sleeper who woke as the
 server returned (903, call 498). One failure is the script's own: the timer of an earlier nap woke its sleeper (902, call 113). That timer is mended, and call 498 no longer fails, though its cause was never traced. Of 4,000 later calls, one [ended a meeting twice](bugs/woken-voters-end-two-meetings.md).
 
 Seeds 77001 to 77080, with 250 calls each and no pages, were run once on d62ee89e. None of the 20,000 broke a rule of meetings. In 78, a member went over 6 s without a host (28) or media (50, of which 7 did not say so).
