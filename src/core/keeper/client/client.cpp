@@ -15,6 +15,16 @@ constexpr Duration kAskAgainAfter = 250ms;   // while the servers disagree
 constexpr Duration kLinger = 2s;
 // A ballot that has one refusal and one vote waits this long for the third server.
 constexpr Duration kThirdWithin = 300ms;
+// A ballot is usually urgent, since its call has just lost its host. So it is sent several times
+// within a round trip, and each server probes the host a dozen times within two. But a ballot can
+// wait if the host has just objected, or if the servers have just been silent, since the host is
+// then likely to be alive. A whole region sends such ballots when a partition ends.
+constexpr Duration kBallotsCanWaitFor = 2s;
+// The servers then spread their probes over so many round trips, and stop at the first answer.
+constexpr int kPatientTrips = 8;
+// A host that was cut off with this member calls the servers about once a second. If it is back
+// before the first ballot, there is no need of one.
+constexpr Duration kHostReturnsWithin = 1s;
 
 const Verdict* verdict_of(const Connection& server) {
   return server.verdict ? std::get_if<Verdict>(&server.verdict->answer) : nullptr;
@@ -31,6 +41,7 @@ class Client::Parts {
     const auto server = std::ranges::find(quorum.all(), from, &Connection::address);
     if (!header || server == quorum.all().end() || context.now - kLinger >= needed_at_) return;
     if (header->type == Type::kPartner) return relay(*server, datagram);
+    note_silence();
     std::optional<Reply> reply = server->on_datagram(*header, datagram);
     quorum.review(settles(), alarm);
     const Quorum::Members& members = quorum.members();
@@ -49,6 +60,7 @@ class Client::Parts {
     const bool is_needed = stays_connected || wants_view || reader || appender || is_candidate();
     if (!is_needed) return linger();
     needed_at_ = kNever;
+    note_silence();
     for (Connection& server : quorum.all()) {
       const bool is_denied = server.report() && server.report()->standing < Standing::kForgotten;
       if (is_denied && !server.shows_present_invite()) server.close();
@@ -165,7 +177,22 @@ class Client::Parts {
     context.config.receipt = encode(*given);
   }
 
+  void note_silence() {
+    if (!quorum.is_silent()) return;
+    // After a longer silence a newcomer may find the meeting over, so its members must not wait.
+    const auto closed_lately = [](const Connection& server) {
+      return !server.can_send() && server.silence() < kMeetingEndsAfter / 2;
+    };
+    if (std::ranges::all_of(quorum.all(), closed_lately))
+      ballots_held_until_ = context.now + context.random.jittered(kHostReturnsWithin);
+    ballots_can_wait_until_ = std::max(context.now, ballots_held_until_) + kBallotsCanWaitFor;
+  }
+
   void ask_for_votes() {
+    if (context.now < ballots_held_until_) return alarm.no_later_than(ballots_held_until_);
+    const bool can_wait = context.now < ballots_can_wait_until_;
+    const Duration patience =
+        std::max(candidacy_.patience, can_wait ? kPatientTrips * quorum.round_trip() : 0s);
     const bool has_a_vote = std::ranges::any_of(quorum.members(), [](const Connection* server) {
       const Verdict* verdict = verdict_of(*server);
       return verdict && verdict->vote;
@@ -176,9 +203,10 @@ class Client::Parts {
       // A vote is asked for again in case it names a run that has ended.
       if (server->ballot.due <= context.now) {
         server->send(Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears,
-                            context.config.permit, candidacy_.is_meeting, candidacy_.patience,
-                            has_a_vote, candidacy_.follows, candidacy_.authority});
-        server->back_off(server->ballot, true);
+                            context.config.permit, candidacy_.is_meeting, patience, has_a_vote,
+                            candidacy_.follows, candidacy_.authority});
+        can_wait ? server->back_off_at_once(server->ballot)
+                 : server->back_off(server->ballot, true);
       }
       alarm.no_later_than(server->ballot.due);
     }
@@ -231,6 +259,8 @@ class Client::Parts {
       return alarm.no_later_than(patience);
     }
     refusal = worst;
+    if (refusal == Refusal::kHostObjects)
+      ballots_can_wait_until_ = context.now + kBallotsCanWaitFor;
     reader.reset();
     office = Office::kRefused;
   }
@@ -296,6 +326,8 @@ class Client::Parts {
   }
 
   Candidacy candidacy_;
+  Time ballots_held_until_ = kLongAgo;
+  Time ballots_can_wait_until_ = kLongAgo;
   Time refused_at_ = kNever;
   std::optional<Secret> base_key_;
   Time needed_at_ = kLongAgo;  // last; kNever while it is

@@ -58,11 +58,13 @@ Duration Connection::wait_after(int tries) {
 }
 
 void Connection::back_off(Retry& retry, bool urgent) {
-  const Time now = context_.now;
   const int tries = retry.tries++;
-  const bool is_quick =
-      tries < kQuickTries && (urgent || (now < lossy_until_ && now >= behind_until_));
-  retry.due = now + (is_quick ? std::max(round_trip_ / 3, kLeastWait) : wait_after(tries));
+  const bool is_quick = tries < kQuickTries && (urgent || is_lossy());
+  retry.due = context_.now + (is_quick ? std::max(round_trip_ / 3, kLeastWait) : wait_after(tries));
+}
+
+void Connection::back_off_at_once(Retry& retry) {
+  retry.due = context_.now + wait_after(retry.tries++ + (is_lossy() ? 0 : kTriesBeforeBackingOff));
 }
 
 void Connection::await_answer(Retry& retry) {
@@ -187,8 +189,8 @@ std::optional<Reply> Connection::on_datagram(const Header& header, ByteView data
   }
   if (!session_) return std::nullopt;
   if (header.type == Type::kReset) {
-    // A request may have overtaken the Enter, or gone on without it.
-    if (report_ || context_.now - began_ > 4 * round_trip_ + 10 * kLeastWait) close();
+    // A request may have overtaken the Enter, and the answer to the Enter may then overtake this.
+    if (context_.now - began_ > 4 * round_trip_ + 10 * kLeastWait) close();
     return std::nullopt;
   }
   const auto opened = header.type == Type::kReply ? session_->opener.open(datagram) : std::nullopt;

@@ -62,6 +62,9 @@ class Connection {
   // Sets when to try again. An urgent request is repeated before its answer is due, and so is any
   // on a path that has lost some lately.
   void back_off(Retry& retry, bool urgent);
+  // The same for a request that can wait. Unless the path loses datagrams, each wait is twice the
+  // last, with jitter, so that clients who came back together do not go on asking together.
+  void back_off_at_once(Retry& retry);
   // The same for a heartbeat or a keepalive. They are most of a server's load, which would
   // multiply just as it began to lose or delay some.
   void await_answer(Retry& retry);
@@ -88,6 +91,7 @@ class Connection {
   void on_welcome(const Welcome& welcome);
   Credentials credentials(const PublicKey& server_exchange) const;
   Duration wait_after(int tries);
+  bool is_lossy() const { return context_.now < lossy_until_ && context_.now >= behind_until_; }
   void on_report(const Report& report);
   void transmit(ByteView datagram);
 

@@ -236,6 +236,11 @@ bool Quorum::in_touch() const {
   return static_cast<size_t>(std::ranges::count_if(members_, answers)) >= needed();
 }
 
+bool Quorum::is_silent() const {
+  const auto heard = std::ranges::count_if(connections_, std::not_fn(&Connection::is_silent));
+  return static_cast<size_t>(heard) < std::min(needed(), connections_.size());
+}
+
 Duration Quorum::round_trip() const {
   std::vector<Duration> times;
   for (const Connection* member : members_) {

@@ -22,6 +22,8 @@ class Quorum {
   size_t needed() const { return quorum_of(view_.servers); }
   const View& view() const { return view_; }
   bool in_touch() const;
+  // Too many servers have left a request unanswered for long. A new client is neither.
+  bool is_silent() const;
   Duration round_trip() const;
 
   // The greatest value that a quorum has reached, among the members for which `runs_of` gives
