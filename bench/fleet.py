@@ -1,44 +1,24 @@
-"""Judges a swarm of several machines against the simulator's run of the same calls.
+"""Plays a scenario on a fleet, and judges each call against terms that were fixed beforehand.
 
-The machines are processes on loopback, unless --results names what real ones left.
+With --hosts it plays on those machines, over ssh. With --results it only judges what a run left.
+Otherwise the machines are processes on loopback. Words after `--` go to each `lanternhall swarm`.
 """
 
 import argparse
+import gzip
 import json
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 from typing import Any
 
-from harness import PROGRAM, ROOT, Loopback
+from harness import PROGRAM, ROOT
 
+from . import fleet_machines
+from . import fleet_verdict as verdict
 from .simulator import simulate
 from .trials import print_table
-
-TOLERANCE = 0.2
-LAUNCH_S = 10
-# A percentile is judged only where so many samples lie beyond it.
-TAIL_SAMPLES = 20
-TAILS = {"p50": 0.5, "p99": 0.01}
-
-
-def play_here(options: argparse.Namespace, results: Path) -> None:
-    with Loopback() as network:
-        machines = results / "machines.txt"
-        machines.write_text(
-            "".join(f"{network.add_host().ip}:31000\n" for _ in range(options.machines)))
-        common = [results, options.scenario, "--machines", machines, "--scale", options.scale,
-                  "--start", time.time() + LAUNCH_S, "--threads", options.threads,
-                  "--state-dir", options.state_dir]
-        processes = [
-            subprocess.Popen([str(word) for word in
-                              (ROOT / "tools" / "fleet-machine", PROGRAM, index, *common)])
-            for index in range(options.machines)
-        ]
-        for process in processes:
-            process.wait()
 
 
 def merge(results: Path) -> Any:
@@ -52,48 +32,71 @@ def merge(results: Path) -> Any:
     return json.loads(report.read_text())
 
 
-def misses(real: Any, simulated: Any) -> list[str]:
-    """Why the run does not pass."""
-    found = [f"{count} {name}" for name, count in real["violations"].items() if count]
-    found += [f"machines {key.replace('_', ' ')}: {real['machines'][key]}"
-              for key in ("lost", "began_late", "unheard", "fell_behind") if real["machines"][key]]
-    for label, event in simulated["events"].items():
-        ours, theirs = real["events"][label]["gap_ms"], event["gap_ms"]
-        if theirs["n"] and not ours["n"]:
-            found.append(f"{label}: no gap was measured")
-        for key, tail in TAILS.items():
-            if min(ours["n"], theirs["n"]) * tail < TAIL_SAMPLES:
-                continue
-            if abs(ours[key] - theirs[key]) > TOLERANCE * theirs[key]:
-                found.append(f"{label}: gap {key} {ours[key]:.0f} against {theirs[key]:.0f} ms")
-    return found
+def read_machines(results: Path) -> list[Any]:
+    machines = [json.loads(gzip.decompress(file.read_bytes()))
+                for file in results.rglob("*.calls.gz")]
+    if not machines:
+        sys.exit(f"{results} holds no record of calls")
+    return sorted(machines, key=lambda machine: int(machine["machine"]))
 
 
-def print_stolen(results: Path, machines: list[int]) -> None:
-    """A virtual machine also falls behind when its host takes its cores away."""
-    for index in machines:
-        for load in results.rglob(f"{index}.load"):
-            ticks = [[int(word) for word in line.split()[1:4]]
-                     for line in load.read_text().splitlines() if line[:1].isdigit()]
-            stolen = max(((after[2] - before[2]) / max(sum(after) - sum(before), 1)
-                          for before, after in zip(ticks, ticks[1:])), default=0)
-            print(f"Machine {index} lost up to {stolen:.0%} of its cores to its host.")
+def worst_load(results: Path, index: int) -> list[str]:
+    """The most of its cores that a machine used, and that its host took, between two readings."""
+    ticks = [[int(word) for word in line.split()[1:4]] for load in results.rglob(f"{index}.load")
+             for line in load.read_text().splitlines() if line[:1].isdigit()]
+    steps = [[late - early for early, late in zip(*pair)] for pair in zip(ticks, ticks[1:])]
+    return [f"{max((step[kind] / max(sum(step), 1) for step in steps), default=0.0):.0%}"
+            for kind in (0, 2)]
+
+
+def print_machines(results: Path, machines: list[Any]) -> None:
+    behind = verdict.machines_behind(machines)
+    print()
+    print_table(
+        ["machine", "peers", "busy", "stolen", "lag p99", "lag", "disk wait", "overdue p99", ""],
+        [[one["machine"], one["peers"], *worst_load(results, one["machine"]),
+          *(round(one[f"{key}_ms"]) for key in ("lag_p99", "lag", "disk_wait", "overdue_p99")),
+          "behind" * (one["machine"] in behind) + " restarted" * one["began_late"]]
+         for one in machines])
 
 
 def spread(figures: Any) -> str:
     return "{p50:.0f} / {p99:.0f}".format(**figures) if figures["n"] else "-"
 
 
-def print_both(real: Any, simulated: Any) -> None:
-    pairs = [(key, real[key], simulated[key]) for key in ("media_delay_ms", "ack_ms", "join_ms")]
-    for key in "gap_ms", "video_gap_ms", "hostless_ms":
-        pairs += [(f"{label} {key}", real["events"][label][key], event[key])
-                  for label, event in simulated["events"].items() if event[key]["n"]]
-    print()
+def print_calls(calls: list[verdict.Call], real: Any, simulated: Any) -> None:
+    timed = [call for call in calls if call.is_timed]
+    rows = [(f"{key}, all calls", real[key], simulated[key])
+            for key in ("media_delay_ms", "ack_ms", "join_ms")]
+    for key in "gap_ms", "hostless_ms":
+        ours = verdict.spreads((call for call in calls if call.kept_up), key)
+        rows += [(f"{label} {key}", ours.get(label, {"n": 0}), event[key])
+                 for label, event in simulated["events"].items() if event[key]["n"]]
     print_table(["p50 / p99", "samples", "swarm", "simulator"],
-                [[name, ours["n"], spread(ours), spread(theirs)] for name, ours, theirs in pairs])
-    print(f"{real['peers']} peers, at {real['machines']['cpu_ms_per_peer_s']:.2f} ms of CPU a "
-          f"peer-second. The simulator has {sum(simulated['violations'].values())} violations.")
+                [[name, ours["n"], spread(ours), spread(theirs)] for name, ours, theirs in rows])
+    sizes = [call.members for call in calls]
+    print(f"{len(calls)} calls had {sum(sizes) / len(calls):.1f} members on average and at most "
+          f"{max(sizes)}, of whom none was a tab.",
+          f"{sum(len(call.machines) > 1 for call in calls)} crossed machines, and "
+          f"{sum(call.lost_power for call in calls)} lost power on one.",
+          f"{len(timed)} were timed, with {verdict.killed_hosts(timed)} killed hosts.",
+          f"The simulator has {sum(simulated['violations'].values())} violations in "
+          f"{simulated['calls']} calls.", sep="\n")
+    for line in verdict.violations(calls, counted=False):
+        print(f"Not counted, since a machine fell behind: {line}")
+
+
+def judge(options: argparse.Namespace, results: Path) -> list[str]:
+    real = merge(results)
+    machines = read_machines(results)
+    print_machines(results, machines)
+    simulated = (json.loads(options.simulated.read_text()) if options.simulated else simulate(
+        options.scenario, "--scale", real["scale"], "--seed", real["seed"], check=False))
+    if any(real[key] != simulated[key] for key in ("scenario", "seed")):
+        sys.exit("the swarm and the simulator played different scenarios or seeds")
+    print_calls(list(verdict.gather(machines).values()), real, simulated)
+    terms = verdict.TERMS.get(real["scenario"], verdict.Terms())
+    return verdict.misses(machines, simulated, terms, real["scale"])
 
 
 def main() -> None:
@@ -101,28 +104,19 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--scenario", type=Path, default=ROOT / "bench/swarm/full-size.toml",
                         help="the file that is or was played")
-    parser.add_argument("--results", type=Path, help="a folder with .part files, at any depth")
+    parser.add_argument("--results", type=Path,
+                        help="a folder for what the machines leave, at any depth")
     parser.add_argument("--simulated", type=Path, help="a report of `sim`, if it has already run")
-    parser.add_argument("--scale", type=float, default=0.005, help="of a run on loopback")
-    parser.add_argument("--machines", type=int, default=10, help="on loopback")
-    parser.add_argument("--threads", type=int, default=1, help="of each of those")
-    parser.add_argument("--state-dir", default=tempfile.gettempdir(), help="for their disks")
+    fleet_machines.declare(parser)
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as folder:
-        if not options.results:
-            play_here(options, Path(folder))
-        real = merge(options.results or Path(folder))
-        print_stolen(options.results or Path(folder), real["machines"]["fell_behind"])
-    simulated = (json.loads(options.simulated.read_text()) if options.simulated else simulate(
-        options.scenario, "--scale", real["scale"], "--seed", real["seed"], check=False))
-    if any(real[key] != simulated[key] for key in ("scenario", "seed")):
-        sys.exit("the swarm and the simulator played different scenarios or seeds")
-    print_both(real, simulated)
-    if real["calls"] != simulated["calls"]:
-        print(f"The swarm has {real['calls']} calls, and the simulator {simulated['calls']}.")
-    sys.stdout.flush()
-    sys.exit("\n".join(f"MISSED: {miss}" for miss in misses(real, simulated)) or 0)
+        results = options.results or Path(folder)
+        if options.hosts or not options.results:
+            fleet_machines.play(options, results)
+        found = judge(options, results)
+    print("\n".join(f"MISSED: {miss}" for miss in found) or "The run passes.")
+    sys.exit(1 if found else 0)
 
 
 if __name__ == "__main__":

@@ -25,3 +25,14 @@ One cell of 400 calls was rehearsed twice more on 13 machines.
 
 In the first, eight machines went unheard by another for a second or more, and one had its cores full. Starving the same scenario on purpose [gives the same three kinds](bugs/starved-peers-date-a-host-by-arrival.md).
 Five of twenty machines of peers fell behind, so 1,000 of this kind will not all keep up at 248 peers each.
+
+## The question for a rehearsal on eight-core machines
+The full run is now planned for 246 machines of eight cores, in two shards with three servers each. A tenth of the calls cross machines, and the rest stay whole. One cell of each kind and one shard's servers need 23 machines, and no single machine can answer these.
+
+1. Do ten machines that share 667 calls, and ten that each keep 200 calls whole, keep up with real time, with their traffic in real tunnels and their syncs on their own disks?
+2. Does every acknowledged event survive when a machine of each kind and a server lose power, with their unsynced writes?
+3. Do three servers carry one shard's 20,000 calls through the end of a partition, and through the death of hosts and of one of the servers?
+
+That rehearsal left one more, for 24 machines in two shards.
+
+4. With cells of three and no real-time priority, are large calls timed, and do the calls of machines that lose power come back with no violation?

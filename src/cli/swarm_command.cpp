@@ -15,12 +15,15 @@ namespace lanternhall {
 namespace {
 
 constexpr double kLatestUnixTime = 4e9;
+constexpr double kUsualCrossingShare = 0.1;
 
 struct SwarmOptions {
   ScenarioOptions source;
   std::filesystem::path machines;
   std::optional<uint32_t> index;
   std::optional<double> start;
+  uint32_t shards = 1;
+  swarm::Crossing crossing{.share = kUsualCrossingShare};
   bool describe = false;
   swarm::Options swarm{.threads = std::max(1U, std::thread::hardware_concurrency())};
   check::ReportFiles files;
@@ -36,8 +39,9 @@ int play(SwarmOptions& options) {
   swarm.release = LANTERNHALL_VERSION;
   if (!options.machines.empty()) {
     swarm.machines = swarm::read_machine_list(options.machines);
+    if (options.crossing.machines > 0) swarm.crossing = options.crossing;
     if (options.describe) {
-      fmt::print("{}", swarm::describe_machines(scenario, swarm));
+      fmt::print("{}", swarm::describe_machines(scenario, swarm, options.shards));
       return 0;
     }
     if (!options.index || !options.start)
@@ -47,6 +51,7 @@ int play(SwarmOptions& options) {
           "--index", fmt::format("the list's machines are 0 to {}", swarm.machines.size() - 1));
     }
     swarm.index = *options.index;
+    swarm = swarm::in_its_shard(swarm, options.shards);
   }
   if (options.start) swarm.start.emplace(scenario::from_seconds(*options.start));
   if (swarm.state_dir.empty()) swarm.state_dir = std::filesystem::temp_directory_path();
@@ -79,7 +84,28 @@ void add_swarm_command(CLI::App& app, int& exit_code) {
       command
           .add_option("--machines", options->machines, "All machines, one HOST:PORT on each line")
           ->type_name("FILE");
-  add_shard_option(command, options->swarm.shard.index, options->swarm.shard.count);
+  CLI::Option* shard =
+      add_shard_option(command, options->swarm.shard.index, options->swarm.shard.count);
+  command
+      .add_option("--shards", options->shards,
+                  "Cut that list into so many equal shards, each with its own servers")
+      ->transform(whole_number(1, UINT16_MAX))
+      ->needs(machines)
+      ->excludes(shard);
+  CLI::Option* crossing =
+      command
+          .add_option("--crossing-machines", options->crossing.machines,
+                      "Only so many machines of a shard share calls; the rest keep theirs whole")
+          ->transform(whole_number(2, UINT16_MAX))
+          ->needs(machines);
+  command
+      .add_option("--crossing-share", options->crossing.share,
+                  "The share of the calls, largest first, that those machines play")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 1.0).description(""))
+      ->needs(crossing);
+  command.add_option("--calls", options->swarm.calls_file, "Write a record of each call here")
+      ->type_name("FILE");
   command.add_option("--index", options->index, "This machine's place in that list, from 0")
       ->transform(whole_number(0, UINT32_MAX))
       ->needs(machines);

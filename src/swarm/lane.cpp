@@ -36,6 +36,11 @@ Lane::Lane(Machine& machine, uint16_t thread)
     facilities_.trunks.push_back(open_trunk(machine, *facilities_.socket, front));
 }
 
+void Lane::open_notebook() {
+  facilities_.notebook.emplace(facilities_.machine.state_folder /
+                               fmt::format("notebook-{}", facilities_.thread));
+}
+
 void Lane::add_call(const scenario::CallPlan& plan, Placement placement) {
   peers_ += std::ranges::count(placement.founders(), facilities_.machine.index);
   machines_.insert(machines_.end(), placement.machines().begin(), placement.machines().end());
@@ -100,8 +105,12 @@ void Lane::take_turn() {
 void Lane::end_turn() {
   next_call_ = 0;
   played_until_ = turn_ends_;
-  for (auto& [machine, bundler] : facilities_.bundlers) bundler.flush();
+  for (auto& [receiver, bundler] : facilities_.bundlers) bundler.flush();
   facilities_.buffers.flush();
+  if (now_ >= next_sync_) {
+    next_sync_ = now_ + Neighbour::kBeat;
+    facilities_.notebook->sync();
+  }
   if (now_ >= measured_from_) measure(at_start_);
   if (now_ >= measured_until_) measure(at_end_);
   if (now_ < next_probe_) return;
@@ -188,9 +197,11 @@ void Lane::route(const Envelope& envelope, ByteView datagram) {
   const Machine& machine = facilities_.machine;
   if (scenario::is_rendezvous(envelope.sender) && envelope.sender != kNoSeat) [[unlikely]] {
     const size_t server = envelope.sender - scenario::kFirstRendezvous;
-    if (server >= machine.servers.size() || envelope.machine >= machine.players) return;
-    if (envelope.machine != machine.index)
-      return facilities_.bundler_for(envelope.machine).add(envelope, datagram);
+    if (server >= machine.servers.size() || envelope.machine >= machine.players ||
+        envelope.thread >= machine.threads)
+      return;
+    if (envelope.machine != machine.index || envelope.thread != facilities_.thread)
+      return facilities_.bundler_for(envelope.machine, envelope.thread).add(envelope, datagram);
     facilities_.servers.hear(server);
   } else if (const size_t server = envelope.receiver - scenario::kFirstRendezvous;
              server < machine.servers.size()) {

@@ -13,12 +13,14 @@ class Lane final : private Neighbour::Listener {
   // Binds its socket.
   Lane(Machine& machine, uint16_t thread);
 
+  // Reads what this thread noted in earlier runs of its machine, from the state folder.
+  void open_notebook();
   // Opens the sockets and state folders of the call's founders here.
   void add_call(const scenario::CallPlan& plan, Placement placement);
   // Returns once its calls are over and checked.
   void run(const scenario::Scenario& scenario);
 
-  const check::Results& results() const { return facilities_.results; }
+  const std::vector<std::unique_ptr<HostedCall>>& calls() const { return calls_; }
   check::MachineHealth health() const;
 
  private:
@@ -58,6 +60,7 @@ class Lane final : private Neighbour::Listener {
   Time measured_from_;
   Time measured_until_;
   Time next_probe_ = kLongAgo;
+  Time next_sync_ = kLongAgo;
   Time ended_at_ = kNever;
   Time leaves_at_ = kNever;
   check::Histogram lag_us_;

@@ -8,6 +8,7 @@
 
 #include "runtime/os/files.h"
 #include "session/text.h"
+#include "swarm/calls_file.h"
 #include "swarm/lane.h"
 #include "swarm/servers/addressing.h"
 #include "swarm/servers/server_processes.h"
@@ -39,7 +40,7 @@ std::vector<std::vector<PlacedCall>> share_out(const scenario::Scenario& scenari
                                                const Options& options) {
   std::vector<std::vector<PlacedCall>> shares(options.threads);
   if (!machine.plays_peers()) return shares;
-  const Cell cell(scenario, machine.players, machine.index, options.shard);
+  const Cell cell(scenario, machine.players, machine.index, options.shard, options.crossing);
   machine.cell_number = cell.number();
   for (MachineIndex other = 0; other < machine.players; ++other) {
     if (cell.holds(other)) machine.cell.push_back(other);
@@ -81,6 +82,9 @@ uint64_t fingerprint_of(const check::RunPlan& plan, const scenario::Scenario& sc
       plan.seed,
       {plan.shares, options.threads, std::bit_cast<uint64_t>(plan.duration_s), plan.inputs,
        count_players(scenario, options), options.start ? micros_of(*options.start) : getpid()});
+  const Crossing crossing = options.crossing.value_or(Crossing{});
+  print = scenario::derive(
+      print, {options.shard.index, std::bit_cast<uint64_t>(crossing.share), crossing.machines});
   for (const scenario::CallGroup& group : scenario.groups)
     print = scenario::derive(print, {group.count});
   return scenario::digest_with(print, plan.scenario + plan.release);
@@ -142,10 +146,14 @@ void play(const scenario::Scenario& scenario, Machine& machine,
       [&] { servers.run_until(is_over); });
 }
 
-check::MachineHealth health_of(uint32_t share, const std::vector<std::unique_ptr<Lane>>& lanes,
+// Machines are numbered across all shards, and this one's shard begins at `first`.
+check::MachineHealth health_of(const Machine& machine, uint32_t first,
+                               const std::vector<std::unique_ptr<Lane>>& lanes,
                                const std::deque<Front>& fronts) {
-  check::MachineHealth health{.index = share};
+  check::MachineHealth health{.index = first + machine.index, .began_late = machine.began_late};
   for (const auto& lane : lanes) health.merge(lane->health());
+  for (const uint32_t other : std::exchange(health.unheard, {}))
+    health.unheard.insert(first + other);
   for (const Front& front : fronts) {
     health.merge({.lag_p99_us = front.lag_us().quantile(0.99),
                   .lag_max_us = front.lag_us().max,
@@ -168,7 +176,59 @@ Duration wait_for_start(const scenario::Scenario& scenario, const Options& optio
   return wait;
 }
 
+uint64_t count_calls(const scenario::Scenario& scenario) {
+  uint64_t calls = 0;
+  for (const scenario::CallGroup& group : scenario.groups) calls += group.count;
+  return calls;
+}
+
+// `first` is the number of the shard's first machine.
+std::string describe_shard(const scenario::Scenario& scenario, const Options& options,
+                           uint32_t first) {
+  std::string lines;
+  MachineIndex index = 0;
+  for (const Cell& cell :
+       Cell::all(scenario, count_players(scenario, options), options.shard, options.crossing)) {
+    std::map<MachineIndex, size_t> peers;
+    std::map<MachineIndex, double> kbps;
+    for (const auto& [plan, placement] : cell.place_calls()) {
+      const scenario::CallGroup& group = plan.group();
+      for (const MachineIndex machine : placement.founders()) {
+        ++peers[machine];
+        kbps[machine] += group.speakers * (group.audio_kbps + group.video_kbps);
+      }
+    }
+    for (; cell.holds(index); ++index) {
+      std::vector<std::string_view> regions;
+      for (size_t region = 0; region < scenario.regions.size(); ++region) {
+        if (std::ranges::binary_search(cell.machines_in(region), index)) {
+          regions.push_back(scenario.regions[region].name);
+        }
+      }
+      lines += printable(fmt::format("{} {} {} {} {:.1f}", first + index,
+                                     to_string(options.machines[index]), fmt::join(regions, ","),
+                                     peers[index], kbps[index] / 1000)) +
+               "\n";
+    }
+  }
+  return lines;
+}
+
 }  // namespace
+
+Options in_its_shard(Options options, uint32_t shards) {
+  if (shards == 1) return options;
+  const size_t each = options.machines.size() / shards;
+  if (each * shards != options.machines.size()) {
+    throw std::runtime_error(fmt::format("{} machines cannot be cut into {} equal shards",
+                                         options.machines.size(), shards));
+  }
+  options.shard = {static_cast<uint32_t>(options.index / each), shards};
+  const std::span own = std::span(options.machines).subspan(options.shard.index * each, each);
+  options.machines = std::vector(own.begin(), own.end());
+  options.index %= each;
+  return options;
+}
 
 check::Run run_swarm(scenario::Scenario scenario, const Options& options,
                      std::atomic<bool>& interrupted) {
@@ -177,10 +237,12 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
   wait_for_start(scenario, options);
   Machine machine{.addresses = options.machines,
                   .players = count_players(scenario, options),
+                  .threads = options.threads,
                   .index = options.index,
                   .interrupted = interrupted};
   if (machine.addresses.empty()) machine.addresses = {Address::v4(INADDR_LOOPBACK, 0)};
-  const uint32_t share = options.shard.index * machine.addresses.size() + options.index;
+  const uint32_t first = options.shard.index * machine.addresses.size();
+  const uint32_t share = first + options.index;
   check::Run run{.plan = scenario::run_plan(scenario, "swarm", options.scale), .shares = {share}};
   run.plan.release = options.release;
   run.plan.shares = machine.addresses.size() * options.shard.count;
@@ -209,6 +271,7 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
     Workers openers(kDiskWorkers);
     machine.disk_workers = &openers;
     on_each_thread(machine, lanes.size(), [&](unsigned thread) {
+      lanes[thread]->open_notebook();
       for (PlacedCall& call : shares[thread]) {
         if (!machine.interrupted) lanes[thread]->add_call(call.plan, std::move(call.placement));
       }
@@ -231,38 +294,24 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
 
   if (interrupted) throw std::runtime_error("interrupted, so there is no result");
 
-  for (const auto& lane : lanes) run.results.merge(lane->results());
-  run.results.machines = {health_of(share, lanes, fronts)};
-  run.results.machines.front().began_late = machine.began_late;
+  std::vector<const CallRecord*> calls;
+  for (const auto& lane : lanes) {
+    for (const auto& call : lane->calls()) calls.push_back(&call->outcome());
+  }
+  for (const CallRecord* call : calls) run.results.merge(call->results);
+  run.results.machines = {health_of(machine, first, lanes, fronts)};
   run.cost = check::measure_cost(to_seconds(boot_time() - began));
+  if (!options.calls_file.empty())
+    write_calls_file(options.calls_file, run, first, count_calls(scenario), calls);
   return run;
 }
 
-std::string describe_machines(const scenario::Scenario& scenario, const Options& options) {
+std::string describe_machines(const scenario::Scenario& scenario, Options options,
+                              uint32_t shards) {
   std::string lines;
-  MachineIndex index = 0;
-  for (const Cell& cell : Cell::all(scenario, count_players(scenario, options))) {
-    std::map<MachineIndex, size_t> peers;
-    std::map<MachineIndex, double> kbps;
-    for (const auto& [plan, placement] : cell.place_calls()) {
-      const scenario::CallGroup& group = plan.group();
-      for (const MachineIndex machine : placement.founders()) {
-        ++peers[machine];
-        kbps[machine] += group.speakers * (group.audio_kbps + group.video_kbps);
-      }
-    }
-    for (; cell.holds(index); ++index) {
-      std::vector<std::string_view> regions;
-      for (size_t region = 0; region < scenario.regions.size(); ++region) {
-        if (std::ranges::binary_search(cell.machines_in(region), index)) {
-          regions.push_back(scenario.regions[region].name);
-        }
-      }
-      lines +=
-          printable(fmt::format("{} {} {} {} {:.1f}", index, to_string(options.machines[index]),
-                                fmt::join(regions, ","), peers[index], kbps[index] / 1000)) +
-          "\n";
-    }
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    options.index = shard * (options.machines.size() / shards);
+    lines += describe_shard(scenario, in_its_shard(options, shards), options.index);
   }
   return lines;
 }

@@ -104,6 +104,35 @@ TEST(FullSize, NoMachineIsMuchFullerThanTheRestOrHasManyNeighbours) {
   EXPECT_LE(std::ranges::max(peers), 1.1 * std::reduce(peers.begin(), peers.end()) / kMachines);
 }
 
+TEST(FullSize, InTwoShardsATenthOfTheCallsCrossMachinesWithEveryLargeOne) {
+  constexpr MachineIndex kMachines = 120;
+  constexpr Crossing kCrossing{.share = 0.1, .machines = 30};
+  const scenario::Scenario fleet = scenario::load(SWARM_SCENARIOS "/full-size.toml");
+  std::set<uint64_t> placed;
+  size_t crossing = 0;
+  for (uint32_t shard = 0; shard < 2; ++shard) {
+    std::vector<double> peers(kMachines);
+    for (const Cell& cell : Cell::all(fleet, kMachines, {shard, 2}, kCrossing)) {
+      for (const auto& [plan, placement] : cell.place_calls()) {
+        ASSERT_TRUE(placed.insert(plan.truth().number).second);
+        const std::set used(placement.founders().begin(), placement.founders().end());
+        ASSERT_TRUE(std::ranges::includes(placement.machines(), used));
+        ASSERT_EQ(used.size() > 1, *used.rbegin() < kCrossing.machines);
+        ASSERT_EQ(used.size() > 1, placement.machines().size() > 1);
+        ASSERT_TRUE(used.size() > 1 || plan.group().name == "small");
+        crossing += used.size() > 1 ? 1 : 0;
+        for (const MachineIndex machine : placement.founders()) ++peers[machine];
+      }
+    }
+    const auto whole = peers.begin() + kCrossing.machines;
+    EXPECT_LE(*std::max_element(peers.begin(), whole),
+              1.3 * std::reduce(peers.begin(), whole) / kCrossing.machines);
+    EXPECT_EQ(std::count(whole, peers.end(), 1200), kMachines - kCrossing.machines);
+  }
+  EXPECT_EQ(placed.size(), 40'000);
+  EXPECT_EQ(crossing, 4000);
+}
+
 TEST(Shards, HoldEveryCallOnce) {
   const scenario::Scenario fleet = scenario::parse(kFleet, "fleet.toml");
   std::set<uint64_t> placed;

@@ -6,8 +6,10 @@ import math
 import os
 import re
 import resource
+import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,7 +17,9 @@ from typing import Any
 
 import pytest
 
-from harness import PROGRAM, Loopback, wait_until
+from bench import fleet_verdict as verdict
+from bench.fleet import read_machines
+from harness import PROGRAM, ROOT, Loopback, wait_until
 from harness.programs import is_sanitized
 
 WARM_UP_S = 5
@@ -63,6 +67,14 @@ do = "rendezvous_down"
 servers = 1
 for_s = 0.5
 disk = "empty"
+"""
+LONGER = SCENARIO.replace("duration_s = 8", "duration_s = 14").replace("count = 3", "count = 4")
+NOT_SIMULATED: Any = {"events": {}}
+EVERYONE_MOVES = """
+[[events]]
+at_s = 1
+do = "move"
+count = 6
 """
 HOMES = SCENARIO.replace("loss = 0.01", "household = [1, 3]\nburst_kb = 64\nmtu = 1400")
 # `tiles_seen` over three calls varies by 14% from run to run, too much to compare within 20%.
@@ -250,6 +262,65 @@ def test_a_machine_that_was_down_at_the_start_still_founds_its_calls(fleet: Flee
     assert report["checked"]["events_acked"] > 20
 
 
+def launch_whole(fleet: Fleet, *machines: int) -> None:
+    """One call crosses the first two machines, and each of the others has a call and a server."""
+    for index in machines:
+        fleet.launch(index, "--crossing-machines", 2, "--crossing-share", 0.25,
+                     "--calls", fleet.folder / f"{index}.calls")
+
+
+def records(fleet: Fleet) -> list[Any]:
+    fleet.wait()
+    return [json.loads(file.read_text()) for file in sorted(fleet.folder.glob("*.calls"))]
+
+
+def test_a_whole_call_that_comes_back_without_its_events_fails_the_run(fleet: Fleet) -> None:
+    fleet.scenario.write_text(LONGER)
+    launch_whole(fleet, *range(MACHINES))
+    fleet.wait_until(1)
+    for index in 2, 3, 4:
+        fleet.kill(index)
+    for folder in fleet.folder.glob("lanternhall-swarm-*-[234]/*/"):
+        shutil.rmtree(folder, ignore_errors=True)
+    fleet.wait_until(2)
+    launch_whole(fleet, 2, 3, 4)
+    found = verdict.misses(records(fleet), NOT_SIMULATED, verdict.Terms(timed_share=0))
+    assert any(miss.startswith("acked_lost in ") for miss in found), found
+
+
+def test_the_calls_of_a_machine_that_never_comes_back_are_missed(fleet: Fleet) -> None:
+    fleet.scenario.write_text(LONGER)
+    launch_whole(fleet, *range(MACHINES))
+    fleet.wait_until(1)
+    fleet.kill(2)
+    found = verdict.misses(records(fleet), NOT_SIMULATED, verdict.Terms(timed_share=0))
+    assert "1 of 4 calls have no whole record" in found
+
+
+@pytest.mark.cores(2)
+def test_one_command_plays_two_shards_through_power_cuts_and_keeps_every_call(
+        tmp_path: Path) -> None:
+    (tmp_path / "small.toml").write_text(LONGER.replace("count = 4", "count = 8"))
+    (tmp_path / "dist").mkdir()
+    (tmp_path / "dist" / "lanternhall").symlink_to(PROGRAM)
+    with Loopback() as network:
+        hosts = tmp_path / "hosts.txt"
+        hosts.write_text("".join(f"{network.add_host().ip}:31000\n" for _ in range(12)))
+        command = [sys.executable, "-m", "bench.fleet", "--scenario", tmp_path / "small.toml",
+                   "--hosts", hosts, "--shell", f"env -C {tmp_path} sh -c", "--dist",
+                   tmp_path / "dist", "--results", tmp_path / "results", "--launch-s", 6,
+                   "--cut", 2, 7, "--cut-at-s", WARM_UP_S + 1, "--", "--shards", 2, "--threads", 2,
+                   "--dedicated-servers", "--crossing-machines", 2, "--crossing-share", 0.5]
+        subprocess.run(list(map(str, command)), cwd=ROOT, timeout=150,
+                       env=os.environ | {"PYTHONPATH": str(ROOT / "tools")})
+    machines = read_machines(tmp_path / "results")
+    calls = verdict.gather(machines).values()
+    assert sorted(call.machines for call in calls) == sorted([[0, 1], [2], [6, 7], [8]] * 2)
+    assert verdict.misses(machines, NOT_SIMULATED, verdict.Terms(0, 0.5, power_cuts=True)) == []
+    for record in machines[2]["calls"]:
+        assert record["log_after_restart"] > record["log_before_restart"] > 7
+
+
 def servers_of(process: subprocess.Popen[str]) -> set[str]:
     children = set()
     for pid in filter(str.isdigit, os.listdir("/proc")):
@@ -318,6 +389,22 @@ def test_a_machine_that_stands_still_says_that_it_fell_behind(fleet: Fleet) -> N
     assert report["machines"]["worst_lag_ms"] > 6000
     assert report["machines"]["worst_disk_wait_ms"] > 0
     assert report["events"]["outside"]["victims"] > 0
+
+
+def test_a_move_that_is_ordered_while_its_machine_stands_still_gets_its_whole_lease(
+        fleet: Fleet) -> None:
+    fleet.scenario.write_text(SCENARIO + EVERYONE_MOVES)
+    command = [PROGRAM, "swarm", fleet.scenario, "--threads", 1, "--start", fleet.start,
+               "--state-dir", fleet.folder, "--report", fleet.folder / "report.json"]
+    process = fleet.processes[0] = subprocess.Popen(list(map(str, command)), text=True)
+    # For longer than a move's lease, but not so long that the members give each other up.
+    for fate, at_s in (signal.SIGSTOP, 0.8), (signal.SIGCONT, 2.7):
+        fleet.wait_until(at_s)
+        process.send_signal(fate)
+    fleet.wait()
+    report = json.loads((fleet.folder / "report.json").read_text())
+    assert report["machines"]["worst_lag_ms"] > 1000
+    assert report["violations"]["revived"] == 0
 
 
 def test_machines_that_were_given_different_runs_say_so(fleet: Fleet) -> None:

@@ -22,7 +22,8 @@ HostedCall::HostedCall(const scenario::CallPlan& plan, Placement placement, Faci
       has_saboteur_(std::ranges::any_of(
           plan.scenario().incidents,
           [](const auto& incident) { return incident.action == scenario::Action::kSabotage; })),
-      witness_(truth_, facilities.results, placement_.machines().size() > 1,
+      record_(truth_, placement_.machines()),
+      witness_(truth_, record_.results, placement_.machines().size() > 1,
                plan.scenario().incidents.size()),
       network_(plan_),
       director_(plan_, network_, *this),
@@ -42,6 +43,9 @@ void HostedCall::add_place(MachineIndex machine) {
 
 void HostedCall::begin(Time now) {
   time_ = std::max(now, Time{});
+  record_.open(*facilities_.notebook, facilities_.machine.began_late);
+  witness_.listen(
+      [this](check::Violation kind, std::string_view reason) { record_.add(kind, now_, reason); });
   for (const MachineIndex machine : placement_.machines()) {
     const auto neighbour = facilities_.neighbours.find(machine);
     if (neighbour != facilities_.neighbours.end()) neighbours_.push_back(&neighbour->second);
@@ -177,6 +181,7 @@ void HostedCall::finish() {
            std::pair(neighbour->began_late(), neighbour->machine()) < own;
   });
   witness_.finish(ended_at_, !outranked);
+  record_.close(ended_at_);
 }
 
 void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
@@ -193,6 +198,7 @@ void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
   const Time time = std::max(now_ - 2us, Time{});
   witness_.record(time, seat, seated);
   witness_.follow({time, seat, seated});
+  record_.add({time, seat, seated});
 }
 
 void HostedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
@@ -204,6 +210,7 @@ void HostedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
       std::visit([&](const auto& each) { record(seat, each); }, fact);
       witness_.follow({now_, seat, fact});
     }
+    record_.add({now_, seat, Lost{}});
     place.held_back = std::move(config);
     return;
   }
@@ -260,7 +267,7 @@ void HostedCall::set_access(Seat seat, const check::Access& access) {
 
 void HostedCall::bulk_measured(scenario::Occasion occasion, Seat victim,
                                const scenario::BulkUse& use) {
-  if (plays(victim)) use.add_to(check::grown(facilities_.results.events, occasion.incident));
+  if (plays(victim)) use.add_to(check::grown(record_.results.events, occasion.incident));
 }
 
 void HostedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow blow) {

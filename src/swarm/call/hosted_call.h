@@ -2,6 +2,7 @@
 
 #include "scenario/director/director.h"
 #include "scenario/network/server_status.h"
+#include "swarm/call/call_record.h"
 #include "swarm/call/member.h"
 #include "swarm/call/task_queue.h"
 #include "swarm/fleet/placement.h"
@@ -18,6 +19,7 @@ class HostedCall final : private scenario::Stage {
 
   uint64_t number() const { return truth_.number; }
   const scenario::CallPlan& plan() const { return plan_; }
+  const CallRecord& outcome() const { return record_; }
   // What the call's envelopes carry.
   static uint32_t mark_of(uint64_t call, const Machine& machine) {
     return static_cast<uint32_t>(call ^ machine.fingerprint);
@@ -49,7 +51,7 @@ class HostedCall final : private scenario::Stage {
   void send(Seat sender, const Address& to, ByteView bytes, Cargo cargo);
   void on_link(Seat seat, const check::LinkEnd& end) { announce(seat, end); }
   void on_control(Seat seat, scenario::Station from);
-  void on_trace(Seat seat, const Trace& step);
+  void on_trace(Seat seat, Trace step);
   void on_event(Seat seat, const Event& event);
   void outline(Seat seat, Footprint& footprint) const;
   // For this machine's checker alone.
@@ -148,6 +150,7 @@ class HostedCall final : private scenario::Stage {
   bool following_claim_ = false;
   bool has_saboteur_;
   std::vector<Neighbour*> neighbours_;
+  CallRecord record_;
   Witness witness_;
   scenario::Network network_;
   scenario::Director director_;

@@ -35,10 +35,14 @@ void HostedCall::announce(Seat seat, Fact fact, bool urgent) {
   const Note note{now_, seat, std::move(fact)};
   std::visit([&](const auto& each) { record(seat, each); }, note.fact);
   witness_.follow(note);
+  record_.add(note);
   tell(note, urgent);
 }
 
-void HostedCall::on_trace(Seat seat, const Trace& step) {
+void HostedCall::on_trace(Seat seat, Trace step) {
+  // On a machine that is behind, a cue is stamped earlier than the peer's clock reads, and a lease
+  // runs from that clock.
+  if (step.lease > 0s && time_ > now_) step.lease += time_ - now_;
   if (!sim::is_per_packet(step.kind) && !sim::is_renewal(step.kind)) {
     announce(seat, Step{step, {step.voters.begin(), step.voters.end()}}, has_saboteur_);
     director_.on_trace(now_, seat, step);

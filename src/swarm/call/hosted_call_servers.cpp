@@ -25,7 +25,7 @@ void HostedCall::send_to_server(const Envelope& envelope, Time arrival, ByteView
   if (envelope.to_port != scenario::kSocketPort || !servers_.is_up(server)) return;
   facilities_.bundler_toward(server).add(envelope, bytes);
   if (arrival >= truth_.measured_from && arrival < truth_.measured_until)
-    facilities_.results.rendezvous_requests.add((arrival - truth_.measured_from) / 1s);
+    record_.results.rendezvous_requests.add((arrival - truth_.measured_from) / 1s);
 }
 
 void HostedCall::on_server_datagram(const Envelope& envelope, ByteView bytes) {

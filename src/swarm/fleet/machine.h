@@ -14,6 +14,7 @@ namespace lanternhall::swarm {
 struct Machine {
   std::vector<Address> addresses;  // of all machines. Thread n of each listens n ports higher
   MachineIndex players = 0;        // so many of those, from the first, play peers
+  unsigned threads = 1;            // on each of which
   std::vector<Address> servers;
   std::vector<Address> fronts;  // by which its cell reaches each
   std::vector<MachineIndex> cell;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "scenario/network/network.h"
@@ -11,6 +12,9 @@ namespace lanternhall::swarm {
 namespace {
 
 constexpr uint64_t kMostCalls = 1'000'000;
+// A large call uses every machine of its cell, and its timings count only if all of them keep up.
+// That is rare for ten virtual machines (journal/fleet-at-full-size.md).
+constexpr size_t kCrossingCellSize = 3;
 
 // How many founders each region has.
 using Regions = std::vector<size_t>;
@@ -105,13 +109,14 @@ size_t cell_size(const scenario::Scenario& scenario) {
 
 // In each round every cell gets one call, so each gets as many of every group. A call takes the
 // cell in which its members' regions carry the least.
-std::vector<Cell> Cell::all(const scenario::Scenario& scenario, MachineIndex machines,
-                            Shard shard) {
-  const size_t count = std::max<size_t>(1, machines / cell_size(scenario));
+std::vector<Cell> Cell::spread(const scenario::Scenario& scenario,
+                               std::span<const scenario::CallPlan> plans, MachineIndex machines,
+                               size_t size) {
+  const size_t count = std::max<size_t>(1, machines / size);
   std::vector<Cell> cells(count, Cell());
   std::vector<Regions> loads(count, Regions(scenario.regions.size()));
   std::vector<size_t> waiting;
-  for (const scenario::CallPlan& plan : calls_of(scenario, shard)) {
+  for (const scenario::CallPlan& plan : plans) {
     if (waiting.empty()) {
       waiting.resize(count);
       std::iota(waiting.begin(), waiting.end(), 0);
@@ -139,11 +144,51 @@ std::vector<Cell> Cell::all(const scenario::Scenario& scenario, MachineIndex mac
   return cells;
 }
 
+std::vector<Cell> Cell::all(const scenario::Scenario& scenario, MachineIndex machines, Shard shard,
+                            std::optional<Crossing> crossing) {
+  std::vector<scenario::CallPlan> plans = calls_of(scenario, shard);
+  if (!crossing) return spread(scenario, plans, machines, cell_size(scenario));
+  if (crossing->machines < 2 || crossing->machines >= machines) {
+    throw std::runtime_error(fmt::format(
+        "--crossing-machines must be at least 2, and fewer than the {} that play a shard's peers",
+        machines));
+  }
+  std::vector<const scenario::CallPlan*> by_size;
+  for (const scenario::CallPlan& plan : plans) by_size.push_back(&plan);
+  std::ranges::stable_sort(by_size, std::greater{}, &scenario::CallPlan::founders);
+  const auto count = static_cast<size_t>(std::ceil(crossing->share * plans.size()));
+  std::vector<scenario::CallPlan> largest;
+  for (const scenario::CallPlan* plan : std::span(by_size).first(count)) largest.push_back(*plan);
+
+  std::vector<Cell> cells = spread(scenario, largest, crossing->machines, kCrossingCellSize);
+  for (Cell& cell : cells) cell.splits_every_call_ = true;
+  const size_t first_whole = cells.size();
+  for (MachineIndex machine = crossing->machines; machine < machines; ++machine) {
+    Cell& cell = cells.emplace_back(Cell());
+    cell.number_ = cells.size() - 1;
+    cell.first_ = machine;
+    cell.end_ = machine + 1;
+    cell.by_region_.assign(scenario.regions.size(), {machine});
+  }
+  std::vector<size_t> loads(cells.size() - first_whole);
+  for (const scenario::CallPlan* plan : std::span(by_size).subspan(count)) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += plan->founders();
+    cells[first_whole + (lightest - loads.begin())].plans_.push_back(*plan);
+  }
+  return cells;
+}
+
 Cell::Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineIndex machine,
-           Shard shard) {
-  for (Cell& cell : all(scenario, machines, shard)) {
+           Shard shard, std::optional<Crossing> crossing) {
+  for (Cell& cell : all(scenario, machines, shard, crossing)) {
     if (cell.holds(machine)) *this = std::move(cell);
   }
+}
+
+MachineIndex Cell::partner_of(MachineIndex machine) const {
+  if (!splits_every_call_) return machine;
+  return machine + 1 < end_ ? machine + 1 : first_;
 }
 
 std::vector<PlacedCall> Cell::place_calls() const {
@@ -164,10 +209,20 @@ Placement::Placement(const scenario::CallPlan& plan, const Cell& cell, std::vect
     return machine;
   };
   scenario::Households households;
+  std::vector<Seat> homes;  // of each founder: the first seat of its household
   for (Seat seat = 0; seat < plan.founders(); ++seat) {
     const scenario::MemberPlan member = households.house(seat, plan.draw_member(seat));
     founders_.push_back(member.lives_with == kNoSeat ? take_next(member.region)
                                                      : founders_[member.lives_with]);
+    homes.push_back(member.lives_with == kNoSeat ? seat : member.lives_with);
+  }
+  if (std::ranges::count(founders_, founders_.front()) == std::ssize(founders_)) {
+    const Seat last_home = std::ranges::max(homes);
+    const MachineIndex partner = cell.partner_of(founders_.front());
+    for (Seat seat = 0; seat < founders_.size(); ++seat) {
+      if (homes[seat] == last_home) founders_[seat] = partner;
+    }
+    machines_.push_back(partner);
   }
   for (size_t region = 0; region < by_region_.size(); ++region) {
     turns[region] += seated[region];

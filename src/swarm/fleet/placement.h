@@ -18,28 +18,43 @@ struct Shard {
   uint32_t count = 1;
 };
 
-// A run of machines that holds whole calls, so that none of them talks to a machine outside it.
-// Each region has its own machines in each cell, or shares one where there are too few.
+// Which of a shard's calls cross machines, where not all do: that share of them, largest first, on
+// so many machines at the head of the list. Each other machine keeps its calls whole, which costs
+// less than half as much for each peer.
+struct Crossing {
+  double share = 0;
+  MachineIndex machines = 0;
+};
+
+// A run of machines that holds all members of its calls, so that none of them talks to a machine
+// outside it. Each region has its own machines in each cell, or shares one where there are too few.
+// A machine that keeps its calls whole is a cell by itself.
 class Cell {
  public:
   // A cell has fewer than twice as many.
   static constexpr MachineIndex kUsualSize = 40;
 
   static std::vector<Cell> all(const scenario::Scenario& scenario, MachineIndex machines,
-                               Shard shard = {});
+                               Shard shard = {}, std::optional<Crossing> crossing = {});
   // The one of those that holds `machine`.
   Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineIndex machine,
-       Shard shard = {});
+       Shard shard = {}, std::optional<Crossing> crossing = {});
 
   size_t number() const { return number_; }
   bool holds(MachineIndex machine) const { return machine >= first_ && machine < end_; }
   const std::vector<MachineIndex>& machines_in(size_t region) const { return by_region_[region]; }
+  // Where a call's second part goes if its regions would leave it on that one machine.
+  MachineIndex partner_of(MachineIndex machine) const;
   std::vector<PlacedCall> place_calls() const;
 
  private:
   Cell() = default;
+  static std::vector<Cell> spread(const scenario::Scenario& scenario,
+                                  std::span<const scenario::CallPlan> plans, MachineIndex machines,
+                                  size_t size);
 
   std::vector<scenario::CallPlan> plans_;
+  bool splits_every_call_ = false;
   size_t number_ = 0;
   MachineIndex first_ = 0;
   MachineIndex end_ = 0;

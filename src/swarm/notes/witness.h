@@ -73,6 +73,11 @@ class Witness {
   Witness(const check::CallTruth& truth, check::Results& results, bool spans_machines,
           uint32_t outside_event);
 
+  // Is told of each violation by a peer of this machine, as it is found.
+  void listen(std::function<void(check::Violation, std::string_view)> listener) {
+    checker_.observer.listen(std::move(listener));
+  }
+
   // A fact seen on this machine. Times never go back.
   template <class T>
   void record(Time time, Seat seat, const T& fact) {
