@@ -8,7 +8,7 @@
 2. Is there a violation that is too rare for 400 calls, and that the simulator lacks because it charges no time for work?
 3. Are the gaps at that size within a fifth of the simulator's, on the same calls?
 
-About 247,000 peers send 280 Gbit/s. A two-core machine carried 248 of them and did not carry 388, so the smallest fleet that runs them all is close to 1,000 machines.
+About 247,000 peers send 280 Gbit/s. A two-core machine carried 248 of them and did not carry 388, so with every call spread over ten machines the fleet would need close to 1,000. The later sections have the plan that replaced that one, and its rehearsals.
 
 ## What has been run
 **The full run has not been made**, so all three questions are open.
@@ -36,3 +36,40 @@ The full run is now planned for 246 machines of eight cores, in two shards with 
 That rehearsal left one more, for 24 machines in two shards.
 
 4. With cells of three and no real-time priority, are large calls timed, and do the calls of machines that lose power come back with no violation?
+
+## The design
+| choice | alternatives, and why not |
+| --- | --- |
+| Nine calls in ten stay whole on one machine. Such a peer costs about 2.5 ms of CPU a second, against 3.5 and the tunnel's share for one that crosses. | Spreading all calls needs about twice the cores. Turns of 30 ms would save more, but add to every delay, and the cores sufficed. |
+| One thread of a whole machine gathers what all send to a server. | With a trunk for each thread, I estimate 34,000 packets a second into a server's machine when calm, and its tunnel has carried 60,000. |
+| A machine syncs the notes of its whole calls to its own disk, and audits all its runs at the end. | A witness on another machine would tie each whole call's timings to a second machine. Giving old notes to the live checker would report all the media that they leave out as missing. |
+| The verdict is in a script, from a record of each call. | A merged report cannot leave out the calls of one machine, since their members' samples are also on its neighbours. |
+
+My first audit took the seats for local ones, and reported 21 swaps as late, because a lease's renewals are not noted. It now treats them as it would a lost neighbour's.
+
+## The rehearsals on eight cores
+All machines were virtual, with AMD EPYC cores whose speed varies by up to half between machines, and an MTU of 60,000. No member was a tab. Runs A, B and D are `full-size.toml` with more of its calls large, so that each machine had the load that it will have at full size. C is `one-shards-servers.toml`.
+
+| run | machines | calls (crossing); peers | behind, of those with peers | most taken by a host | violations |
+| --- | --- | --- | --- | --- | --- |
+| A: `chrt -r 1`, cells of ten, three power cuts | 23 | 2,669 (668); 17,200 | 18 of 20 | over 70% | None in the whole calls, and no event lost. In crossing calls 1,166 `orphaned`, 166 `silent_failure`, 25 `two_hosts`, 2 `revived`, 1 `overbooked` |
+| B: normal priority, no power cut | 23 | the same | 8 of 20 | 73% | none |
+| C: one shard's servers | 23 | 20,000 pairs with sound (1,000); 40,000 | 8 of 20 | 75% | none |
+| D: two shards, cells of three, three power cuts | 24 | 2,001 (801); 13,598 | 8 of 18 | 57% | none |
+
+**Question 1: no, not reliably.** The machines were 33 to 84% busy at their worst, so the load fits. But their hosts took up to three quarters of their cores, for minutes on end, even from servers that were 17% busy. It did not stop after the first minutes, and moved from machine to machine. B had 55% of its calls timed and D 33%, so **both failed the verdict's 70%**, and its count of killed hosts with it. I left those terms as they were. On machines like these, a full run will settle lost events and fences, and will probably miss those two terms.
+
+The timed calls' gaps were within a fifth of the simulator's wherever there were samples enough. When hosts died they were 105 / 573 ms in B and 109 / 579 in D, against 103 / 565.
+
+**Question 2: yes.** In A and D a machine of each kind and a server lost power within a few seconds. All 200 whole calls came back with their logs each time, and no acknowledged event was lost.
+
+**Question 3: yes.** The servers took 29,000 datagrams a second when calm. At the partition's end one took 129,000 and 10,900 handshakes, at 60% busy. One had lost 70% of its cores throughout, and put off handshakes for 12 s. None put off a host's write. That is after [the stampede was reduced](partitions-end.md). A shard at full size has 120 machines, and so about five times as many trunks, which is untried.
+
+**Question 4: yes.** In B every large call touched a machine that fell behind, so none was timed. With cells of three, about half were, and their crowds' gaps were 64 / 303 ms against the simulator's 65 / 311.
+
+### What went wrong in A
+I used `chrt -r 1` because it had helped on two cores. Here six machines of the cell had a thread stand still for 5 to 17 s. B differed only in its priority and in having no power cut, and its longest lag was 0.8 s. I did not find out what the threads waited for.
+
+The `revived` were the swarm's own mistake. A move that fell due during a stall was stamped with the time that it was due, while the peer began its lease by its own clock. Stopping one process for 1.9 s across a move shows it, and is now a test.
+
+The `two_hosts` whose reasons were kept were all two roots that took over 4 s to merge, as [on starved machines before](bugs/starved-peers-date-a-host-by-arrival.md). That rule is a limit on time, so the verdict counts it with the timings. Each call's record now keeps its reasons, so that it cannot hide a term with two hosts. `overbooked` still counts everywhere.
