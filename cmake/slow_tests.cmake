@@ -14,6 +14,7 @@ set(slow_tests
     "BusyChat"
     "Random(Copies|Meetings)|DevicesAtRandom|ACappedUplink.DrainsAQueue|DeepQueues|UnheardMembers"
     "SilentCrowd"
+    "LongBursts.OnEveryLink"
     "ALargeCall.OfTabs|ALargeGallery|ASharedLink.IsNotOverfilled"
     "HomeLinks.ACallBehindOneBottleneck"
     "KnownIssue.(AThinHouse|ChildrenLeave|AnUploadStops|AHostThatHears)"

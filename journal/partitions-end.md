@@ -36,6 +36,8 @@ Keeping a session through a silence would save the handshakes too. I did not try
 ## What it costs
 A host that dies within 2 s of objecting is replaced about six round trips later than otherwise. One that died while its call was cut off from the servers is replaced up to 1.25 s and those round trips later, which is still within 3 s of the partition's end. A failover in a call that is in touch with its servers sends what it sent before.
 
+Changes of host under long bursts of loss are as frequent as before: 100 in 24 calls of ten minutes, against 102. But `LongBursts.OnEveryLinkSetOffNoStorm` allowed 15 in its three calls, and went from 13 to 16. Without this change, two of the eight triples of those seeds are over 15 too. It now holds twelve calls, the first three among them, to the same five changes each.
+
 ## On real machines
 Three servers of eight cores then [carried one shard's 20,000 calls](fleet-at-full-size.md) through a partition's end, at up to 129,000 datagrams and 10,900 handshakes a second, and put off no host's write.
 

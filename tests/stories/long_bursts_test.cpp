@@ -9,9 +9,9 @@ struct Changes {
   size_t roots = 0;
 };
 
-Changes changes_in_half_an_hour(const Names& struck) {
+Changes changes_in_calls_of_ten_minutes(uint64_t calls, const Names& struck) {
   Changes changes;
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
+  for (uint64_t seed = 1; seed <= calls; ++seed) {
     Story call({.seed = seed, .video_kbps = 0});
     call.join("ada", {.link = kFibre});
     call.join_all(numbered(4));
@@ -28,14 +28,16 @@ Changes changes_in_half_an_hour(const Names& struck) {
   return changes;
 }
 
+// One call has from none to nine changes of host, so a limit of five for each needs many calls.
 TEST(LongBursts, OnEveryLinkSetOffNoStorm) {
-  const Changes changes = changes_in_half_an_hour({"ada", "m0", "m1", "m2", "m3"});
-  EXPECT_LE(changes.hosts, 15U);
-  EXPECT_LE(changes.roots, 15U);
+  constexpr uint64_t kCalls = 12;
+  const Changes changes = changes_in_calls_of_ten_minutes(kCalls, {"ada", "m0", "m1", "m2", "m3"});
+  EXPECT_LE(changes.hosts, 5 * kCalls);
+  EXPECT_LE(changes.roots, 5 * kCalls);
 }
 
 TEST(LongBursts, OnTheStrongestLinkDoNotBringTheRootBackAgainAndAgain) {
-  const Changes changes = changes_in_half_an_hour({"ada"});
+  const Changes changes = changes_in_calls_of_ten_minutes(3, {"ada"});
   EXPECT_LE(changes.hosts, 15U);
   EXPECT_LE(changes.roots, 15U);
 }
