@@ -74,7 +74,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path, help="the program before the change")
     parser.add_argument("--new", type=Path, default=PROGRAM)
-    parser.add_argument("--cpu-s", type=float, default=30, help="for each scenario and program")
+    parser.add_argument("--cpu-s", type=float, default=30,
+                        help="for each scenario and program; some take several times as long")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME")
     options = parser.parse_args()

@@ -75,9 +75,17 @@ On three fresh seeds of 400 calls the death costs 170 to 174 / 623 to 1,196, aga
 - A fade's p99 of 1,500 to 1,650 is the relay that is also the talker. Its audio waits in its own modem's queue until its controller has convicted the link, which takes a second. Children that leave for a lag could tell it sooner.
 - The scenario's packets of 1,100 bytes often exceed a page's limit on a feed, and go as two pieces. A real page's are at most 1,068.
 
+## The other scenarios
+
+All the changes together were compared with the commit before them, on the same calls. At the host's death, 151 calls of `host-loss` went from 93 / 471 to 93 / 455, and 145 of `host-loss-wired` from 85 / 174 to 88 / 184, which is too few calls to tell from chance. `all-phones`, `blameless`, `endings` and 360 searched calls showed no new violation. In 600 searched calls with pages, on an earlier state of these changes, 583 converged before and 584 after, but `orphaned` rose from 37 to 55 and `two_hosts` from 1 to 2, while `silent_failure` fell from 2 to 0. That is not traced. The other scenarios were played only as the tests play them, with one call of each group: `bench/compare.py` underrates their cost several times over, and did not finish.
+
 ## The nearest TURN server
 
 Offering the browser every server makes it allocate at all of them for each connection, and ICE then picks by priority and not by delay. So a page times one allocation at each, and offers only the quickest. `link::TurnChoice` makes that choice for the page and the simulator alike. One server in place of five costs 178 / 1,933 where five cost 174 / 1,196, and TURN's share of all bytes is 43 to 44% either way. That share is high because the simulated pages take TURN at once for every pair that needs it. The page's side has been tested against a fake browser only.
+
+## A planted bug that was missed
+
+`connected-on-stale-packets` lifted the limit on the age of the root's packets. But the check of late speech notices the same delay, so the peer still said `disconnected`, and the checker rightly counted nothing. The bug is now planted in the limit that both checks share, and causes 8 `silent_failure`.
 
 ## Two searched calls
 

@@ -184,7 +184,7 @@ void SimulatedCall::count_bytes() {
   const bool measured = world_.now > truth_.measured_from && world_.now <= truth_.measured_until;
   const uint64_t before = std::exchange(turn_bytes_counted_, world_.turn_bytes);
   if (measured) results_.turn_bytes += world_.turn_bytes - before;
-  for (Seat seat = 0; seat < machines_.size(); ++seat) {
+  for (Seat seat = 0; seat < cast().size(); ++seat) {
     if (!machines_[seat]->is_phone()) continue;
     DataUse& use = check::grown(data_use_, seat);
     const uint64_t earlier = std::exchange(use.counted, world_.devices[seat].bytes);

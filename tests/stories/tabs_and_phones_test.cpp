@@ -51,13 +51,13 @@ TEST(ARootsOnlyChild, TakesOverWithoutARollCall) {
 }
 
 TEST(OneOrdinaryBurstOfLoss, DoesNotMakeTheBackupWaitLonger) {
-  Story call({.video_kbps = 0});
+  Story call;
   call.join("ada", {.link = kFibre});
   call.join_all({"bo", "cy", "di"});
   call.run_for(5s);
-  call.impair({"ada"}, {.loss = {.share = 1}}, 65ms);
+  call.impair({"ada"}, {.loss = {.share = 1}}, 75ms);
   call.run_for(400ms);
-  ASSERT_EQ(call.host(), "ada");
+  ASSERT_EQ(call.count("", TraceKind::kRootBegan), 1U);
   call.mark();
   call.kill("ada");
   EXPECT_TRUE(call.run_until([&] { return call.count("", TraceKind::kRootBegan) > 0; }, 250ms));
@@ -78,18 +78,21 @@ size_t uploads_in_a_second(Story& call, const std::string& name, size_t largest 
 }
 
 TEST(ACameraWhoseOwnerIsSilent, SendsTheRootFewHeartbeats) {
+  constexpr size_t kHeartbeatBytes = 28;
   Story call({.fps = 15, .layers_kbps = {140, 450, 1400}, .cameras = 3});
   call.join("ada", {.link = kFibre});
   call.join_all({"bo", "cy"}, {.link = kPhone});
   call.run_for(5s);
   EXPECT_GE(uploads_in_a_second(call, "cy"), 15U);
-  EXPECT_LE(uploads_in_a_second(call, "cy", sizeof(media::HopHeader)), 2U);
+  EXPECT_LE(uploads_in_a_second(call, "cy", kHeartbeatBytes), 2U);
 }
 
 TEST(APhoneOnFibre, IsPassedOverAsTheRootForALaptopOnASlowLine) {
   Story call({.layers_kbps = {140, 450, 1400}, .cameras = 8, .has_pages = true});
   call.join("ada", {.link = kFibre, .client = Client::kTab});
-  call.join("bo", {.link = kPhone, .client = Client::kTab});
+  LinkKind slow_line = kCable;
+  slow_line.up_kbps = 1200;
+  call.join("bo", {.link = slow_line, .client = Client::kTab});
   call.join_all(numbered(6), {.link = kFibre, .client = Client::kPhone});
   call.run_for(8s);
   ASSERT_EQ(call.await(call.transfer_host("ada")), Answer::kAcked);
