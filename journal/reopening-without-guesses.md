@@ -16,6 +16,8 @@ Release 0.5.1 listed seven ways in which a reopening lost events or gave the cal
 | Whoever is on the reopener's own roster | It waits for people whom a present member saw leave. |
 | **Whoever is in the call at the end of the newest log that is present** | Chosen. If the last to leave is there, nobody is awaited. A host that was cut off may have logged drops that were never committed, so those members count as present. |
 
+A random call then found a member who was there and could not answer: his kick waited, so nobody kept a link with him. Such a member is not awaited, if he was not the last host and the meeting heard the server until it failed. Otherwise the moderator must force it.
+
 The model shows what this leaves: a whole later meeting, of which nobody present knows. Skipped indexes and kept branches are for that case.
 
 A refusal that names the absent was the other design. A request that stays open is better, since the call then reopens by itself as the last of them arrives. A second, forced request joins the first, and both get the same answer.

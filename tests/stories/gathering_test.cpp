@@ -183,6 +183,18 @@ TEST_P(ReopeningUnasked, IsDoneByTheModeratorThoughAGuestHosts) {
   EXPECT_THAT(call.diary("bo").all<Forgotten>(), IsEmpty());
 }
 
+// Nobody keeps a link with one whose kick waits, so he cannot answer.
+TEST_P(ReopeningUnasked, DoesNotWaitForAGuestWhoseKickWaits) {
+  call.join_all({"cy", "pest"});
+  call.pause("cy");
+  suffer(call, GetParam());
+  call.run_for(6s);
+  const Ticket kick = call.order("ada", RequestKind::kKick, "pest");
+  call.run_for(8s);
+  call.wake("cy");
+  EXPECT_EQ(call.await(kick, 20s), Answer::kAcked);
+}
+
 TEST_P(ReopeningUnasked, IsNeverDoneByGuests) {
   call.join("cy");
   leave_in_turn(call, {"ada"});

@@ -128,10 +128,10 @@ class KeeperElection {
   Turns turns_{replica_};
   CatchUp catch_up_{replica_};
   ForkCheck forks_{replica_, catch_up_};
-  Reopening reopening_{replica_, catch_up_, forks_};
+  std::vector<MemberId> shunned_;
+  Reopening reopening_{replica_, catch_up_, forks_, shunned_};
   std::variant<Waiting, Standing, Preparing, Reading, Claiming> state_;
   Obstacle obstacle_ = Obstacle::kNone;
-  std::vector<MemberId> shunned_;
   keeper::Reign sought_reign_;  // whose host this peer looks for, until it has joined
   Time sought_since_ = replica_.started;
   Time stood_at_ = kLongAgo;

@@ -199,7 +199,10 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
   for (const auto& [id, account] : replica_.whole_ledger().accounts()) {
     const bool was_there = account.presence == Presence::kPresent ||
                            (account.presence == Presence::kExpired && dropped.contains(id));
-    if (was_there && id != replica_.id() && !gathering.answers().contains(id))
+    // One who cannot answer holds no more than the last host, if nobody has hosted since.
+    const bool is_excused = std::ranges::count(shunned_, id) > 0 && id != replica_.host.id() &&
+                            heard_keeper_until_it_failed();
+    if (was_there && !is_excused && id != replica_.id() && !gathering.answers().contains(id))
       names.push_back(account.member.name);
   }
   std::ranges::sort(names);

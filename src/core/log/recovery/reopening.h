@@ -15,8 +15,9 @@ class Reopening {
  public:
   enum class Step : uint8_t { kWait, kStand, kGiveUp };
 
-  Reopening(Replica& replica, CatchUp& catch_up, const ForkCheck& forks)
-      : replica_(replica), catch_up_(catch_up), forks_(forks) {}
+  Reopening(Replica& replica, CatchUp& catch_up, const ForkCheck& forks,
+            const std::vector<MemberId>& shunned)
+      : replica_(replica), catch_up_(catch_up), forks_(forks), shunned_(shunned) {}
 
   // These two begin it. With `takes_back`, it replaces the keeper's branch.
   void ask(bool takes_back);
@@ -62,6 +63,7 @@ class Reopening {
   Replica& replica_;
   CatchUp& catch_up_;
   const ForkCheck& forks_;
+  const std::vector<MemberId>& shunned_;  // their kicks wait, so they have no links
   std::optional<Check> check_;
   std::optional<Gathering> gathering_;
   bool is_asked_ = false;
