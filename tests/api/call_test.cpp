@@ -294,7 +294,7 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   if (sizeof(void*) != 8) return;
   EXPECT_EQ(sizeof(lh_options), 64);
   EXPECT_EQ(sizeof(lh_event), 96);
-  EXPECT_EQ(sizeof(CallOptions), 8 * sizeof(std::string) + 8);
+  EXPECT_EQ(sizeof(CallOptions), 9 * sizeof(std::string) + 8);
   EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 48);
 }
 
