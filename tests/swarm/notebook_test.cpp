@@ -19,7 +19,7 @@ class APowerCut : public testing::Test {
 
   ~APowerCut() override { std::filesystem::remove(file); }
 
-  void boot(std::vector<MachineIndex> machines = {0}) {
+  void boot(const std::vector<MachineIndex>& machines = {0}) {
     const bool is_restart = record.has_value();
     notebook.emplace(file);
     record.emplace(check::CallTruth{.number = kCall, .measured_until = Time{60s}}, machines);

@@ -154,6 +154,7 @@ std::vector<Cell> Cell::all(const scenario::Scenario& scenario, MachineIndex mac
         machines));
   }
   std::vector<const scenario::CallPlan*> by_size;
+  by_size.reserve(plans.size());
   for (const scenario::CallPlan& plan : plans) by_size.push_back(&plan);
   std::ranges::stable_sort(by_size, std::greater{}, &scenario::CallPlan::founders);
   const auto count = static_cast<size_t>(std::ceil(crossing->share * plans.size()));
@@ -219,7 +220,7 @@ Placement::Placement(const scenario::CallPlan& plan, const Cell& cell, std::vect
   if (std::ranges::count(founders_, founders_.front()) == std::ssize(founders_)) {
     const Seat last_home = std::ranges::max(homes);
     const MachineIndex partner = cell.partner_of(founders_.front());
-    for (Seat seat = 0; seat < founders_.size(); ++seat) {
+    for (size_t seat = 0; seat < founders_.size(); ++seat) {
       if (homes[seat] == last_home) founders_[seat] = partner;
     }
     machines_.push_back(partner);
