@@ -1,5 +1,7 @@
 #include "core/keeper/client/quorum.h"
 
+#include <functional>
+
 namespace lanternhall::keeper {
 namespace {
 
