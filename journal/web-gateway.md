@@ -22,6 +22,8 @@ which the gateway passes along with each datagram.
 
 ## The server
 
+[gateway-and-tls.md](gateway-and-tls.md) has since replaced the one thread and the proxy.
+
 cpp-httplib, which the metrics use, has no WebSocket and takes a thread for each connection. Boost.Beast
 has both HTTP and WebSocket on one event loop. It runs on a thread of its own, so that a download never
 delays a datagram, and at most 16,384 datagrams wait between the two threads each way.

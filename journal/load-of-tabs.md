@@ -1,0 +1,70 @@
+# A load that does what tabs do
+
+## The problem
+
+The figure of 50,000 calls was measured with 15,000 pages and no proxy, by a tool that played only the
+keeper's client. It therefore missed the limit of 28,232 tabs, the cost of loading the page, and the signals.
+
+## The design
+
+`tab_load` runs the page's own `browser::Tab`, compiled natively, so a change to the client changes the
+load with it. Only the browser is a stand-in: WebRTC passes frames in memory, and storage is a vector.
+Sockets, TLS and the page's downloads are real. A cheaper model of a tab's requests was not built,
+since such a model is what had drifted.
+
+Every event that a member applies is noted with its index. At the end all tabs vanish, and each founder
+returns with the storage that it had when its call began. It must apply the same events, and can get them
+only from the servers. A test wipes the server's disk, and checks that this is noticed.
+
+A whole tab costs the load about 2 ms a second, nearly all for the members' traffic among themselves.
+`--most-joined N` leaves a call's further tabs in the preview, where they hold the right sockets and send no signals.
+
+## Against Chromium
+
+`make bench-tabs-agreement` gave three servers one call of six, and summed their counters.
+
+| | sockets | connections | messages | signals | kB up | kB down |
+| --- | --- | --- | --- | --- | --- | --- |
+| Joining and 60 s: Chromium | 16 | 54 | 790 | 294 | 176 | 243 |
+| The load | 18 | 54 | 673 | 231 | 153 | 199 |
+| 45 s idle: Chromium | 18 | 2 | 258 | 0 | 33 | 77 |
+| The load | 18 | 0 | 227 | 0 | 24 | 66 |
+
+So the load is kinder by about 15% in messages, and by up to 27% in signals and bytes. In an earlier run
+the Chromiums shared their cores with a linter and other tests, and sent 587 messages while idle, against 216. A
+crowd of starved laptops may well cost twice what the load does.
+
+## What it measured
+
+All of this ran on three crowded cores, shared by the load and three servers of one thread each. Thirty
+calls had 415 to 431 tabs, of which up to eight in a call joined. The old and the new ran side by side, on three seeds.
+The figures are of one server with its proxy.
+
+| | 0.5.1 behind Caddy | now |
+| --- | --- | --- |
+| Sockets | 415; 431; 422 | 267; 264; 254 |
+| CPU while all arrive in 30 s, ms a second | 212; 206; 192 | 64; 66; 63 |
+| CPU afterwards | 51; 55; 40 | 30; 24; 22 |
+| Memory, MiB | 151; 149; 147 | 45; 45; 45 |
+| Events lost | 0 of 1,868 | 0 of 1,816 |
+
+About 17 ms a second of that is what an empty server spends on its partners. With 200 calls and 3,050 tabs, three joined in
+each, a server held 1,410 sockets and took 104 ms a second, and none of 2,754 events was lost. A run of 450 calls starved the load itself,
+and was stopped.
+
+## The bottleneck
+
+At so light a load each request wakes a thread three times, and costs about 190 µs. `keeper_load` with 4,000 calls of pages kept one
+server busier, without TLS, and a request then cost 65 to 68 µs. TLS adds about 8.
+
+The load's calls send each server 2.2 to 3 messages a second, with their chat and turnover. For 25,000 calls that is 4.2 to 5.6 of
+eight cores at the busier price, before replication. Half of all tabs arriving in five minutes would add about 1.3.
+The target is 5.6 cores in all, so it is in doubt, and this is an estimate. What decides it is no longer sockets or TLS, but
+the number of requests: the host's heartbeat, and four deputies' keepalives.
+
+## On many machines
+
+The question for them is whether one group holds 25,000 calls under 70% busy, and through a server's death. Run
+`python3 -m bench.tabs` on each with the same `--machines` and `--start-at`. With `--load-options "--most-joined 5"` the load needs
+at most 250 cores. A server takes 4,096 connections from one address, and a tab holds one to each server while it joins, so it takes about 100 machines
+unless each is given several addresses with `--first-home` and `--homes`. The servers need over 300,000 open files. This mode has not been run.
