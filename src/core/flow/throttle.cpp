@@ -268,7 +268,11 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
   // A queue on the way back makes this one look shorter, but leaves the delay as it was.
   const bool shortened = evidence.queue && *evidence.queue < trial.queue / 2 &&
                          evidence.delay <= trial.delay - trial.queue / 2;
-  if (!shortened && now < trial.shows()) return false;
+  // If the queue grew after the trial began, the peer backed off late, and the queue may still be
+  // draining when the trial's time is up. An acquittal then would give a false rate back.
+  const bool is_draining =
+      std::exchange(trial.last_delay, evidence.delay) - evidence.delay > trial.queue / 8;
+  if (!shortened && (now < trial.shows() || is_draining)) return false;
   if (now - trial.began < round_trip && is_deep_cut(trial.delivered_kbps) && !loss_.unusual()) {
     // It went before the trial could have shown, so it was a stall's backlog.
     end_trial(now);

@@ -88,7 +88,8 @@ class Throttle {
     Symptom symptom = Symptom::kQueue;
     Time began;
     Duration queue{};
-    Duration delay{};  // the longest, with what showed both ways
+    Duration delay{};       // the longest, with what showed both ways
+    Duration last_delay{};  // at the previous review
     Duration round_trip{};
     double delivered_kbps = 0;
     double sent_kbps = 0;  // before it began
