@@ -10,6 +10,7 @@ import time
 import zlib
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -31,6 +32,10 @@ CUT_OFF_CALLS = [
 each_release = pytest.mark.parametrize("release", RELEASES)
 
 
+def is_appointed(member: dict[str, Any]) -> bool:
+    return member["moderator"] and not member.get("stand_in")
+
+
 @pytest.mark.parametrize(("release", "story"), CUT_OFF_CALLS)
 def test_a_call_goes_on_with_all_its_events_and_verdicts(
     call: Call, network: ImpairedNetwork, release: str, story: str
@@ -39,15 +44,24 @@ def test_a_call_goes_on_with_all_its_events_and_verdicts(
     peers = resume(call, notes)
     index = peers[-1].request("chat", text="after the upgrade").acked()["index"]
 
-    assert index == len(notes["events"]) + 1
+    # No server has timed the break, so a new meeting begins, and it chooses its own stand-in.
+    stored = len(notes["events"])
+    before = {member["name"]: member for member in notes["members"]}
+    boundary = [("join", peer.name) for peer in peers] + [("leave", name) for name in before]
+    assert index == stored + len(boundary) + 1
     for peer in peers:
         peer.wait_for("applied", index=index)
         first = applied(peer)[0]["index"]
         assert first == 1 or story.endswith("a_snapshot")
-        assert applied(peer)[:index - first] == notes["events"][first - 1:]
-        for before, after in zip(notes["members"], peer.stats()["members"], strict=True):
-            assert (after["name"], after["muted"]) == (before["name"], before["muted"])
-            assert after["moderator"] == before["moderator"] or story.endswith("a_moderator")
+        assert applied(peer)[:stored - first + 1] == notes["events"][first - 1:]
+        between = applied(peer)[stored - first + 1:index - first]
+        assert sorted((event["kind"], event["from"]) for event in between) == sorted(boundary)
+        members = peer.stats()["members"]
+        assert sorted(member["name"] for member in members) == sorted(each.name for each in peers)
+        for member in members:
+            assert member["muted"] == before[member["name"]]["muted"]
+            assert (is_appointed(member) == is_appointed(before[member["name"]])
+                    or story.endswith("a_moderator"))
 
 
 def test_members_who_join_bring_their_call_to_a_server_that_asks_for_a_token(
@@ -176,7 +190,8 @@ def test_a_lone_voters_copy_cannot_tell_whether_the_original_has_gone_on(
     with closing(sqlite3.connect(copy / "state.db")) as database, database:
         database.execute("DELETE FROM entries WHERE rowid = (SELECT max(rowid) FROM entries)")
     ada = call.add("ada")
-    assert ada.chat().acked()["index"] == notes["events"][-1]["index"]
+    ada.chat().acked()
+    assert ada.events("applied", index=notes["events"][-1]["index"], kind="leave")
     if not has_gone_on:
         return
 
