@@ -119,6 +119,12 @@ def test_cuts_of_3_to_40_s_heal(
         with stopped(asleep.process.pid):
             time.sleep(seconds)
         network.heal(cut)
+        # Whoever has heard nobody for 30 s has its devices off, until it switches them on itself.
+        for absent in (offline, asleep) if seconds > 30 else ():
+            absent.wait_for("#state", "Connected")
+            for switch, off in ("#microphone", "Mic off"), ("#camera", "Camera off"):
+                absent.wait_for(switch, off)
+                absent.browser.press(switch)
         assert_all_meet(everyone, f"{seconds} s", within_frames)
 
 

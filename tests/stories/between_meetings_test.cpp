@@ -248,6 +248,22 @@ TEST_P(BetweenMeetings, ServersThatRestartWithTheHostEndNoMeeting) {
   EXPECT_THAT(call.chats("bo"), ElementsAre("in confidence"));
 }
 
+TEST_P(BetweenMeetings, AMemberWhoRestartsHandsOnNoChatOfAMeetingThatOthersEndedInAnOutage) {
+  if (std::get<CouncilPolicy>(GetParam()) == CouncilPolicy::kMembers)
+    GTEST_SKIP() << "members store the end without the servers";
+  meet({"ada", "bo", "cy"});
+  call.kill("bo");
+  call.set_rendezvous_up(false);
+  call.order("ada", kEnd, {});
+  call.run_for(1s);
+  for (const char* name : {"ada", "cy"}) call.kill(name);
+  call.set_rendezvous_up(true);
+  come_back("bo");
+  call.join("stranger");
+  say(call, "stranger", "hello");
+  EXPECT_THAT(call.chats("stranger"), ElementsAre("hello"));
+}
+
 TEST_P(BetweenMeetings, AStrangerWhoFindsNobodyGetsNoChatHoweverSoonHeComes) {
   meet({"ada"});
   call.run_for(1s);

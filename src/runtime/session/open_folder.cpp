@@ -156,6 +156,13 @@ void warn_of_key(const fs::path& key, std::vector<std::string>& warnings) {
       "other users can read the identity file {}, and its mode cannot be changed", key.native())));
 }
 
+std::string branch_kept_in(const fs::path& copy) {
+  return printable(
+      fmt::format("the events that the call went on without are kept in {}, and `lanternhall "
+                  "events --state-dir` prints them",
+                  copy.native()));
+}
+
 }  // namespace
 
 OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
@@ -221,12 +228,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   membership.stored.mark = mark_of(folder, invite.call, membership.profile.member);
   SwitchFile switch_file(folder.path(), switches);
   const Bytes encoded = encode(membership.profile);
-  if (membership.has_forked) {
-    warnings.push_back(
-        printable(fmt::format("the events that the call went on without are kept in {}, and "
-                              "`lanternhall events --state-dir` prints them",
-                              folder.keep_copy(encoded).native())));
-  }
+  if (membership.has_forked) warnings.push_back(branch_kept_in(folder.keep_copy(encoded)));
   membership.starts_over ? folder.start_over(encoded) : folder.set_profile(encoded);
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
 

@@ -46,8 +46,8 @@ bool MeetingBoundary::has_stayed(const Ledger& ledger) const {
          (ledger.present(replica_.seat()) && replica_.isolation.found_at() == kLongAgo);
 }
 
-// A member that restarts within 30 s has never left the roster, and that is how a page reloads. It
-// counts as having stayed if the keeper has timed the break, and its folder shows no goodbye.
+// A member that restarts within 30 s has never left the roster, and that is how a page reloads. Its
+// meeting goes on if the keeper has timed the break, and its folder shows no goodbye.
 bool MeetingBoundary::has_restarted_in_time(const Ledger& ledger) const {
   return has_answer_ && !is_vacant_ && replica_.store.was_in_meeting() &&
          ledger.roster().find(replica_.id()) && replica_.isolation.found_at() == kLongAgo;
@@ -67,9 +67,11 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   const keeper::Client* client = replica_.keeper.client();
   if (is_vacant_ || voters_were_away || (client && client->vacancy() >= keeper::kMeetingEndsAfter))
     return Boundary::kMeeting;
-  if (has_restarted_in_time(ledger)) return Boundary::kNone;
   // Everyone on the roster may have left since, in entries that the keeper has lost.
   const bool is_lost = client && client->view().standing == keeper::Standing::kForgotten;
+  // Others may have ended the meeting during the restart, by an order that was never stored.
+  const bool was_alone = ledger.roster().members().size() == 1;
+  if (has_restarted_in_time(ledger) && was_alone && !is_lost) return Boundary::kNone;
   const bool all_have_gone = std::ranges::all_of(ledger.roster().members(), [&](const Member& one) {
     return ledger.has_said_goodbye(one.id);
   });
@@ -82,7 +84,9 @@ Time MeetingBoundary::last_host_awaited_until() {
   const bool is_current =
       replica_.store.last() >= view.end.position || view.host_silence < keeper::kMeetingEndsAfter;
   const bool is_listed = is_current && replica_.whole_ledger().roster().find(replica_.id());
-  if (view.is_closed || view.host_silence >= kLongestOutage || is_listed) return kLongAgo;
+  const bool was_last_host = view.host.member == replica_.id();
+  if (view.is_closed || view.host_silence >= kLongestOutage || is_listed || was_last_host)
+    return kLongAgo;
   return std::min(first_answered_at_, replica_.now()) + kHostReturnsWithin;
 }
 
