@@ -12,6 +12,13 @@ its two or three runs, and its control passed. Browsers and `--council members` 
 | Six ways in which an order that had waited through an outage undid a later one, or counted after its author's removal. | Nothing ordered one moderator's runs, or let an order lapse with its meeting. |
 | A member crashes. The chair ends the meeting in an outage and everyone leaves, or a restore loses the `end`. The member restarts within 30 s, and a stranger reads the ended meeting. | A quick restart counted as having stayed. It now does so only for a member who was alone, at a server that has lost nothing. |
 
+`RandomFaults.NorDoTheyWhileTheKeeperFailsToo` then found two more, at seeds 167 and 333 as clang draws them.
+
+| story | cause |
+| --- | --- |
+| A member with an emptied folder stands for election, and gets its first events from a neighbour meanwhile. It is told that the next ones are `forgotten`, though the keeper has them. | Its read had begun from nothing, so the keeper sent a snapshot, which was taken as a sign that the keeper lacked the entries. It now reads again. |
+| Under `members`, the only possible host joined after the keeper's log ends. No host is ever elected. | The keeper demanded that such a stranger's first item close the backlog, but a candidate can write only a claim until members have voted too. A claim may now go first. |
+
 ## Open
 
 | story | cause | likely fix |
@@ -21,6 +28,10 @@ its two or three runs, and its control passed. Browsers and `--council members` 
 | After that, the owner comes with a removal that the reopening lost. She is told of a fork, and is not offered `reopen`. | `Desk` lets a call be taken back only from a reopener who was removed himself. | Let the owner take a call back, or store the signed removals of a later branch. |
 | A sleeping member brings a vanished moderator's order after another moderator has ordered the opposite, within one meeting. | Orders lapse by their own author's later ones only. | Let an order lapse if the log has a later one on the same subject that it had not seen. |
 | A guest is cut off for 15 s while the others chat and leave. A stranger then reads those lines from her. | She never left the roster, so she counts as having been there. | It is not clear that this is wrong. |
+
+Of 24 recorded calls under random faults, 17 broke none of 0.5.0's promises. In one, a member did not hear another for 6.9 s, on a
+machine that was fully loaded. In six, a request was stored ahead of an earlier order of its author. Most of those passed a waiting `end`
+or `who_may_chat`, which 0.6 allows, but not every case was traced.
 
 ## What we had guessed wrongly
 

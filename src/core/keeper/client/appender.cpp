@@ -102,7 +102,11 @@ void Appender::open(Opening opening) {
 void Appender::append(Entry entry) {
   LANTERNHALL_REQUIRE(!is_mute_ && entry.term <= reign().term &&
                       entry.changes.size() < kMaxChangesPerEntry);
-  if (certificate_.closes_backlog() && last_index() == certificate_.base().link.index)
+  const uint64_t written = last_index() - certificate_.base().link.index;
+  const bool follows_claim =
+      written == 1 && !queue_.empty() &&
+      Reader(queue_.back().stamped.item).fixed<Item::Kind>() == Item::Kind::kClaim;
+  if (certificate_.closes_backlog() && (written == 0 || follows_claim))
     entry.changes.insert(entry.changes.begin(), Change::meeting());
   end_ = {entry.term, end_.position + 1};
   wrap_keys(entry.changes);

@@ -92,7 +92,13 @@ bool Record::host_may_add(const Link& previous, const Item& item) const {
   const Promises::Host& host = promises().host;
   if (item.kind == Item::Kind::kSpent) return false;
   const bool is_first = tip().reign != host.reign && !hosts_draft_;
-  if (is_first && host.closes_backlog &&
+  // A claim may go ahead of the entry that closes the backlog. A candidate whom members must elect
+  // too can write nothing else until they have.
+  const bool follows_claim =
+      !is_first && !hosts_draft_ && previous.index == host.base.link.index + 1 &&
+      chain().ancestor(head_.log.node, host.base.link.index).end == head_.log.node.end;
+  const bool is_claim = is_first && item.kind == Item::Kind::kClaim;
+  if ((is_first || follows_claim) && host.closes_backlog && !is_claim &&
       (item.kind != Item::Kind::kEntry ||
        std::ranges::count(item.changes, Change::Kind::kMeeting, &Change::kind) == 0)) {
     return false;

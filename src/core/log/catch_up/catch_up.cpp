@@ -180,7 +180,10 @@ bool CatchUp::is_vouched_for() {
 bool CatchUp::drop_late_snapshot() {
   const std::optional<keeper::Snapshot>& snapshot = replica_.keeper.reading().snapshot;
   Ledger ledger(replica_.transport);
-  if (reads_whole_log_ || !snapshot || replica_.settled() > 0 ||
+  // The read may have begun before members gave it its first events. The keeper then sends a
+  // snapshot though it has the entries, and only a second read can show that it lacks them.
+  if (reads_whole_log_ || !snapshot || snapshot->covers.position <= replica_.settled() ||
+      (replica_.settled() > 0 && snapshot->follows_gap) ||
       !ledger.restore({snapshot->covers.position, snapshot->bytes}) ||
       !ledger.account(replica_.id())) {
     return false;
