@@ -8,10 +8,13 @@ namespace lanternhall::story {
 namespace {
 
 // On each of so many seeds: enough that no change of timing hides an issue on all of them.
+// It begins with the setting's seed, so a test of a rare issue is quick if it names one that fails.
 bool is_always_in_time(Setting setting, uint64_t seeds, const std::function<bool(Story&)>& play) {
   bool in_time = true;
-  for (setting.seed = 1; setting.seed <= seeds && in_time; ++setting.seed)
+  for (uint64_t played = 0; played < seeds && in_time; ++played) {
     play_unchecked(setting, [&](Story& call) { in_time = play(call); });
+    setting.seed = setting.seed % seeds + 1;
+  }
   return in_time;
 }
 
@@ -44,7 +47,7 @@ bool replaces_a_host_that_hears_nobody(Story& call, double loss) {
 }
 
 TEST(KnownIssue, AHostThatHearsNobodyIsReplacedWithinSixSecondsThroughLoss) {
-  const bool in_time = is_always_in_time({.video_kbps = 0}, 5000, [](Story& call) {
+  const bool in_time = is_always_in_time({.seed = 4617, .video_kbps = 0}, 5000, [](Story& call) {
     return replaces_a_host_that_hears_nobody(call, 0.2);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
