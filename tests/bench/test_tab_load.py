@@ -36,10 +36,13 @@ def test_every_acknowledged_event_is_read_back_unless_it_was_lost(tmp_path: Path
         lines = []
         for text in load.stdout:
             lines.append(json.loads(text))
-            if loses_disk and len(lines) == 20:
+            # The server dies before the logs are read back. It returns only once the members have
+            # gone, or they would reopen their calls with every event.
+            if loses_disk and len(lines) == 17:
                 server.kill()
                 server.wait()
                 shutil.rmtree(tmp_path / "state")
-                start_server()
-        assert lines[19]["connected"] == 6 and lines[-1]["acknowledged"] > 6
+            if server.returncode is not None and lines[-1].get("phase") == "reading":
+                server = start_server()
+        assert lines[16]["connected"] == 6 and lines[-1]["acknowledged"] > 6
         assert (lines[-1]["lost"] > 0, load.wait()) == (loses_disk, int(loses_disk))
