@@ -30,8 +30,8 @@ its two or three runs, and its control passed. Browsers and `--council members` 
 | A guest is cut off for 15 s while the others chat and leave. A stranger then reads those lines from her. | She never left the roster, so she counts as having been there. | It is not clear that this is wrong. |
 
 Of 24 recorded calls under random faults, 17 broke none of 0.5.0's promises. In one, a member did not hear another for 6.9 s, on a
-machine that was fully loaded. In six, a request was stored ahead of an earlier order of its author. Most of those passed a waiting `end`
-or `who_may_chat`, which 0.6 allows, but not every case was traced.
+machine that was fully loaded. In six, a request was stored ahead of an earlier order of its author. That order was always a waiting `end`,
+`who_may_chat` or `replace_invite`, which 0.6 lets later requests pass: all six records hold once the judge allows that.
 
 ## What we had guessed wrongly
 
