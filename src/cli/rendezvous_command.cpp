@@ -100,6 +100,12 @@ void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option
       ->type_name("URL[,...]")
       ->delimiter(',')
       ->needs(http);
+  command
+      .add_option("--allow-origin", options.allowed_origins,
+                  "Other sites, whose pages may use the browser SDK and frame the page")
+      ->type_name("URL[,...]")
+      ->delimiter(',')
+      ->needs(http);
   CLI::Option* turn =
       command
           .add_option("--turn", options.turn_urls,

@@ -61,6 +61,17 @@ std::string as_origin(std::string url) {
   return url;
 }
 
+std::vector<std::string> allowed_origins_of(const RendezvousOptions& options) {
+  std::vector<std::string> origins;
+  for (const std::string& url : options.allowed_origins) {
+    if (gateway::host_in(origins.emplace_back(as_origin(url)))) continue;
+    throw std::runtime_error(
+        "--allow-origin takes whole origins such as https://app.example or http://localhost:5173, "
+        "with no path and no wildcard");
+  }
+  return origins;
+}
+
 web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound,
                           const KeeperProgram& keeper) {
   web::Greeting greeting{.udp_port = bound.port,
@@ -97,6 +108,7 @@ web::ServerOptions gateway_options(const RendezvousOptions& options, const web::
           .page_folder =
               options.page_dir.empty() ? web::default_page_folder().string() : options.page_dir,
           .greeting = greeting,
+          .allowed_origins = allowed_origins_of(options),
           .max_connections = options.max_connections,
           .threads = options.threads,
           .trouble = [&keeper] { return keeper.trouble(); },

@@ -19,6 +19,7 @@ struct RendezvousOptions {
   std::string page_dir;
   std::string page_url;
   std::vector<std::string> urls;
+  std::vector<std::string> allowed_origins;
   std::vector<std::string> turn_urls;
   std::string turn_secret_file;
   size_t max_connections = web::default_max_connections();

@@ -19,6 +19,8 @@ constexpr Duration kProgressWithin = 30s;
 // Cookies that other programs on the same host name have set come with every request.
 constexpr uint32_t kMostHeaderBytes = 32 * 1024;
 constexpr std::string_view kFull = "This server is full. Try again in a moment.\n";
+constexpr std::string_view kForeign =
+    "The Origin header matches neither the Host header, nor --page-url, nor --allow-origin.\n";
 
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
@@ -75,19 +77,29 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       return write(redirect_to_https(request, gateway_.https_port), false);
     if (auto redirect = redirect_to(greeting.page_url, request, greeting.urls))
       return write(std::move(*redirect), keeps_alive);
+    if (request.target() == "/ws" && is_foreign(request)) return refuse_as_foreign(request);
     if (request.target() == "/ws" && beast::websocket::is_upgrade(request)) return upgrade(request);
-    write(respond(request, gateway_.site, options.trouble), keeps_alive);
+    Response response = respond(request, gateway_.site, options.trouble);
+    share_with(options.allowed_origins, request, response);
+    write(std::move(response), keeps_alive);
+  }
+
+  bool is_foreign(const Request& request) const {
+    const ServerOptions& options = gateway_.options;
+    return !is_own_origin(request, options.greeting.page_url, options.greeting.urls) &&
+           !comes_from(request, options.allowed_origins);
+  }
+
+  // A browser hides why a WebSocket was refused, so the page asks with HEAD, and may read this.
+  void refuse_as_foreign(const Request& request) {
+    ++gateway_.refused_origin;
+    Response refusal = plain_response(http::status::forbidden, kForeign);
+    refusal.set(http::field::access_control_allow_origin, "*");
+    if (request.method() == http::verb::head) refusal.body() = {};
+    write(std::move(refusal), false);
   }
 
   void upgrade(const Request& request) {
-    const Greeting& greeting = gateway_.options.greeting;
-    if (!is_own_origin(request, greeting.page_url, greeting.urls)) {
-      ++gateway_.refused_origin;
-      return write(
-          plain_response(http::status::forbidden,
-                         "The Origin header matches neither the Host header nor --page-url.\n"),
-          false);
-    }
     const auto client = may_be_proxy() ? forwarded_for(request) : std::nullopt;
     if (client) places_[1] = gateway_.quota.take_for(*client);
     if (!places_[1]) return refuse_as_full();

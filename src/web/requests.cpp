@@ -9,12 +9,14 @@ namespace {
 using http::field;
 using http::status;
 
+constexpr std::string_view kPolicyField = "Content-Security-Policy";
 // A link's secret is in reach of any script in the page, so none may come from elsewhere. Only the
 // page's own scripts can make a blob, and it keeps its AudioWorklet in one.
 constexpr std::string_view kPolicy =
     "default-src 'none'; script-src 'self' blob: 'wasm-unsafe-eval'; worker-src 'self'; "
     "connect-src 'self'; style-src 'self'; img-src 'self' data: blob:; media-src 'self' blob:; "
     "base-uri 'self'; form-action 'none'; frame-ancestors 'none'";
+static_assert(kPolicy.ends_with("frame-ancestors 'none'"), "share_with() replaces the last word");
 
 // Only the member's Worker talks to the servers, and it shows nobody's text. Its policy cannot list
 // them, since browsers keep it with the file while servers are added and renamed.
@@ -26,7 +28,7 @@ Response response_of(status code, std::string_view type, std::string_view body) 
   Response response(code, 11);
   response.set(field::content_type, type);
   response.set(field::cache_control, "no-cache");
-  response.set("Content-Security-Policy", kPolicy);
+  response.set(kPolicyField, kPolicy);
   response.set("Cross-Origin-Opener-Policy", "same-origin");
   response.set("Referrer-Policy", "no-referrer");
   response.set("X-Content-Type-Options", "nosniff");
@@ -52,11 +54,12 @@ Response file_response(const Request& request, const Site& site, const Site::Fil
                                                        : Form("", file.plain);
   Response response = response_of(status::ok, file.type, body);
   response.set(field::etag, file.tag);
-  response.set(field::vary, "Accept-Encoding");
+  // A file is kept for a year, during which the operator may allow another origin.
+  response.set(field::vary, "Accept-Encoding, Origin");
   if (!coding.empty()) response.set(field::content_encoding, coding);
   if (site.is_immutable(request.target()))
     response.set(field::cache_control, "public, max-age=31536000, immutable");
-  if (&file == site.find(kMembersWorker)) response.set("Content-Security-Policy", kMembersPolicy);
+  if (&file == site.find(kMembersWorker)) response.set(kPolicyField, kMembersPolicy);
   if (request[field::if_none_match].find(file.tag) != std::string_view::npos) {
     response.result(status::not_modified);
     response.body() = {};
@@ -149,6 +152,21 @@ bool is_own_origin(const Request& request, std::string_view page_url,
   if (!page_url.empty() && origin == page_url) return true;
   // It may have been opened while that server was alone.
   return std::ranges::count(urls, origin) > 0 || is_addressed_to(request, origin);
+}
+
+bool comes_from(const Request& request, const std::vector<std::string>& origins) {
+  return std::ranges::count(origins, std::string_view(request[field::origin])) > 0;
+}
+
+void share_with(const std::vector<std::string>& origins, const Request& request,
+                Response& response) {
+  if (comes_from(request, origins) && response.count(field::access_control_allow_origin) == 0)
+    response.set(field::access_control_allow_origin, request[field::origin]);
+  if (origins.empty()) return;
+  std::string policy(response[kPolicyField]);
+  policy.resize(policy.rfind(" 'none'"));
+  for (const std::string& origin : origins) policy += ' ' + origin;
+  response.set(kPolicyField, policy);
 }
 
 std::optional<Address> forwarded_for(const Request& request) {

@@ -32,6 +32,11 @@ std::string_view without_port(std::string_view host);
 // False if a page of another site makes the request. Only browsers say where they come from.
 bool is_own_origin(const Request& request, std::string_view page_url,
                    const std::vector<std::string>& urls);
+// Whether the page that makes the request is from one of those origins.
+bool comes_from(const Request& request, const std::vector<std::string>& origins);
+// Lets pages of those origins read the response, and show it in a frame.
+void share_with(const std::vector<std::string>& origins, const Request& request,
+                Response& response);
 // The client behind a reverse proxy, if the request names one.
 std::optional<Address> forwarded_for(const Request& request);
 

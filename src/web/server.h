@@ -19,6 +19,8 @@ struct ServerOptions {
   std::filesystem::path socket;            // for a proxy on this machine. It may be empty
   std::filesystem::path page_folder;
   Greeting greeting;
+  // Other sites, whose pages may open a WebSocket, load the page's files and frame the page.
+  std::vector<std::string> allowed_origins;
   size_t max_connections = 0;
   size_t threads = 1;
   // What /healthz says is wrong, as a literal. Any of the server's threads may ask.

@@ -174,6 +174,44 @@ def test_only_its_own_page_gets_a_websocket(server: Server) -> None:
     assert metric(server, "foreign_origins_total") == 3
 
 
+def test_an_allowed_origin_gets_a_websocket_the_files_and_a_frame(folder: Path) -> None:
+    app, local = "https://app.example", "http://localhost:5173"
+    others = ("https://elsewhere.example", "http://app.example", f"{app}:444", f"{app}.org", "null")
+    with serving(folder, "--allow-origin", f"https://App.example:443/,{local}") as server:
+        async def story() -> None:
+            for origin in app, local:
+                await (await page(server, b"a", origin=origin)).close()
+            for origin in others:
+                with pytest.raises(InvalidStatusCode, match="403"):
+                    await page(server, b"a", origin=origin)
+
+        run(story)
+        for origin in app, local, *others:
+            headers = fetch(server, "/peer/core.wasm", Origin=origin).headers
+            assert headers["Access-Control-Allow-Origin"] == (None if origin in others else origin)
+            assert "Origin" in headers["Vary"]
+            probe = fetch(server, "/ws", "HEAD", Origin=origin)
+            assert (probe.status == 403) == (origin in others)
+            assert probe.headers["Access-Control-Allow-Origin"] == "*"
+        policy = fetch(server, "/").headers["Content-Security-Policy"]
+        assert policy.startswith("default-src 'none';")
+        assert policy.endswith(f"; frame-ancestors {app} {local}")
+
+
+def test_by_default_no_other_origin_gets_the_files_or_a_frame(server: Server) -> None:
+    headers = fetch(server, "/", Origin="https://app.example").headers
+    assert "Access-Control-Allow-Origin" not in headers
+    assert headers["Content-Security-Policy"].endswith("frame-ancestors 'none'")
+
+
+@pytest.mark.parametrize("origin", ["*", "null", "app.example", "https://*.example",
+                                    "https://app.example/meet", "https://a.example; script-src *"])
+def test_only_a_whole_origin_can_be_allowed(folder: Path, origin: str) -> None:
+    ended = subprocess.run(command(folder, "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0",
+                                   "--allow-origin", origin), capture_output=True, timeout=PATIENCE)
+    assert ended.returncode == 1 and b"--allow-origin takes whole origins" in ended.stderr
+
+
 def test_a_signal_names_its_true_sender(server: Server) -> None:
     async def story() -> None:
         ada, bo = await page(server, b"a"), await page(server, b"b")
