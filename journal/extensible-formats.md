@@ -36,6 +36,11 @@ Skipping is right only for fields that change no verdict. Anything else needs ne
 We first let the snapshot's list of extensions be missing, like that of a message. A test that cuts the last byte off a snapshot then
 passed the damaged snapshot as whole, since that byte was the empty list. Stored data names its own version, so there the list is required.
 
+That mended one place, and a fuzzer later found the kind. A card that was cut off before its empty list was accepted, and was one byte
+longer when it was written again. No buffer of the product was that tight, but a message that filled its datagram and was passed on
+would have ended the member. Giving the fuzzer a larger buffer would have hidden that. Now `extensions` always needs its list, and
+`trailing_extensions` leaves an empty one out in both directions.
+
 ## Not done yet
 
 Sides do not yet tell each other which rules and extensions they know, and a host always writes its own newest rules. Nothing tests a

@@ -93,6 +93,31 @@ TEST(Extensions, AreRefusedIfRepeatedOutOfOrderCutShortOrTooLong) {
   EXPECT_FALSE(decode<Second>(Bytes{7, 4, 4, 2, 0, 0, 9}));
 }
 
+TEST(Extensions, OfACardCannotBeCutOff) {
+  Bytes bytes = encode(link::Details{.version = 1});
+  EXPECT_TRUE(decode<link::Details>(bytes));
+  bytes.pop_back();
+  EXPECT_FALSE(decode<link::Details>(bytes));
+}
+
+// Its first release had only `before`.
+struct Grown {
+  uint32_t before = 0;
+  uint32_t added = 5;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.before);
+    codec.trailing_extensions(extension<1>(self.added));
+  }
+};
+
+TEST(TrailingExtensions, CostNothingWhileNoneIsSet) {
+  EXPECT_THAT(encode(Grown{7, 0}), ElementsAre(7));
+  EXPECT_EQ(decode<Grown>(Bytes{7})->added, 0);
+  EXPECT_THAT(encode(Grown{7, 9}), ElementsAre(7, 3, 1, 1, 9));
+  EXPECT_EQ(decode<Grown>(Bytes{7, 3, 1, 1, 9})->added, 9);
+}
+
 TEST(Extensions, MayFollowAnyMessageToTheKeeper) {
   Bytes bytes = encode(keeper::Request{.serial = 12, .body = keeper::Read{.after = 5}});
   bytes.insert(bytes.end(), {3, 1, 1, 42});

@@ -23,9 +23,10 @@
 //   codec.extensions(extension<1>(self.owner), extension<2>(self.seen));
 //
 // They are one blob, which has a number and a blob for each extension that is set. Numbers rise
-// within it, and a number is never used for another field. A missing blob at the end of the input
-// reads as an empty one, so a message whose reader ignores trailing bytes can gain its first
-// extension later. A struct that other fields follow must have the blob from the start.
+// within it, and a number is never used for another field. A struct that other fields follow must
+// have the blob from the start. One that ends its input can gain the blob later, with
+// `trailing_extensions`, which leaves an empty blob out. Either way, what has been read is never
+// longer when it is written again, so it still fits the datagram in which it is passed on.
 namespace lanternhall {
 
 // A field that is left out while it is empty, zero or null, and reads as that when it is left out.
@@ -98,6 +99,10 @@ class Encoder {
     (put_if_set(known), ...);
     out_.raw(unknown.bytes);
     out_.close_blob(start);
+  }
+  template <uint32_t... kNumbers, class... T>
+  void trailing_extensions(Extension<kNumbers, T>... known) {
+    if ((known.is_set() || ...)) extensions(known...);
   }
 
  private:
@@ -185,7 +190,7 @@ class Decoder {
     constexpr uint32_t kHighestKnown = std::max({uint32_t{0}, kNumbers...});
     ((known.value = T{}), ...);
     unknown = {};
-    const ByteView all = in_.remaining() > 0 ? in_.blob() : ByteView{};
+    const ByteView all = in_.blob();
     Reader list(all);
     for (uint64_t last = 0; list.remaining() > 0;) {
       const ByteView from_here = all.last(list.remaining());
@@ -195,6 +200,11 @@ class Decoder {
       if (number > kHighestKnown && unknown.bytes.empty()) unknown.bytes = from_here;
       ((number == kNumbers ? get_whole(value, known.value) : void()), ...);
     }
+  }
+  template <uint32_t... kNumbers, class... T>
+  void trailing_extensions(Extension<kNumbers, T>... known) {
+    if (in_.remaining() > 0) return extensions(known...);
+    ((known.value = T{}), ...);
   }
 
  private:

@@ -742,7 +742,6 @@ void Ledger::read_additions(Reader& in) {
   for (auto& [id, account] : accounts_) Decoder{in}(account.microphone_muted);
   Decoder{in}(chat_days_);
   if (rules_ < Rules::kThird) return;
-  if (in.remaining() == 0) in.fail();
   ByteView orders;
   ByteView keys;
   Decoder{in}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),

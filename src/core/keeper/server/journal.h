@@ -75,8 +75,8 @@ struct Meta {
     Whole& meta;
 
     static void fields(auto& self, auto& codec) {
-      codec.extensions(Calendar::stops_extension(self.meta.calendar),
-                       Calendar::dated_rows_extension(self.meta.calendar));
+      codec.trailing_extensions(Calendar::stops_extension(self.meta.calendar),
+                                Calendar::dated_rows_extension(self.meta.calendar));
     }
   };
 
