@@ -32,7 +32,7 @@ export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppres
 .PHONY: test sanitize fuzz lint soak stages quick lint-format lint-python lint-cpp
 .PHONY: virtual-time-tests cpu-bound-tests real-time-tests lengthy-tests process-tests fuzz-runs
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf bench-wake-ups
-.PHONY: bench-gallery bench-roofline
+.PHONY: bench-gallery bench-roofline bench-phases
 .PHONY: bench-swarm bench-swarm-scenarios bench-sweep bench-compare
 .PHONY: bench-meet outside planted-bugs long-search fresh-seeds
 .NOTPARALLEL:
@@ -194,6 +194,9 @@ bench-roofline: everything
 	build/roofline $(or $(ARGS),$(patsubst %,scenarios/%.toml,host-loss meetings thin-listeners deep-buckets))
 
 # OLD names another build of the program.
+bench-phases: everything
+	build/phases $(or $(ARGS),scenarios/real-calls.toml --turn-regions 5 --scale 0.1)
+
 bench-compare: all
 	$(call benchmark,compare) $(OLD)
 

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+add_executable(phases gap_tap.cpp main.cpp tables.cpp ways.cpp)
+target_compile_options(phases PRIVATE ${lanternhall_warnings})
+target_link_libraries(phases PRIVATE lanternhall_sim CLI11::CLI11)
+set_target_properties(phases PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

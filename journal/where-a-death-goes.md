@@ -1,0 +1,42 @@
+# Where the time goes when a host dies
+
+The main job is a host's death in `scenarios/real-calls.toml`, where every member is a tab and 60% are phones. All figures are simulated, with TURN in five regions. The full size of 40,000 calls would take 23 CPU-hours and add only samples, since calls share nothing, so these are 200 calls of seed 7301.
+
+    make bench-phases ARGS="scenarios/real-calls.toml --turn-regions 5 --seed 7301 --scale 0.1"
+
+`bench/phases` notes when each listener is through each phase. It also charges every 10 ms of the listener's longest gap to the state of its way from the talker. The floor is the ideal tree of `make bench-roofline`, which knows every link and has no TURN and no processor.
+
+## At the start (84da54cd)
+
+Times are in ms from the death. The root's last packets are still on their way then, so a gap is shorter than the time to the first new sound.
+
+| phase | listeners | half | 90% | 99% | all | floor, half / 99% |
+| --- | --- | --- | --- | --- | --- | --- |
+| A child of the root has noticed, and claims | 644 | 119 | 169 | 240 | 325 | |
+| There is a new root | 2,784 | 167 | 253 | 320 | 334 | |
+| That child has a new parent | 644 | 220 | 350 | 446 | 673 | |
+| First sound that was spoken after the death | 2,808 | 263 | 408 | 642 | 1,920 | |
+| First such picture | 2,808 | 449 | 717 | 1,467 | 3,261 | |
+| The new host is known | 2,808 | 556 | 767 | 1,023 | 1,180 | |
+| Events flow again | 2,808 | 561 | 770 | 1,030 | 1,189 | 299 / 575 |
+| **The longest gap in sound** | 2,808 | 171 | 291 | 680 | 1,749 | 123 / 241 |
+| **The longest gap in the talker's picture** | 2,808 | 403 | 916 | 2,158 | 7,752 | 199 / 426 |
+
+| what a listener waited for, % of its gap | the first 90% | the next 8% | the last 2% |
+| --- | --- | --- | --- |
+| Sound: the backup has not taken over | 35 | 42 | 6 |
+| Its claim is on the way | 19 | 27 | 12 |
+| The first packet is on the way down | 32 | 20 | 9 |
+| Its standby could not feed it | | 4 | 8 |
+| Sound comes, but its path is too long for 400 ms | | | 32 |
+| Sound is lost or late in a queue | 8 | 3 | 26 |
+| Picture: the root has none | 27 | 11 | 14 |
+| The root has it, and the listener gets none | 42 | 51 | 44 |
+| It comes too late | 4 | 26 | 38 |
+| The tree is being mended | 21 | 7 | |
+
+Members mostly wait for each other. Nobody waits for a disk, and queues in links and processors together are under a tenth of the usual gap.
+
+**Why the last were last.** All eight worst calls for sound are of phones on mobile networks, where a hop takes 70 to 110 ms. Their trees are three levels deep, which just fits. The dead root's children then hang their subtrees from whoever has room for video, so that members end four to six levels down, and hear everything late until they have climbed back.
+
+Seven of the eight worst calls for pictures have 10% loss, and their longest gaps begin seconds before or after the death. So that tail is the repair of video under loss, and not the death.
