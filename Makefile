@@ -193,10 +193,10 @@ bench-sim: all
 bench-roofline: everything
 	build/roofline $(or $(ARGS),$(patsubst %,scenarios/%.toml,host-loss meetings thin-listeners deep-buckets))
 
-# OLD names another build of the program.
 bench-phases: everything
 	build/phases $(or $(ARGS),scenarios/real-calls.toml --turn-regions 5 --scale 0.1)
 
+# OLD names another build of the program.
 bench-compare: all
 	$(call benchmark,compare) $(OLD)
 
