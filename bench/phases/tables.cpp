@@ -39,6 +39,7 @@ std::string shares_of(std::span<const Passage> passages, size_t kind) {
   }
   std::ranges::sort(ranked, std::greater{});
   std::vector<std::string> words;
+  words.reserve(ranked.size());
   for (const auto& [share, cause] : ranked)
     words.push_back(fmt::format("{} {:.0f}%", cause, 100 * share));
   return fmt::to_string(fmt::join(words, ", "));
@@ -84,6 +85,7 @@ void print_tables(std::string_view label, std::vector<Passage> passages, size_t 
   }
   for (size_t kind = 0; kind < kKindNames.size(); ++kind) {
     std::vector<Duration> times;
+    times.reserve(passages.size());
     for (const Passage& passage : passages) times.push_back(passage.gaps[kind].length);
     print_spread(fmt::format("Longest gap in {}", kKindNames[kind]), std::move(times), 1);
   }
