@@ -49,7 +49,7 @@ portable_library(endpoint FOLDERS src/endpoint EXCEPT "/exports.cpp$" USES sessi
 # The member, and its page's sound and picture. Each runs in a Worker of its own.
 add_executable(module ${root}/src/browser/exports.cpp)
 target_link_libraries(module PRIVATE session runtime)
-add_executable(media ${root}/src/endpoint/exports.cpp)
+add_executable(media ${root}/src/endpoint/exports.cpp ${root}/src/endpoint/audio/exports.cpp)
 target_link_libraries(media PRIVATE endpoint runtime)
 # The names of functions would be a tenth of the download. Brotli takes seconds, so it runs here
 # and not when a server starts.

@@ -92,16 +92,17 @@ function toggleFullScreen(figure) {
  * @param {(name: string) => void} togglePin
  */
 function drawTile(figure, tile, view, togglePin) {
-  const video = find(figure, "video", HTMLVideoElement);
-  const { track = null, canvas = null } = tile;
-  if (figure.querySelector("canvas") !== canvas) {
-    figure.querySelector("canvas")?.remove();
-    if (canvas) video.after(canvas);
+  const video = find(figure, ".own", HTMLVideoElement);
+  const { track = null, picture = null } = tile;
+  const shown = figure.querySelector(":is(canvas, video):not(.own)");
+  if (shown !== picture) {
+    shown?.remove();
+    if (picture) video.before(picture);
   }
   if ((/** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0] ?? null) !== track) {
     video.srcObject = track && new MediaStream([track]);
   }
-  figure.classList.toggle("dark", !track && !canvas);
+  figure.classList.toggle("dark", !track && !picture);
   figure.classList.toggle("large", Boolean(tile.large));
   if (!tile.screen || !tile.large) figure.classList.remove("enlarged");
   figure.classList.toggle("warns", Boolean(tile.warns));

@@ -1,7 +1,7 @@
 // Who gets a tile, and which are large.
 
 import { media } from "./media/media.js";
-import { canvasOf } from "./media/pictures.js";
+import { pictureOf } from "./media/pictures.js";
 import { absenceOf } from "./members.js";
 
 /** @import { Device, Member, View } from "./types.js" */
@@ -12,7 +12,7 @@ import { absenceOf } from "./members.js";
  * @property {string} name
  * @property {string} note
  * @property {MediaStreamTrack | null} [track] the user's own
- * @property {HTMLCanvasElement | null} [canvas] another member's
+ * @property {HTMLVideoElement | HTMLCanvasElement | null} [picture] another member's
  * @property {boolean} [screen]
  * @property {boolean} [large]
  * @property {boolean} [warns]
@@ -57,12 +57,12 @@ const othersIn = (view) => view.members.filter(({ name }) => name !== view.name)
 
 /** @type {(view: View) => Tile[]} */
 const screenTiles = (view) => othersIn(view).filter((member) => isShown(view, member, true)).map(({ name }) =>
-  ({ key: `screen ${name}`, name, note: "screen", canvas: canvasOf(name, "screen"), screen: true, large: true }));
+  ({ key: `screen ${name}`, name, note: "screen", picture: pictureOf(name, "screen"), screen: true, large: true }));
 
 /** @type {(view: View, member: Member, large: boolean) => Tile} */
 const cameraTile = (view, member, large) => ({
   key: `camera ${member.name}`, name: member.name, note: noteOn(member), pinnable: true, warns: member.silent, large,
-  canvas: isShown(view, member, false) && member.camera && !member.muted ? canvasOf(member.name, "camera") : null,
+  picture: isShown(view, member, false) && member.camera && !member.muted ? pictureOf(member.name, "camera") : null,
 });
 
 /**

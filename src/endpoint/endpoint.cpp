@@ -8,6 +8,10 @@ using Kind = room::MediaRecord::Kind;
 // More than a call carries to one listener at a time.
 constexpr size_t kMostSpeakers = 128;
 constexpr Duration kOldestRecording = 500ms;
+// A sound card takes a whole buffer at once, and some have 16,384 samples.
+constexpr Duration kMixerStoppedAfter = 500ms;
+// It reports only while it hears from here.
+constexpr Duration kTellMixerEvery = 500ms;
 // What is sent to a member that has stopped only piles up.
 constexpr Duration kMemberStoppedAfter = 2s;
 constexpr std::array<std::string_view, 3> kTrackNames{"audio", "camera", "screen"};
@@ -54,11 +58,9 @@ void Endpoint::take(Time now, const room::MediaRecord& record) {
     case Kind::kRtp: {
       Speaker& from = speaker(record.name);
       if (record.track != Track::kAudio) return from.take_video(now, record.track, record.bytes);
-      Speaker::Playhead playhead{loudspeaker_.clock()};
-      if (now - card_heard_ < kOldestRecording) {
-        playhead.heard = card_heard_ + loudspeaker_.delay() + output_latency_;
-      }
-      return from.take_audio(now, record.bytes, playhead);
+      return from.take_audio(now, record.bytes, latest_voice_, [&](auto header, ByteView packet) {
+        tell_mixer(now, header, packet);
+      });
     }
     case Kind::kSenderReport:
       return speaker(record.name).take_report(record.bytes);
@@ -99,27 +101,37 @@ void Endpoint::flush(Time now) {
 
 void Endpoint::set_sending(Track track, bool on) {
   sending_[static_cast<size_t>(track)] = on;
-  track == Track::kAudio ? microphone_.restart(card_hz_) : sender(track).stop();
+  track == Track::kAudio ? microphone_.restart(recording_hz_) : sender(track).stop();
 }
 
-void Endpoint::on_sound_card_opened(uint32_t hz) {
-  card_hz_ = hz;
-  loudspeaker_.open(hz);
-  microphone_.restart(hz);
+void Endpoint::tell_mixer(Time now, ToMixer header, ByteView packet) {
+  if (now - mixer_heard_ > kMixerStoppedAfter) return;
+  mixer_told_ = now;
+  header.keeps_audible = keeps_audible_;
+  Bytes message;
+  append_struct(message, header);
+  message.insert(message.end(), packet.begin(), packet.end());
+  browser_.send_to_mixer(message);
 }
 
-void Endpoint::on_sound_card(Time now, Duration age, const Loudspeaker::Report& report,
-                             SoundView recorded) {
-  card_heard_ = now - std::max(age, Duration{});
-  const Sound sound = loudspeaker_.refill(report, [this](Samples clock, auto block) {
-    for (auto& [name, one] : speakers_) one.mix(clock, block);
-  });
-  if (!sound.empty()) browser_.play(sound);
-  echo_.on_played(sound);
+void Endpoint::on_mixer_report(Time now, Duration age, ByteView report) {
+  mixer_heard_ = now;
+  const auto mix = take_struct<MixReport>(report);
+  played_ += mix.length;
+  echo_.on_played(mix.power);
+  const Time heard = now - std::max(age, Duration{}) + output_latency_;
+  while (!report.empty()) {
+    const auto voice = take_struct<VoiceReport>(report);
+    for (auto& [name, one] : speakers_) one.take_played(voice, heard);
+  }
+  if (now - mixer_told_ >= kTellMixerEvery) tell_mixer(now, {}, {});
+}
 
+void Endpoint::on_recorded(Time now, Duration age, uint32_t hz, SoundView sound) {
   if (!sending_[static_cast<size_t>(Track::kAudio)] || age > kOldestRecording) return;
-  if (echo_.on_recorded(recorded, card_hz_)) browser_.on_echo();
-  for (const Bytes& packet : microphone_.take(card_heard_, recorded)) {
+  if (std::exchange(recording_hz_, hz) != hz) microphone_.restart(hz);
+  if (echo_.on_recorded(sound, hz)) browser_.on_echo();
+  for (const Bytes& packet : microphone_.take(now - std::max(age, Duration{}), sound)) {
     queue({.kind = Kind::kRtp, .track = Track::kAudio, .bytes = packet});
   }
   flush(now);
@@ -177,9 +189,8 @@ std::vector<Endpoint::Row> Endpoint::take_statistics(Time now) {
                         {{}, "screen", figures_of(screen_, 0)},
                         {{},
                          "playout",
-                         {{"totalSamplesDuration", to_seconds(length_of(loudspeaker_.clock()))},
-                          {"synthesizedSamplesDuration", to_seconds(loudspeaker_.starved())},
-                          {"playoutDelay", to_seconds(loudspeaker_.delay() + output_latency_)}}}};
+                         {{"totalSamplesDuration", to_seconds(length_of(played_))},
+                          {"playoutDelay", to_seconds(output_latency_)}}}};
   for (size_t size = 0; size < camera_.sizes(); ++size) {
     rows.push_back({{}, kSizeNames.at(size), figures_of(camera_, size)});
   }

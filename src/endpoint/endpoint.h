@@ -1,7 +1,6 @@
 #pragma once
 
 #include "endpoint/audio/echo_watch.h"
-#include "endpoint/audio/loudspeaker.h"
 #include "endpoint/audio/microphone.h"
 #include "endpoint/speaker.h"
 #include "endpoint/video/sender.h"
@@ -14,8 +13,8 @@ class Browser : public Encoders, public Decoders {
  public:
   // False if there is no way to it just now.
   virtual bool send_to_member(ByteView message) = 0;
-  // Adds to the sound card's queue, at its own rate.
-  virtual void play(SoundView sound) = 0;
+  // For Mixer::on_message(), on the sound card's thread.
+  virtual void send_to_mixer(ByteView message) = 0;
   // The user should be told. An empty name stands for their own picture.
   virtual void on_unable(PictureId id) = 0;
   // The others hear themselves from this page. It comes again every few seconds while that lasts.
@@ -41,13 +40,13 @@ class Endpoint {
   void on_reconnected(Time now);
   // Nothing of a track is sent while it is off, and nothing from before is sent afterwards.
   void set_sending(Track track, bool on);
-  void keep_audible(bool audible) { loudspeaker_.keep_audible(audible); }
+  void keep_audible(bool audible) { keeps_audible_ = audible; }
 
-  void on_sound_card_opened(uint32_t hz);
-  // From its queue to the listener's ear.
+  // From the mixer to the listener's ear.
   void set_output_latency(Duration latency) { output_latency_ = latency; }
-  // The card reported `age` ago, and had recorded that since its last report.
-  void on_sound_card(Time now, Duration age, const Loudspeaker::Report& report, SoundView recorded);
+  // Each of these was made `age` ago.
+  void on_mixer_report(Time now, Duration age, ByteView report);
+  void on_recorded(Time now, Duration age, uint32_t hz, SoundView sound);
 
   void on_picture(Time now, Track track, uint32_t width, uint32_t height);
   void on_encoded(Time now, EncoderId id, const VideoSender::Encoded& frame);
@@ -65,6 +64,7 @@ class Endpoint {
   VideoSender& sender(Track track) { return track == Track::kScreen ? screen_ : camera_; }
   Speaker& speaker(std::string_view name);
   void take(Time now, const room::MediaRecord& record);
+  void tell_mixer(Time now, ToMixer header, ByteView packet);
   void follow(Time now, const room::MediaStatus& status);
   void queue(const room::MediaRecord& record);
   void flush(Time now);
@@ -79,11 +79,14 @@ class Endpoint {
   Microphone microphone_;
   VideoSender camera_;
   VideoSender screen_;
+  uint32_t recording_hz_ = kSampleHz;
 
-  uint32_t card_hz_ = kSampleHz;
-  Time card_heard_ = kLongAgo;
+  Time mixer_heard_ = kLongAgo;
+  Time mixer_told_ = kLongAgo;
+  Samples played_ = 0;
+  bool keeps_audible_ = false;
+  VoiceId latest_voice_ = 0;
   Duration output_latency_{};
-  Loudspeaker loudspeaker_;
   EchoWatch echo_;
   std::map<std::string, Speaker, std::less<>> speakers_;
 };

@@ -6,7 +6,7 @@
 extern "C" {
 double LANTERNHALL_IMPORT(steady_ms)();
 bool LANTERNHALL_IMPORT(send_to_member)(const void* message, size_t size);
-void LANTERNHALL_IMPORT(play)(const void* samples, size_t size);
+void LANTERNHALL_IMPORT(send_to_mixer)(const void* message, size_t size);
 void LANTERNHALL_IMPORT(unable)(const void* name, size_t size, int track);
 void LANTERNHALL_IMPORT(echo)();
 void LANTERNHALL_IMPORT(configure_encoder)(int track, int size, uint32_t width, uint32_t height,
@@ -35,7 +35,9 @@ struct JsBrowser final : Browser {
   bool send_to_member(ByteView message) override {
     return js_send_to_member(message.data(), message.size());
   }
-  void play(SoundView sound) override { js_play(sound.data(), sound.size_bytes()); }
+  void send_to_mixer(ByteView message) override {
+    js_send_to_mixer(message.data(), message.size());
+  }
   void on_unable(PictureId id) override {
     js_unable(id.name.data(), id.name.size(), number_of(id.track));
   }
@@ -100,16 +102,16 @@ void LANTERNHALL_EXPORT(sending)(int track, bool on) {
 }
 void LANTERNHALL_EXPORT(keep_audible)(bool audible) { worker.endpoint->keep_audible(audible); }
 
-void LANTERNHALL_EXPORT(sound_card_opened)(uint32_t hz) {
-  worker.endpoint->on_sound_card_opened(hz);
-}
 void LANTERNHALL_EXPORT(output_latency)(double ms) {
   worker.endpoint->set_output_latency(from_ms(ms));
 }
-void LANTERNHALL_EXPORT(sound_card)(double age_ms, int played, int starved, int queued) {
+void LANTERNHALL_EXPORT(played)(double age_ms) {
+  worker.endpoint->on_mixer_report(now(), from_ms(age_ms), worker.arguments[0]);
+}
+void LANTERNHALL_EXPORT(recorded)(double age_ms, uint32_t hz) {
   const Bytes& recorded = worker.arguments[0];
-  worker.endpoint->on_sound_card(
-      now(), from_ms(age_ms), {played, starved, queued},
+  worker.endpoint->on_recorded(
+      now(), from_ms(age_ms), hz,
       {reinterpret_cast<const float*>(recorded.data()), recorded.size() / sizeof(float)});
 }
 

@@ -29,28 +29,26 @@ void Speaker::note_gap(Time now) {
   if (sound_packets_ > 0) longest_sound_gap_ = std::max(longest_sound_gap_, now - sound_arrived_);
 }
 
-void Speaker::take_audio(Time now, ByteView datagram, const Playhead& playhead) {
+void Speaker::take_audio(Time now, ByteView datagram, VoiceId& latest_voice, const Play& play) {
   note_gap(now);
   ++sound_packets_;
   last_heard_ = sound_arrived_ = now;
-  if (!voice_) voice_ = std::make_unique<Voice>(Voice{JitterBuffer(sound_totals_)});
-  const auto codec = [this] { return voice_->track.stream().value_or(rtp::Stream{}).codec; };
-  std::optional<Duration> wait;
-  voice_->track.take(now, {{.kind = MediaKind::kAudio, .payload = datagram}},
-                     [&](ByteView spliced) {
-                       voice_->buffer.set_codec(codec());
-                       const rtp::Packet packet = rtp::parse(spliced).value_or(rtp::Packet{});
-                       wait = length_of(voice_->buffer.push(playhead.clock, packet));
-                     });
-  if (!wait || !playhead.heard) return;
-  sound_waited_ += std::clamp<Duration>(*wait, {}, kSoundLeadsFor);
-  if (const auto time = captured(datagram, rtp::clock_hz(codec(), false))) {
-    sound_ = {*time, *playhead.heard + *wait};
-  }
+  if (!voice_) voice_ = std::make_unique<Voice>(Voice{++latest_voice});
+  const auto pass_on = [&](ByteView spliced) {
+    const rtp::Codec codec = voice_->track.stream().value_or(rtp::Stream{}).codec;
+    play({.voice = voice_->id,
+          .codec = codec,
+          .captured = captured(datagram, rtp::clock_hz(codec, false))},
+         spliced);
+  };
+  voice_->track.take(now, {{.kind = MediaKind::kAudio, .payload = datagram}}, pass_on);
 }
 
-void Speaker::mix(Samples clock, std::span<float, kBlock> block) {
-  if (voice_) voice_->buffer.pull(clock, block);
+void Speaker::take_played(const VoiceReport& report, Time heard) {
+  if (!voice_ || voice_->id != report.voice) return;
+  sound_totals_ += report.totals;
+  sound_waited_ += length_of(report.waited);
+  if (report.captured) sound_ = {*report.captured, heard + length_of(report.leaves_in)};
 }
 
 VideoPlayer& Speaker::open_player(Time now, Track track) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "endpoint/audio/jitter_buffer.h"
+#include "endpoint/audio/mixer_messages.h"
 #include "endpoint/video/player.h"
 #include "session/freeze_meter.h"
 
@@ -12,21 +12,19 @@ using Figures = std::vector<std::pair<std::string_view, double>>;
 // All that a page plays of one other member.
 class Speaker {
  public:
-  // The place of the next block in the mix, and when that will be heard, if the sound card runs.
-  struct Playhead {
-    Samples clock = 0;
-    std::optional<Time> heard;
-  };
+  using Play = std::function<void(const ToMixer& header, ByteView packet)>;
 
   Speaker(Decoders& decoders, std::string_view name) : decoders_(decoders), name_(name) {}
   Speaker(const Speaker&) = delete;
 
-  void take_audio(Time now, ByteView datagram, const Playhead& playhead);
+  // A new voice takes the number after `latest_voice`.
+  void take_audio(Time now, ByteView datagram, VoiceId& latest_voice, const Play& play);
+  // Ignores another's. What left the mixer as it reported is heard at `heard`.
+  void take_played(const VoiceReport& report, Time heard);
   void take_video(Time now, Track track, ByteView datagram);
   void take_report(ByteView datagram);
   // Whether the call lists its screen as shown.
   void follow_screen(Time now, bool shown);
-  void mix(Samples clock, std::span<float, kBlock> block);
 
   void on_decoded(Time now, Track track);
   // Null while that picture is not being played.
@@ -40,7 +38,7 @@ class Speaker {
 
  private:
   struct Voice {
-    JitterBuffer buffer;
+    VoiceId id = 0;
     rtp::PlayedTrack track{MediaKind::kAudio};
   };
   struct Picture {

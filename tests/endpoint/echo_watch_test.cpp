@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "endpoint/fake_page.h"
@@ -33,7 +34,11 @@ Sound echo_of(Sound sound, Duration delay, float gain) {
 std::optional<Duration> noticed_after(SoundView played, SoundView recorded) {
   EchoWatch watch;
   for (Samples at = 0; at + kReport <= std::ssize(played); at += kReport) {
-    watch.on_played(played.subspan(at, kReport));
+    // The mixer tells of it in larger steps, once it has been played.
+    if (constexpr Samples kNews = 4 * kReport; at > 0 && at % kNews == 0) {
+      const SoundView past = played.subspan(at - kNews, kNews);
+      watch.on_played(std::inner_product(past.begin(), past.end(), past.begin(), 0.0) / kNews);
+    }
     if (watch.on_recorded(recorded.subspan(at, kReport), kSampleHz)) return length_of(at);
   }
   return std::nullopt;

@@ -106,7 +106,7 @@ TEST_F(TwoEndpoints, ThePictureWaitsForSoundThatComesLater) {
   delay = [](Track track) { return track == Track::kAudio ? 220ms : 20ms; };
   bo.endpoint.set_output_latency(100ms);
   run(3s);
-  const Duration sound_delay = 24ms + 220ms + 25ms + 30ms + 100ms;
+  const Duration sound_delay = 24ms + 220ms + 25ms + 100ms;
   EXPECT_NEAR(to_ms(picture_delay()), to_ms(sound_delay - VideoPlayer::kUnnoticedLead), 20);
   ada->endpoint.set_sending(Track::kAudio, false);
   run(3s);

@@ -18,10 +18,12 @@ void FakePage::step(Time now) {
     Sound recorded(samples_in(kReportEveryMs * 1ms));
     Samples place = samples_in(steps_ * 1ms);
     for (float& sample : recorded) sample = tone_at(place++);
-    const Samples played = std::min<Samples>(queued_, std::ssize(recorded));
-    queued_ -= played;
-    const Samples starved = steps_ == 0 ? 0 : std::ssize(recorded) - played;
-    endpoint.on_sound_card(now, {}, {played, starved, queued_}, recorded);
+    endpoint.on_recorded(now, {}, kCardHz, recorded);
+    Sound played(recorded.size());
+    mixer_.render(played);
+    if (std::ranges::max(played) > 0.02F) heard = now;
+    if (const Bytes report = mixer_.take_report(); !report.empty())
+      endpoint.on_mixer_report(now, {}, report);
   }
   if (steps_++ % kFrameEveryMs == 0) {
     endpoint.on_picture(now, Track::kVideo, camera_lines * 16 / 9, camera_lines);
@@ -41,11 +43,6 @@ double FakePage::figure(std::string_view name, std::string_view track, std::stri
 bool FakePage::send_to_member(ByteView message) {
   pending_.emplace(now_, [this, copy = Bytes(message.begin(), message.end())] { to_member(copy); });
   return true;
-}
-
-void FakePage::play(SoundView sound) {
-  queued_ += std::ssize(sound);
-  if (std::ranges::max(sound) > 0.02F) heard = now_;
 }
 
 void FakePage::configure_encoder(EncoderId id, const EncoderSettings& wanted) {

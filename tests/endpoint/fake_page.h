@@ -4,6 +4,7 @@
 #include <numbers>
 #include <set>
 
+#include "endpoint/audio/mixer.h"
 #include "endpoint/endpoint.h"
 
 namespace lanternhall::endpoint {
@@ -29,9 +30,7 @@ class FakePage final : private Browser {
     uint64_t height = 0;
   };
 
-  explicit FakePage(uint32_t random) : endpoint(*this, random), frames_(uint64_t{random} << 32) {
-    endpoint.on_sound_card_opened(kCardHz);
-  }
+  explicit FakePage(uint32_t random) : endpoint(*this, random), frames_(uint64_t{random} << 32) {}
 
   // Call every millisecond.
   void step(Time now);
@@ -62,7 +61,7 @@ class FakePage final : private Browser {
   };
 
   bool send_to_member(ByteView message) override;
-  void play(SoundView sound) override;
+  void send_to_mixer(ByteView message) override { mixer_.on_message(message); }
   void on_unable(PictureId id) override { inabilities.emplace_back(id.name); }
   void on_echo() override {}
   void configure_encoder(EncoderId id, const EncoderSettings& wanted) override;
@@ -77,7 +76,7 @@ class FakePage final : private Browser {
   std::map<EncoderId, Encoder> encoders_;
   std::map<Picture, std::set<uint64_t>> decoded_;
   std::map<Picture, std::vector<Shown>> shown_;
-  Samples queued_ = 0;
+  Mixer mixer_{kCardHz};
 
  public:
   Endpoint endpoint;  // after what it calls as it ends

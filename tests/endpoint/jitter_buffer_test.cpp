@@ -130,30 +130,5 @@ TEST_F(Playout, ItFollowsASoundCardThatDrifts) {
   }
 }
 
-TEST(Loudspeaker, ItsQueueGrowsAfterAStallAndShrinksAgain) {
-  Loudspeaker loudspeaker;
-  loudspeaker.open(44'100);
-  Samples queued = 0;
-  const auto serve = [&](Samples elapsed) {
-    const Samples played = std::min(queued, elapsed);
-    queued -= played;
-    queued += std::ssize(loudspeaker.refill({played, elapsed - played, queued}, [](auto...) {}));
-  };
-  serve(0);
-  serve(4410);
-  EXPECT_GE(loudspeaker.delay(), 95ms);
-  const Duration starved = loudspeaker.starved();
-  for (int report = 0; report < 2500; ++report) serve(384);
-  EXPECT_LE(loudspeaker.delay(), 25ms);
-  EXPECT_EQ(loudspeaker.starved(), starved);
-}
-
-TEST(Loudspeaker, AHiddenPageMakesNoiseThatCountsButIsFaint) {
-  Loudspeaker loudspeaker;
-  loudspeaker.keep_audible(true);
-  const float peak = std::ranges::max(loudspeaker.refill({}, [](auto...) {}));
-  EXPECT_NEAR(20 * std::log10(peak), -66, 3);
-}
-
 }  // namespace
 }  // namespace lanternhall::endpoint

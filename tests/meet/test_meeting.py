@@ -193,7 +193,7 @@ def test_a_camera_on_its_side_is_shown_upright(call: Call) -> None:
             packet = camera.recv(1500)
             turned = b"\x90" + packet[1:12] + quarter_turn + packet[12:]
             camera.sendto(turned, peer.media_input(Kind.VIDEO))
-        return bool(ada.browser.evaluate("""[...document.querySelectorAll("canvas")].some(
-            (canvas) => canvas.width === 180 && canvas.height === 320)"""))
+        return bool(ada.browser.evaluate("""[...document.querySelectorAll("video")].some(
+            (video) => video.videoWidth === 180 && video.videoHeight === 320)"""))
 
     wait_until(upright, "the picture to be turned", PATIENCE_S)

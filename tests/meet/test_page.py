@@ -212,7 +212,7 @@ def test_large_tiles_are_sharp_and_a_screen_keeps_its_room(call: Call) -> None:
     guest(call, "bo", video_in=["127.2.0.99:5002", "127.2.0.99:5004"], screen_in="127.2.0.99:5006")
     send_picture(call, 5002)
     send_picture(call, 5004, "320x180")
-    user.wait_until("document.querySelector('.tile.large canvas')?.height === 180")
+    user.wait_until("document.querySelector('.tile.large video')?.videoHeight === 180")
 
     send_picture(call, 5006)
     ada.wait_for(".tile.large .note", "screen")

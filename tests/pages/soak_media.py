@@ -13,9 +13,11 @@ from harness.viewer import PATIENCE_S
 
 SINE_POWER = 1 / 8**2 / 2  # of ffmpeg's test tone
 COLOUR = """(() => {
-  const canvas = document.querySelector(".tile.large canvas");
-  if (!canvas?.width) return [];
-  return [...canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2, 1, 1).data];
+  const shown = document.querySelector(".tile.large :is(canvas, video)");
+  if (!(shown?.videoWidth ?? shown?.width)) return [];
+  const pen = new OffscreenCanvas(9, 9).getContext("2d");
+  pen.drawImage(shown, 0, 0, 9, 9);
+  return [...pen.getImageData(4, 4, 1, 1).data];
 })()"""
 
 

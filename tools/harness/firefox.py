@@ -46,6 +46,9 @@ class Firefox:
     def open(self, url: str) -> None:
         self._command("Navigate", url=url)
 
+    def resize(self, width: int, height: int) -> None:
+        self._command("SetWindowRect", width=width, height=height)
+
     def evaluate(self, expression: str) -> Any:
         return self._command("ExecuteScript", script=f"return ({expression})")
 

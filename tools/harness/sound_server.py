@@ -3,16 +3,21 @@
 import array
 import subprocess
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 from .clock import wait_until
 from .network import Network
 
+_ROOM = ("module-null-sink sink_name=loudspeaker rate=48000 norewinds=1",
+         "module-remap-source master=loudspeaker.monitor source_name=microphone")
+
 
 class SoundServer:
     """Its microphone hears only its loudspeaker, as that of a laptop in a quiet room does."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, modules: Sequence[str] = _ROOM) -> None:
+        """The `modules` make a sink called loudspeaker and a source called microphone."""
         self._network = network
         self._folder = tempfile.TemporaryDirectory()  # the path of a socket must be short
         socket = Path(self._folder.name, "socket")
@@ -22,9 +27,9 @@ class SoundServer:
             *"""pulseaudio -n --daemonize=no --exit-idle-time=-1 --use-pid-file=no
                 --disable-shm=yes --realtime=no""".split(),
             "-L", f"module-native-protocol-unix auth-anonymous=1 socket={socket}",
-            "-L", "module-null-sink sink_name=loudspeaker rate=48000 norewinds=1",
-            "-L", "module-remap-source master=loudspeaker.monitor source_name=microphone"])
+            *(word for module in modules for word in ("-L", module))])
         wait_until(lambda: self._ask("set-default-source", "microphone"), "the sound server")
+        assert self._ask("set-default-sink", "loudspeaker")
 
     def stall(self) -> None:
         """The loudspeaker takes no more sound, and reports no error."""

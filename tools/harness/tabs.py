@@ -11,7 +11,7 @@ import os
 import signal
 import threading
 import time
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -55,8 +55,8 @@ _COLLECT_EVENTS = """(() => {
     const watch = setInterval(() => {
         const own = document.querySelector("#name").value;
         const isOthers = (one) => !one.parentNode.querySelector(".name").textContent.includes(own);
-        if (![...document.querySelectorAll(".tile canvas")].some(
-            (canvas) => canvas.width && isOthers(canvas))) return;
+        if (![...document.querySelectorAll(".tile :is(canvas, video)")].some(
+            (one) => (one.videoWidth ?? one.width) && isOthers(one))) return;
         clearInterval(watch);
         note({event: "first_picture"});
     }, 20);
@@ -164,6 +164,10 @@ class Tab(Peer, Viewer):
         with self._turn:
             return self.browser.evaluate(expression)
 
+    def undisturbed(self) -> AbstractContextManager[object]:
+        """Meanwhile the page is not polled for events, which costs it time."""
+        return self._turn
+
     def texts(self, selector: str) -> list[str]:
         with self._turn:
             return self.browser.texts(selector)
@@ -205,7 +209,6 @@ class Tab(Peer, Viewer):
         self.browser.command("Page.addScriptToEvaluateOnNewDocument", source=script)
 
     def resize(self, width: int, height: int) -> None:
-        assert isinstance(self.browser, Browser)
         with self._turn:
             self.browser.resize(width, height)
 

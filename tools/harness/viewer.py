@@ -44,11 +44,11 @@ class Viewer:
     def wait_to_see(self, sender: str) -> None:
         """Waits for that member's tile to show two different pictures."""
         pixels = f"""(() => {{
-          const canvas = [...document.querySelectorAll(".tile canvas")].find(
+          const shown = [...document.querySelectorAll(".tile :is(canvas, video)")].find(
             (each) => each.parentNode.querySelector(".name").textContent === {sender!r});
-          if (!canvas?.width) return 0;
+          if (!(shown?.videoWidth ?? shown?.width)) return 0;
           const small = new OffscreenCanvas(32, 18).getContext("2d");
-          small.drawImage(canvas, 0, 0, 32, 18);
+          small.drawImage(shown, 0, 0, 32, 18);
           return small.getImageData(0, 0, 32, 18).data.join();
         }})()"""
         seen = {0}

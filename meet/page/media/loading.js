@@ -1,13 +1,13 @@
 // Loads the media Worker, with all that sound and picture will ever need from the server.
 
-/** @import { FromWorker } from "./messages.js" */
+/** @import { FromWorker, SoundCard } from "./messages.js" */
 
 const RETRY_MS = 2000;
 
 /**
  * Keeps trying, since the server may restart just after it has sent the page.
  * @param {() => void} onSetback
- * @returns {Promise<{ worker: Worker, soundCard: string, readsTracks: boolean }>} with the address of the AudioWorklet's script
+ * @returns {Promise<{ worker: Worker, soundCard: SoundCard, readsTracks: boolean }>}
  */
 export function loadWorker(onSetback) {
   return new Promise((resolve) => {
@@ -20,6 +20,6 @@ export function loadWorker(onSetback) {
     };
     worker.onerror = retry;
     worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) =>
-      (data.kind === "loaded" ? resolve({ worker, soundCard: URL.createObjectURL(data.soundCard), readsTracks: data.readsTracks }) : retry());
+      (data.kind === "loaded" ? resolve({ worker, soundCard: data.soundCard, readsTracks: data.readsTracks }) : retry());
   });
 }

@@ -5,7 +5,7 @@ import { hasFalseColourSpace } from "./colours.js";
 import { Grabber } from "./grabber.js";
 import { loadWorker } from "./loading.js";
 import { MediaStreamTrackProcessor, TRACKS } from "./messages.js";
-import { draw } from "./pictures.js";
+import { draw, forgetPictures } from "./pictures.js";
 import { unseenVideo } from "./playing.js";
 import { Sound } from "./sound.js";
 
@@ -16,10 +16,15 @@ const FAILED = "Sound and picture have stopped in this page, so reload it.";
 const HELD = "Nobody sees your picture until you click in this page, because the browser lets nothing play by itself.";
 const UNLOADED = "Sound and picture could not be loaded yet, and this page keeps trying.";
 
-// It loads while the user looks at the preview.
-const loading = loadWorker(() => setFailure(UNLOADED));
+// Half a second of a microphone's pieces, for a Worker that is held up.
+const MOST_WAITING_SOUNDS = 50;
+
+/** @type {ReturnType<typeof loadWorker> | undefined} */
+let loading;
+/** @type {Sound | undefined} */
+let sound;
 /** @type {(message: ToWorker, transfer?: Transferable[]) => Promise<void>} */
-const tell = (message, transfer = []) => loading.then(({ worker }) => worker.postMessage(message, transfer));
+const tell = async (message, transfer = []) => (await loading)?.worker.postMessage(message, transfer);
 
 /** @type {Record<Device, MediaStreamTrack | null>} */
 const tracks = { microphone: null, camera: null, screen: null };
@@ -35,13 +40,6 @@ let down = false;
 let failure = "";
 /** @type {{ onChange(): void, onTrouble(text: string): void }} */
 let listener = { onChange() {}, onTrouble() {} };
-
-const sound = new Sound(loading.then(({ soundCard }) => soundCard), {
-  onCard: (port, hz) => tell({ kind: "sound card", port, hz }, [port]),
-  onLook: () => tell({ kind: "output", latencyMs: sound.latencyMs, keepAudible: mustBeAudible() }),
-  onChange: () => listener.onChange(),
-  onFailure: () => setFailure(FAILED),
-});
 
 /** @param {string} notice */
 function setFailure(notice) {
@@ -60,25 +58,36 @@ function followGrabbers() {
 /** @param {MessageEvent<FromWorker>} event */
 function onMessage({ data }) {
   if (data.kind === "decoded") {
+    for (const picture of data.pictures) draw(picture, tell);
     tell({ kind: "drawn" });
-    for (const picture of data.pictures) draw(picture, () => tell({ kind: "blanked", name: picture.name, track: picture.track }));
   }
   if (data.kind === "grab") {
     grabbers.get(data.track)?.grab();
     followGrabbers();
   }
   if (data.kind === "unable") listener.onTrouble(inability(data.name, TRACKS[data.track]));
-  if (data.kind === "echo") sound.onEcho();
+  if (data.kind === "echo") sound?.onEcho();
   if (data.kind === "down" && down !== (down = data.down)) listener.onChange();
   if (data.kind === "failed") setFailure(FAILED);
   if (data.kind === "statistics") awaitingRows.shift()?.(data.rows);
 }
 
-loading.then(({ worker }) => {
-  worker.onerror = () => setFailure(FAILED);
-  worker.onmessage = onMessage;
-  setFailure("");
-});
+function open() {
+  if (loading) return;
+  const own = (loading = loadWorker(() => setFailure(UNLOADED)));
+  own.then(({ worker }) => {
+    if (loading !== own) return;
+    worker.onerror = () => setFailure(FAILED);
+    worker.onmessage = onMessage;
+    setFailure("");
+  });
+  const opened = (sound = new Sound(own.then(({ soundCard }) => soundCard), {
+    onCard: (port, hz) => tell({ kind: "sound card", port, hz }, [port]),
+    onLook: () => tell({ kind: "output", latencyMs: opened.latencyMs, keepAudible: mustBeAudible() }),
+    onChange: () => listener.onChange(),
+    onFailure: () => setFailure(FAILED),
+  }));
+}
 
 /**
  * @param {number} number
@@ -98,15 +107,21 @@ function sourceOf(number, track, workerReadsTracks) {
 
 function sendSound() {
   const inputs = [tracks.microphone, sharedSound].flatMap((track) => (track?.readyState === "live" ? [track] : []));
-  sound.setInputs(inputs);
-  return tell({ kind: "sending", track: TRACKS.indexOf("microphone"), on: inputs.length > 0 });
+  // Only the AudioContext can mix two.
+  const sounds = MediaStreamTrackProcessor && inputs.length === 1
+    ? new MediaStreamTrackProcessor({ track: inputs[0], maxBufferSize: MOST_WAITING_SOUNDS }).readable : undefined;
+  sound?.setInputs(inputs, inputs.length > 0 && !sounds);
+  return tell({ kind: "sending", track: TRACKS.indexOf("microphone"), on: inputs.length > 0, sounds }, sounds ? [sounds] : []);
 }
 
 export const media = {
+  /** Begins to load, so call it while the user looks at the preview. It may follow close(). */
+  open,
+
   /** Call this inside the user's click. */
   wake() {
     stayAwake(true);
-    sound.wake();
+    sound?.wake();
   },
 
   /** @param {MessagePort | string} member */
@@ -135,9 +150,9 @@ export const media = {
     followGrabbers();
     if (device === "microphone") return sendSound();
     if (device === "screen" && sharedSound !== (sharedSound = itsSound)) sendSound();
-    const { readsTracks } = await loading;
-    if (tracks[device] !== track) return undefined;
-    const source = track ? sourceOf(number, track, readsTracks) : undefined;
+    const loaded = await loading;
+    if (!loaded || tracks[device] !== track) return undefined;
+    const source = track ? sourceOf(number, track, loaded.readsTracks) : undefined;
     const transfer = source ? ["copy" in source ? source.copy : source.frames] : [];
     return tell({ kind: "sending", track: number, on: Boolean(track), source }, transfer);
   },
@@ -146,21 +161,34 @@ export const media = {
   sent: (device) => tracks[device],
   sharesSound: () => sharedSound?.readyState === "live",
   /** @type {Sound["tap"]} */
-  tap: (onStream) => sound.tap(onStream),
+  tap: (onStream) => sound?.tap(onStream),
   /** Whether the browser waits for a click before it plays or records. */
-  isHeld: () => sound.isHeld,
+  isHeld: () => Boolean(sound?.isHeld),
   /** Whether the way to the member is lost. */
   isDown: () => down,
   /** What to tell the user, while nothing can play. */
   failure: () => failure || (isPictureHeld ? HELD : ""),
 
   close() {
-    loading.then(({ worker }) => worker.terminate());
-    sound.close();
+    loading?.then(({ worker }) => worker.terminate());
+    sound?.close();
+    loading = sound = undefined;
     for (const grabber of grabbers.values()) grabber.close();
+    grabbers.clear();
+    for (const device of TRACKS) {
+      tracks[device]?.stop();
+      tracks[device] = null;
+    }
+    sharedSound = null;
+    down = isPictureHeld = false;
+    failure = "";
+    for (const resolve of awaitingRows.splice(0)) resolve([]);
+    forgetPictures();
     stayAwake(false);
   },
 };
+
+open();
 
 // For whoever debugs or tests the page.
 Object.assign(window, {

@@ -16,15 +16,16 @@ export const TRACKS = /** @type {const} */ (["microphone", "camera", "screen"]);
  * @typedef {{frames: ReadableStream<VideoFrame>, isBt601: boolean} | {copy: Track}} Source
  */
 
-/** @typedef {new (options: { track: Track }) => { readable: ReadableStream<VideoFrame> }} Processor */
+/** @typedef {new (options: { track: Track, maxBufferSize?: number }) => { readable: ReadableStream }} Processor */
 
 /**
  * `member` is a port of the member's Worker, or the address of lanternhall-meet's WebSocket.
  * @typedef {{kind: "connect", member: MessagePort | string}
  *   | {kind: "sound card", port: MessagePort, hz: number}
  *   | {kind: "output", latencyMs: number, keepAudible: boolean}
- *   | {kind: "sending", track: number, on: boolean, source?: Source}
+ *   | {kind: "sending", track: number, on: boolean, source?: Source, sounds?: ReadableStream<AudioData>}
  *   | {kind: "picture", track: number, frame: VideoFrame | null}
+ *   | {kind: "outlet", name: string, track: number, frames: WritableStream<VideoFrame>}
  *   | {kind: "drawn"}
  *   | {kind: "blanked", name: string, track: number}
  *   | {kind: "statistics"}} ToWorker
@@ -38,14 +39,16 @@ export const TRACKS = /** @type {const} */ (["microphone", "camera", "screen"]);
  *   | {kind: "unable", name: string, track: number}
  *   | {kind: "echo"}
  *   | {kind: "down", down: boolean}
- *   | {kind: "loaded", soundCard: Blob, readsTracks: boolean}
+ *   | {kind: "loaded", soundCard: SoundCard, readsTracks: boolean}
  *   | {kind: "failed"}
  *   | {kind: "statistics", rows: Row[]}} FromWorker
  */
 
+/** @typedef {{script: Blob, code: WebAssembly.Module}} SoundCard What the AudioWorklet runs. */
+
 /**
- * What the sound card has done since its last report, in samples, and the time by Date.now().
- * @typedef {[at: number, played: number, starved: number, queued: number, recorded: ArrayBuffer]} CardReport
+ * The time by Date.now(), and either samples from the microphone or the mixer's report.
+ * @typedef {[at: number, isRecorded: boolean, bytes: ArrayBuffer]} FromCard
  */
 
 export const { MediaStreamTrackProcessor } = /** @type {{ MediaStreamTrackProcessor?: Processor }} */ (globalThis);

@@ -15,6 +15,7 @@ export class Sound {
   #outlet;
   /** @type {MediaStreamTrack[]} */
   #inputs = [];
+  #records = false;
   /** @type {MediaStreamAudioSourceNode[]} */
   #sources = [];
   /** @type {MediaStreamAudioDestinationNode | undefined} */
@@ -24,15 +25,15 @@ export class Sound {
   #timer = 0;
   #lastTime = 0;
   #stillLooks = 0;
-  #script;
+  #program;
   #listener;
 
   /**
-   * @param {Promise<string>} script the address of the AudioWorklet's
+   * @param {Promise<import("./messages.js").SoundCard>} program
    * @param {{ onCard(port: MessagePort, hz: number): void, onLook(): void, onChange(): void, onFailure(): void }} listener
    */
-  constructor(script, listener) {
-    this.#script = script;
+  constructor(program, listener) {
+    this.#program = program;
     this.#listener = listener;
   }
 
@@ -57,14 +58,19 @@ export class Sound {
     this.#outlet?.onEcho();
   }
 
-  /** @param {MediaStreamTrack[]} tracks which the others hear as one */
-  setInputs(tracks) {
+  /**
+   * @param {MediaStreamTrack[]} tracks which the others hear as one
+   * @param {boolean} records Otherwise the Worker reads them by itself.
+   */
+  setInputs(tracks, records) {
     this.#inputs = tracks;
+    this.#records = records;
     for (const source of this.#sources.splice(0)) source.disconnect();
     if (!this.#context || !this.#card) return;
-    for (const track of tracks) {
+    this.#card.port.postMessage(records);
+    for (const track of records || this.#tap ? tracks : []) {
       const source = this.#context.createMediaStreamSource(new MediaStream([track]));
-      source.connect(this.#card);
+      if (records) source.connect(this.#card);
       if (this.#tap) source.connect(this.#tap);
       this.#sources.push(source);
     }
@@ -80,7 +86,7 @@ export class Sound {
       this.#card.connect(this.#tap);
       onStream(this.#tap.stream);
     }
-    this.setInputs(this.#inputs);
+    this.setInputs(this.#inputs, this.#records);
   }
 
   close() {
@@ -93,13 +99,17 @@ export class Sound {
     const context = new AudioContext();
     context.onstatechange = () => this.#listener.onChange();
     const isCurrent = () => context === this.#context && context.state !== "closed";
-    this.#script.then((script) => context.audioWorklet.addModule(script)).then(() => {
+    this.#program.then(async ({ script, code }) => {
+      const address = URL.createObjectURL(script);
+      await context.audioWorklet.addModule(address).finally(() => URL.revokeObjectURL(address));
       if (!isCurrent()) return;
+      const processorOptions = { code, bufferMs: 1000 * context.baseLatency };
       this.#card = new AudioWorkletNode(context, "sound-card",
-        { channelCount: 1, channelCountMode: "explicit", outputChannelCount: [1] });
+        { channelCount: 1, channelCountMode: "explicit", outputChannelCount: [1], processorOptions });
+      this.#card.onprocessorerror = () => this.#listener.onFailure();
       this.#outlet = new Outlet(this.#card);
       const { port1, port2 } = new MessageChannel();
-      this.#card.port.postMessage(null, [port1]);
+      this.#card.port.postMessage(false, [port1]);
       this.#listener.onCard(port2, context.sampleRate);
       this.tap(this.#onTap);
     }).catch(() => isCurrent() && this.#listener.onFailure());

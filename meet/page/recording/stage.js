@@ -1,6 +1,7 @@
 // The picture of a recording: the gallery's large tiles, each with its name.
 
 import { fit } from "../gallery.js";
+import { sizeOf } from "../media/pictures.js";
 import { unseenVideo } from "../media/playing.js";
 
 /** @import { Tile } from "../tiles.js" */
@@ -47,7 +48,7 @@ export class Stage {
 
   #draw() {
     const tiles = this.#tiles();
-    const moves = tiles.some(({ track, canvas }) => track || canvas);
+    const moves = tiles.some(({ track, picture }) => track || picture);
     if (!moves && performance.now() - this.#drawnAt < STILL_EVERY_MS) return;
     this.#drawnAt = performance.now();
     const { width, height, columns } = fit(tiles.length, WIDTH, HEIGHT, 0);
@@ -67,11 +68,10 @@ export class Stage {
    * @param {number} width
    * @param {number} height
    */
-  #drawTile({ name, track, canvas }, width, height) {
+  #drawTile({ name, track, picture: theirs }, width, height) {
     const pen = this.#pen;
-    const video = track && this.#play(track);
-    const picture = video || canvas;
-    const [across, down] = video ? [video.videoWidth, video.videoHeight] : [canvas?.width, canvas?.height];
+    const picture = track ? this.#play(track) : theirs;
+    const [across, down] = picture ? sizeOf(picture) : [];
     if (!picture || !across || !down) {
       Object.assign(pen, { fillStyle: "#eceef2", font: `${height / 8}px system-ui`, textAlign: "center" });
       return pen.fillText(name, width / 2, height / 2, 0.9 * width);

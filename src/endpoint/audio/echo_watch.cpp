@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kStep = 32ms;
 constexpr size_t kWindow = 3s / kStep;
-constexpr size_t kLongestDelay = 700ms / kStep;
+constexpr size_t kLongestDelay = 768ms / kStep;
+// The news of what was played may come after its echo.
+constexpr size_t kLatestNews = 2;
 constexpr size_t kLookEvery = 500ms / kStep;
 constexpr size_t kSightings = 3;
 constexpr double kLeastCorrelation = 0.75;
@@ -21,10 +23,6 @@ double energy_of(SoundView sound) {
 }
 
 }  // namespace
-
-void EchoWatch::on_played(SoundView sound) {
-  if (!sound.empty()) playing_ = energy_of(sound) / static_cast<double>(sound.size());
-}
 
 bool EchoWatch::on_recorded(SoundView sound, uint32_t device_hz) {
   energy_.played += playing_ * static_cast<double>(sound.size());
@@ -52,7 +50,7 @@ bool EchoWatch::follows_at(size_t delay) const {
   double covariance = 0;
   for (size_t at = kLongestDelay; at < steps_.size(); ++at) {
     const double played = steps_[at - delay].played;
-    const double recorded = steps_[at].recorded;
+    const double recorded = steps_[at - kLatestNews].recorded;
     mean.played += played / kWindow;
     mean.recorded += recorded / kWindow;
     variance.played += played * played / kWindow;

@@ -13,8 +13,8 @@ namespace lanternhall::endpoint {
 // recording whose loudness follows the played one's at some delay, several times in a row.
 class EchoWatch {
  public:
-  // What is being added to the sound card's queue.
-  void on_played(SoundView sound);
+  // The mean square of what has just gone to the sound card.
+  void on_played(double power) { playing_ = power; }
   // True if that shows echo. It then begins afresh.
   bool on_recorded(SoundView sound, uint32_t device_hz);
 

@@ -25,7 +25,19 @@ constexpr Samples kFarOff = samples_in(60ms);
 
 }  // namespace
 
-JitterBuffer::JitterBuffer(Totals& totals) : totals_(totals), estimator_(kDelay) {}
+JitterBuffer::Totals& JitterBuffer::Totals::operator+=(const Totals& more) {
+  decoded += more.decoded;
+  concealed += more.concealed;
+  added += more.added;
+  removed += more.removed;
+  discarded += more.discarded;
+  energy += more.energy;
+  return *this;
+}
+
+JitterBuffer::JitterBuffer(Totals& totals, Samples burst)
+    : totals_(totals),
+      estimator_({kDelay.window, kDelay.late_share, kDelay.least, kDelay.most + burst}) {}
 
 void JitterBuffer::set_codec(rtp::Codec codec) {
   if (codec == codec_) return;

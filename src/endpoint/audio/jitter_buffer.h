@@ -22,9 +22,13 @@ class JitterBuffer {
     Samples removed = 0;
     uint64_t discarded = 0;  // packets
     double energy = 0;
+
+    bool operator==(const Totals&) const = default;
+    Totals& operator+=(const Totals& more);
   };
 
-  explicit JitterBuffer(Totals& totals);
+  // The sound card takes up to `burst` at once, which makes packets seem that much later.
+  explicit JitterBuffer(Totals& totals, Samples burst = 0);
 
   // Packets wait while it is unknown.
   void set_codec(rtp::Codec codec);

@@ -14,6 +14,8 @@ export class Decoders {
   #all = new Map();
   /** @type {Map<string, Decoded>} The latest of each. A page that is busy, or shows a dialog, gets no backlog. */
   #undrawn = new Map();
+  /** @type {Map<string, WritableStreamDefaultWriter<VideoFrame>>} These pictures do not pass the page's thread. */
+  #outlets = new Map();
   #drawing = false;
   #chunks = 0;
   #input;
@@ -78,7 +80,16 @@ export class Decoders {
   /** @type {(name: string, track: number) => void} */
   close = (name, track) => {
     this.#release(name, track);
+    this.#outlets.delete(`${track} ${name}`);
     this.#show({ name, track, frame: null, quarterTurns: 0 });
+  };
+
+  /** @type {(name: string, track: number, frames: WritableStream<VideoFrame>) => void} */
+  setOutlet = (name, track, frames) => {
+    const key = `${track} ${name}`;
+    this.#outlets.set(key, frames.getWriter());
+    const waiting = this.#undrawn.get(key);
+    if (waiting?.frame && this.#undrawn.delete(key)) this.#show(waiting);
   };
 
   onDrawn() {
@@ -91,6 +102,18 @@ export class Decoders {
   /** @param {Decoded} picture */
   #show(picture) {
     const key = `${picture.track} ${picture.name}`;
+    const outlet = this.#outlets.get(key);
+    if (outlet && picture.frame) {
+      const how = { timestamp: 1000 * performance.now(), rotation: 90 * picture.quarterTurns };
+      const upright = new VideoFrame(picture.frame, how);
+      picture.frame.close();
+      // If the page has stopped that track, the next frame asks it for another.
+      outlet.write(upright).catch(() => {
+        upright.close();
+        if (this.#outlets.get(key) === outlet) this.#outlets.delete(key);
+      });
+      return;
+    }
     this.#undrawn.get(key)?.frame?.close();
     this.#undrawn.set(key, picture);
     if (!this.#drawing) this.onDrawn();

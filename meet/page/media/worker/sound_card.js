@@ -1,29 +1,35 @@
-// The AudioWorklet. It plays what the media Worker queues, and reports back with what it has recorded.
-/* global AudioWorkletProcessor, registerProcessor */
+// The AudioWorklet. It runs the mixer of src/endpoint/audio in an instance of its own, and records for the media Worker
+// where that cannot read the microphone by itself. It is loaded as a Blob, and so can import nothing.
+/* global AudioWorkletProcessor, registerProcessor, sampleRate */
 
-const REPORT_EVERY = 384; // samples
-// A Worker that is this far behind needs no further recording.
-const MOST_UNANSWERED = 250;
+const RECORD_AT_ONCE = 256; // samples
+// A Worker that is this far behind needs no further news.
+const MOST_UNANSWERED = 1000;
 
 class SoundCard extends AudioWorkletProcessor {
   /** @type {MessagePort | undefined} */
   #worker;
-  /** @type {Float32Array[]} */
-  #queue = [];
-  #recorded = new Float32Array(REPORT_EVERY);
+  #mixer;
+  #memory;
+  #records = false;
+  #recorded = new Float32Array(RECORD_AT_ONCE);
   #elapsed = 0;
-  #played = 0;
-  #begun = false;
   #unanswered = 0;
 
-  constructor() {
+  /** @param {{ processorOptions: { code: WebAssembly.Module, bufferMs: number } }} options */
+  constructor({ processorOptions: { code, bufferMs } }) {
     super();
-    this.port.onmessage = ({ ports: [worker] }) => {
-      this.#worker = worker;
-      worker.onmessage = ({ data }) => {
-        this.#queue.push(new Float32Array(data));
-        this.#unanswered = 0;
-      };
+    // The mixer calls nothing, but for the message of a broken invariant.
+    const absent = new Proxy({}, { get: () => () => 0 });
+    const { exports } = new WebAssembly.Instance(code, { page: absent, wasi_snapshot_preview1: absent });
+    this.#memory = /** @type {WebAssembly.Memory} */ (exports.memory);
+    this.#mixer = /** @type {Record<string, (...numbers: number[]) => number>} */ (exports);
+    this.#mixer._initialize();
+    this.#mixer.mixer_start(sampleRate, bufferMs);
+    this.port.onmessage = ({ data: records, ports: [worker] }) => {
+      this.#records = records;
+      this.#elapsed = 0;
+      if (worker) (this.#worker = worker).onmessage = ({ data }) => this.#take(new Uint8Array(data));
     };
   }
 
@@ -32,35 +38,32 @@ class SoundCard extends AudioWorkletProcessor {
    * @param {Float32Array[][]} outputs
    */
   process([[input]], [[output]]) {
-    this.#play(output);
+    const at = this.#mixer.mixer_render(output.length);
+    output.set(new Float32Array(this.#memory.buffer, at, output.length));
+    const size = this.#mixer.mixer_report();
+    if (size > 0) this.#tell(false, new Uint8Array(this.#memory.buffer, this.#mixer.mixer_buffer(size), size).slice().buffer);
+    if (!this.#records) return true;
     if (input) this.#recorded.set(input, this.#elapsed);
-    this.#elapsed += output.length;
-    if (this.#elapsed === REPORT_EVERY) this.#report();
+    else this.#recorded.fill(0, this.#elapsed);
+    this.#elapsed = (this.#elapsed + output.length) % RECORD_AT_ONCE;
+    if (this.#elapsed === 0) this.#tell(true, this.#recorded.buffer);
     return true;
   }
 
-  /** @param {Float32Array} output */
-  #play(output) {
-    for (let at = 0; at < output.length && this.#queue.length > 0; ) {
-      const part = this.#queue[0].subarray(0, output.length - at);
-      output.set(part, at);
-      at += part.length;
-      this.#played += part.length;
-      this.#queue[0] = this.#queue[0].subarray(part.length);
-      if (this.#queue[0].length === 0) this.#queue.shift();
-    }
+  /** @param {Uint8Array} message */
+  #take(message) {
+    this.#unanswered = 0;
+    const at = this.#mixer.mixer_buffer(message.length);
+    new Uint8Array(this.#memory.buffer, at).set(message);
+    this.#mixer.mixer_message();
   }
 
-  #report() {
-    const queued = this.#queue.reduce((sum, part) => sum + part.length, 0);
-    const starved = this.#begun ? this.#elapsed - this.#played : 0;
-    /** @type {import("../messages.js").CardReport} */
-    const report = [Date.now(), this.#played, starved, queued, this.#recorded.buffer];
-    if (this.#worker && ++this.#unanswered < MOST_UNANSWERED) this.#worker.postMessage(report);
-    this.#begun ||= this.#played > 0;
-    this.#recorded.fill(0);
-    this.#elapsed = this.#played = 0;
-  }
+  /** @type {(isRecorded: boolean, bytes: ArrayBuffer) => void} */
+  #tell = (isRecorded, bytes) => {
+    /** @type {import("../messages.js").FromCard} */
+    const message = [Date.now(), isRecorded, bytes];
+    if (this.#worker && ++this.#unanswered < MOST_UNANSWERED) this.#worker.postMessage(message);
+  };
 }
 
 registerProcessor("sound-card", SoundCard);

@@ -5,8 +5,9 @@ import { MediaStreamTrackProcessor, TRACKS } from "../messages.js";
 import { Decoders } from "./decoders.js";
 import { Encoders } from "./encoders.js";
 import { connect } from "./member.js";
+import { Microphone } from "./microphone.js";
 
-/** @import { CardReport, FromWorker, Row, ToWorker } from "../messages.js" */
+/** @import { FromCard, FromWorker, Row, ToWorker } from "../messages.js" */
 
 /** @type {(message: FromWorker, transfer?: Transferable[]) => void} */
 const tell = (message, transfer = []) => postMessage(message, transfer);
@@ -14,6 +15,7 @@ const tell = (message, transfer = []) => postMessage(message, transfer);
 const module = new Module(() => tell({ kind: "failed" }));
 const { input } = module;
 const encoders = new Encoders(input, tell);
+const microphone = new Microphone(input);
 const decoders = new Decoders(input, tell);
 /** @type {ReturnType<typeof connect>} */
 let sendToMember = () => false;
@@ -26,7 +28,7 @@ const rows = [];
 const imports = {
   steady_ms: () => performance.now(),
   send_to_member: (at, size) => sendToMember(module.view(at, size).slice()),
-  play: (at, size) => soundCard?.postMessage(module.view(at, size).slice().buffer),
+  send_to_mixer: (at, size) => soundCard?.postMessage(module.view(at, size).slice().buffer),
   unable: (at, size, track) => tell({ kind: "unable", name: module.text(at, size), track }),
   echo: () => tell({ kind: "echo" }),
   configure_encoder: (...call) => encoders.configure(...call),
@@ -44,9 +46,11 @@ const imports = {
 function openSoundCard({ port, hz }) {
   soundCard?.close();
   soundCard = port;
-  input("sound_card_opened", hz);
-  port.onmessage = (/** @type {MessageEvent<CardReport>} */ { data: [at, played, starved, queued, recorded] }) =>
-    port === soundCard && input("sound_card", Date.now() - at, played, starved, queued, new Uint8Array(recorded));
+  port.onmessage = (/** @type {MessageEvent<FromCard>} */ { data: [at, isRecorded, bytes] }) => {
+    if (port !== soundCard) return;
+    if (isRecorded) input("recorded", Date.now() - at, hz, new Uint8Array(bytes));
+    else input("played", Date.now() - at, new Uint8Array(bytes));
+  };
 }
 
 /** @param {ToWorker} message */
@@ -65,9 +69,11 @@ function obey(message) {
       return input("output_latency", message.latencyMs);
     case "sending":
       input("sending", message.track, Number(message.on));
-      return TRACKS[message.track] === "microphone" || encoders.setSource(message);
+      return TRACKS[message.track] === "microphone" ? microphone.read(message.sounds) : encoders.setSource(message);
     case "picture":
       return encoders.takeGrabbed(message.track, message.frame);
+    case "outlet":
+      return decoders.setOutlet(message.name, message.track, message.frames);
     case "drawn":
       return decoders.onDrawn();
     case "blanked":
@@ -80,10 +86,10 @@ function obey(message) {
 
 // The AudioWorklet's script comes now too, since the server may be away whenever the page opens an AudioContext.
 async function load() {
-  const [script] = await Promise.all([
+  const [script, code] = await Promise.all([
     fetch(new URL("sound_card.js", import.meta.url)), module.load(new URL("../media.wasm", import.meta.url), imports)]);
   if (!script.ok) throw new Error(script.statusText);
-  const soundCard = await script.blob();
+  const soundCard = { script: await script.blob(), code };
   input("start", crypto.getRandomValues(new Uint32Array(1))[0]);
   onmessage = ({ data }) => obey(data);
   tell({ kind: "loaded", soundCard, readsTracks: Boolean(MediaStreamTrackProcessor) });

@@ -2,4 +2,5 @@
 declare class AudioWorkletProcessor {
   readonly port: MessagePort;
 }
-declare function registerProcessor(name: string, processor: typeof AudioWorkletProcessor): void;
+declare const sampleRate: number;
+declare function registerProcessor(name: string, processor: new (options: any) => AudioWorkletProcessor): void;

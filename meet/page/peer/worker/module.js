@@ -44,10 +44,11 @@ export class Module {
     };
     const wasi = new Proxy(system, { get: (known, name) => known[name] ?? (() => NOT_SUPPORTED) });
     const response = fetch(url);
-    const { instance } = await WebAssembly.instantiateStreaming(response, { page, wasi_snapshot_preview1: wasi });
+    const { instance, module: code } = await WebAssembly.instantiateStreaming(response, { page, wasi_snapshot_preview1: wasi });
     this.#memory = /** @type {WebAssembly.Memory} */ (instance.exports.memory);
     this.#functions = /** @type {any} */ (instance.exports);
     this.#functions._initialize();
+    return code;
   }
 
   /** @type {(name: string, ...values: Argument[]) => void} */
