@@ -50,7 +50,9 @@ class BrowserRoom:
         wait_until(lambda: self._control.connect_ex(str(control)) == 0, "Janus to start")
         self._control.settimeout(30)
         self._session = self._ask(janus="create")["data"]["id"]
-        self._tell(self._attach(), {"request": "create", "room": _ROOM, "videocodec": "vp8"})
+        # Retransmissions of video are on in any room.
+        self._tell(self._attach(), {"request": "create", "room": _ROOM, "videocodec": "vp8",
+                                    "opus_fec": True, "transport_wide_cc_ext": True})
 
     def connect(self, sender: Tab, viewer: Tab, **devices: bool) -> None:
         offer = {"type": "offer", "sdp": sender.evaluate(_OFFER % (json.dumps(devices), _GATHERED))}
