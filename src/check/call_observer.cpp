@@ -1,6 +1,7 @@
 #include "check/call_observer.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 #include <utility>
 
@@ -257,7 +258,18 @@ void CallObserver::on_keeper_forgot(Time now) {
   parts_->log.on_keeper_forgot();
 }
 
-void CallObserver::on_server_lost_disk(Time now) { parts_->at(now).call.server_lost_disk_at = now; }
+void CallObserver::on_server_lost_disk(Time now, size_t server, size_t servers) {
+  CallState& call = parts_->at(now).call;
+  // A disk that was lost earlier has been filled again once its server counts as sound.
+  call.emptied_servers = (call.emptied_servers & ~call.network.sound_servers()) | 1U << server;
+  const auto is_quorum = [servers](unsigned some) {
+    return std::cmp_greater(2 * std::popcount(some), servers);
+  };
+  if (is_quorum(call.emptied_servers)) parts_->log.on_quorum_lost();
+  call.servers_that_know_the_host &= ~(1U << server);
+  if (is_quorum(((1U << servers) - 1) & ~call.servers_that_know_the_host))
+    call.host_forgotten_at = now;
+}
 
 void CallObserver::published(Time now, const Stamp& stamp) {
   Parts& parts = parts_->at(now);

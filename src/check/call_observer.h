@@ -46,7 +46,7 @@ class CallObserver {
   // Whether any server is up, and whether enough are for the keeper to answer.
   void set_rendezvous_up(Time now, bool up, bool has_quorum = true, uint8_t sound = 0b111);
   void on_keeper_forgot(Time now);
-  void on_server_lost_disk(Time now);
+  void on_server_lost_disk(Time now, size_t server, size_t servers);
   // Once for each audio packet and each video frame, before its speaker gets it.
   void published(Time now, const Stamp& stamp);
   // For each victim, before the blow lands and its floor passes; for a join, after add_member.

@@ -263,7 +263,10 @@ void SimulatedCall::set_server_up(size_t server, bool up, DiskFate disk) {
   servers_.set_up(world_.now, server, up, disk);
   world_.has_server = servers_.status().any_is_up();
   const bool is_lone_keeper = server == 0 && servers_.size() < keeper::kMaxServers;
-  if (!up && disk != DiskFate::kIntact) observer_.on_server_lost_disk(world_.now);
+  if (!up && disk != DiskFate::kIntact &&
+      (is_lone_keeper || servers_.size() >= keeper::kMaxServers))
+    observer_.on_server_lost_disk(world_.now, server,
+                                  servers_.size() < keeper::kMaxServers ? 1 : keeper::kMaxServers);
   if (is_lone_keeper && !up && disk != DiskFate::kIntact) observer_.on_keeper_forgot(world_.now);
   observer_.set_rendezvous_up(world_.now, servers_.status().any_is_up(),
                               servers_.status().keeper_is_up(), servers_.status().sound());

@@ -75,5 +75,27 @@ TEST_F(KeptCall, DeletedEventsMayBeForgottenButNoLaterOnes) {
   EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
 }
 
+TEST_F(KeptCall, OnlyALossOrAReopenThatWasNotRefusedAccountsForASkipAndOnlyForOne) {
+  uint64_t index = 1;
+  join_p3_at(index);
+  const auto skip_and_count = [&] {
+    observer.on_event(now, 3,
+                      Forgotten{.first = index + 1, .last = index + 9, .by_reopening = true});
+    join_p3_at(index += 10);
+    return violations()["gap"];
+  };
+  observer.requested(now, kModerator, {.id = 1, .kind = RequestKind::kReopen});
+  observer.on_event(now, kModerator, Refused{1, "the call has a host"});
+  EXPECT_EQ(skip_and_count(), 1);
+  observer.requested(now, kModerator, {.id = 2, .kind = RequestKind::kReopen});
+  EXPECT_EQ(skip_and_count(), 1);
+  EXPECT_EQ(skip_and_count(), 2);
+  observer.on_server_lost_disk(now, 0, 3);
+  EXPECT_EQ(skip_and_count(), 3);
+  observer.set_rendezvous_up(now, true, true, 0b110);
+  observer.on_server_lost_disk(now, 1, 3);
+  EXPECT_EQ(skip_and_count(), 3);
+}
+
 }  // namespace
 }  // namespace lanternhall::check

@@ -45,6 +45,22 @@ TEST_F(Meetings, AnEndUnderAWorkingHostIsCaught) {
   EXPECT_EQ(violations(), (Counts{{"order", 1}}));
 }
 
+TEST_F(Meetings, OneLostDiskOfThreeExcusesNoEarlyEnd) {
+  observer.stopped(now, 0);
+  observer.on_server_lost_disk(now + 1ms, 0, 3);
+  play(1s);
+  begin_next_meeting(false);
+  EXPECT_EQ(violations()["order"], 1);
+}
+
+TEST_F(Meetings, TwoLostDisksOfThreeDo) {
+  observer.stopped(now, 0);
+  for (const size_t server : {0, 1}) observer.on_server_lost_disk(now + 1ms, server, 3);
+  play(1s);
+  begin_next_meeting(false);
+  EXPECT_EQ(violations()["order"], 0);
+}
+
 TEST_F(Meetings, AMuteThatEndsThoughNobodySaidGoodbyeIsCaught) {
   begin_next_meeting(true);
   EXPECT_EQ(violations(), (Counts{{"order", 2}}));

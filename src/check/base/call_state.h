@@ -75,9 +75,12 @@ class CallState {
   // A lone server has lost events, and nobody has reopened the call since.
   bool awaits_reopening = false;
   Time forgot_at = kLongAgo;
-  Time server_lost_disk_at = kLongAgo;  // any one, also of three
-  Time down_since = kNever;             // every server
-  Seat last_host = kNoSeat;             // at that loss, unless the outage was long
+  // A bit for each server.
+  unsigned emptied_servers = 0;
+  unsigned servers_that_know_the_host = 0;  // it reached them, and they have kept their disks
+  Time host_forgotten_at = kLongAgo;        // a lost disk left a quorum of others
+  Time down_since = kNever;                 // every server
+  Seat last_host = kNoSeat;                 // at that loss, unless the outage was long
   uint32_t last_hosts_run = 0;
   std::function<void(Violation, std::string_view)> listener;
 

@@ -32,6 +32,11 @@ class Topology {
   }
   // It is awake, and has a two-way path to enough servers for the keeper to answer.
   bool reaches_keeper(Seat seat) const;
+  // A bit for each.
+  uint8_t sound_servers() const { return sound_servers_; }
+  uint8_t servers_reached_by(Seat seat) const {
+    return reaches_keeper(seat) ? sound_servers_ & ~sites_[seat].access.lost_servers : 0;
+  }
   Seat part_of(Seat seat) const { return parts().joined[seat]; }
 
  private:

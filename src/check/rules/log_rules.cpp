@@ -81,6 +81,7 @@ void LogRules::on_stopped(Seat seat) {
                               return one.second.entry.kind == EventKind::kRecording;
                             });
   state.pending.clear();
+  state.reopen_requests.clear();
   state.has_skipped = state.is_signed_off = false;
   state.given_up.reset();
 }
@@ -92,7 +93,10 @@ bool LogRules::is_behind(Seat seat) const {
 }
 
 void LogRules::on_request(Seat seat, const Request& request) {
-  has_reopen_request_ |= request.kind == RequestKind::kReopen;
+  if (request.kind == RequestKind::kReopen) {
+    seats_[seat].reopen_requests.insert(request.id);
+    ++reopenings_due_;
+  }
   const std::optional<EventKind> kind = event_kind_of(request.kind);
   if (!kind) return;
   Entry entry{*kind, call_.members[seat].name, request.target, request.text};
@@ -141,9 +145,14 @@ void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_reque
 void LogRules::on_forgotten(Seat seat, const Forgotten& forgotten) {
   SeatState& state = seats_[seat];
   if (forgotten.by_reopening) {
+    // A reopening that was tried twice skips twice in a row.
+    const bool is_first =
+        skips_.insert(forgotten.last).second && !skips_.contains(forgotten.first - 1);
+    const bool has_cause = !is_first || reopenings_due_ > 0;
+    if (is_first && has_cause) --reopenings_due_;
     // What it skips must have been lost, and no new event may take a lost one's index.
     if (const auto used = log_.lower_bound(std::max(forgotten.first, lost_through_ + 1));
-        (used != log_.end() && used->first <= forgotten.last) || !has_reopen_request_)
+        (used != log_.end() && used->first <= forgotten.last) || !has_cause)
       call_.violated(Violation::kGap, seat, "skipped from index {} for no reopening",
                      forgotten.first);
     check_sequence(seat, forgotten.first);
@@ -270,6 +279,9 @@ void LogRules::on_acked(Seat seat, const Acked& acked) {
 }
 
 void LogRules::on_refused(Seat seat, const Refused& refused) {
+  if (seats_[seat].reopen_requests.erase(refused.request) > 0 && !refused.may_have_applied &&
+      reopenings_due_ > 0)
+    --reopenings_due_;
   const auto request = seats_[seat].pending.extract(refused.request);
   if (request.empty()) return;
   // Such a mute is as sure to stay out of the log as any that is refused.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "check/base/call_state.h"
 #include "core/boundary/events.h"
@@ -28,6 +29,8 @@ class LogRules {
   void on_deleted(uint64_t through) { deleted_through_ = std::max(deleted_through_, through); }
   void on_orders_ended(uint64_t index) { orders_ended_ = std::max(orders_ended_, index); }
   void on_keeper_forgot() { lost_through_ = log_.empty() ? 0 : log_.rbegin()->first; }
+  // So many servers have lost their disks that a moderator's peer may reopen the call unasked.
+  void on_quorum_lost() { ++reopenings_due_; }
   // The run has said that it is over.
   void on_exit(Seat seat);
   void tick();
@@ -84,6 +87,7 @@ class LogRules {
     Time lost_disk_at = kLongAgo;  // as a voter
     std::vector<uint8_t> silenced;
     std::map<RequestId, Pending> pending;
+    std::set<RequestId> reopen_requests;
   };
 
   bool has_lost_two_disks(const Acknowledged& acked) const;
@@ -103,7 +107,9 @@ class LogRules {
   uint64_t orders_ended_ = 0;
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper
-  bool has_reopen_request_ = false;
+  // Each loss of the keeper's, and each `reopen` that was not refused, accounts for one skip.
+  size_t reopenings_due_ = 0;
+  std::set<uint64_t> skips_;  // the last index of each
 };
 
 }  // namespace lanternhall::check

@@ -244,7 +244,10 @@ void MeetingRules::check_device(Seat seat, Seat speaker, Time captured) {
 }
 
 void MeetingRules::tick() {
-  if (call_.can_acknowledge(call_.host())) hosted_at_ = call_.now;
+  if (call_.can_acknowledge(call_.host())) {
+    hosted_at_ = call_.now;
+    call_.servers_that_know_the_host = call_.network.servers_reached_by(call_.host());
+  }
   was_hosted_ |= call_.host() != kNoSeat;
   // A run that restarts in an outage takes part with no join.
   for (Seat seat = 0; seat < call_.seats() && early_.empty(); ++seat) {
@@ -254,8 +257,8 @@ void MeetingRules::tick() {
   }
   note_company();
   longest_vacancy_ = std::max(longest_vacancy_, call_.now - hosted_at_);
-  // A server with no disk cannot tell when there last was a host, and takes it for long ago.
-  if (call_.server_lost_disk_at > hosted_at_)
+  // A quorum that cannot tell when there last was a host takes it for long ago.
+  if (call_.host_forgotten_at > hosted_at_)
     longest_vacancy_ = std::max(longest_vacancy_, kVacancyThatEnds);
 }
 
