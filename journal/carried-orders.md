@@ -49,6 +49,6 @@ An `end` waits for a vanished member's shown line until that member is dropped, 
 - Each author used to offer its own waiting limit on chat when the servers returned, so two moderators' limits could be stored in reverse. The host now stores those in the order in which it got them.
 - A host whose kick waited for a successor went on logging its own orders ahead of it. It now takes none from an author whose kick it holds.
 
-One case is left. A member who slept can still bring a vanished moderator's order within the same meeting, after another moderator has ordered the opposite.
+A member who slept could still bring a vanished moderator's order after another moderator had ordered the opposite. [That is mended too](whom-a-reopening-cannot-see.md#an-order-that-comes-late).
 
 The tests are in `tests/stories/waiting_orders_test.cpp` and `tests/pages/test_outage.py`.

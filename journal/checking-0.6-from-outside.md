@@ -19,7 +19,9 @@ its two or three runs, and its control passed. Browsers and `--council members` 
 | A member with an emptied folder stands for election, and gets its first events from a neighbour meanwhile. It is told that the next ones are `forgotten`, though the keeper has them. | Its read had begun from nothing, so the keeper sent a snapshot, which was taken as a sign that the keeper lacked the entries. It now reads again. |
 | Under `members`, the only possible host joined after the keeper's log ends. No host is ever elected. | The keeper demanded that such a stranger's first item close the backlog, but a candidate can write only a claim until members have voted too. A claim may now go first. |
 
-## Open
+## Open at the time
+
+[A later entry](whom-a-reopening-cannot-see.md) mends the first four.
 
 | story | cause | likely fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A reopening waits, and its authority is proved
 
-This replaces the parts of [reopening](reopening.md) that say who reopens and when. Gathering is unchanged.
+This replaces the parts of [reopening](reopening.md) that say who reopens and when. Gathering is unchanged. [A later entry](whom-a-reopening-cannot-see.md) widens whom a reopening waits for, and has every one skip indexes.
 
 ## The problem
 

@@ -43,6 +43,7 @@ TEST(OwnOrder, NoOrderPassesALineThatOnlyWaitsForAnEarlierOrder) {
     // A deletion would spare the line, and so is refused.
     EXPECT_EQ(call[0].is_acked(call[0].request(last)), last == RequestKind::kEnd);
     EXPECT_TRUE(last == RequestKind::kEnd ? call[0].is_acked(line, {}) : call[0].is_acked(line));
+    if (last == RequestKind::kDeleteChat) EXPECT_TRUE(call[0].is_acked(call[0].request(last)));
   }
 }
 

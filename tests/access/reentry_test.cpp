@@ -23,15 +23,16 @@ TEST(Reentry, TakesHigherGenerationsThoughTheClockWentBack) {
 TEST(Reentry, GetsPastALineThatItsHostDatedDaysAgo) {
   World call;
   call.keep_chat_for_days(1);
-  Device& host = call.join("ada");
-  Device& bo = call.join("bo");
-  // They keep each other company, since one who has heard nobody hands on no chat.
-  for (const char* name : {"cy", "di"}) {
-    Device& guest = call.add(name);
-    guest.clock_behind = -72h;
-    guest.start();
-    ASSERT_TRUE(guest.connects());
+  // Ada moderates and Cy keeps her company, since chat is otherwise not handed on.
+  for (const char* name : {"ada", "cy"}) {
+    Device& member = call.add(name);
+    member.clock_behind = -72h;
+    member.start();
+    ASSERT_TRUE(member.connects());
   }
+  Device& host = call.join("di");
+  Device& bo = call.join("bo");
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kTransferHost, "di")));
   call.run_for(3s);
   bo.kill();
   ASSERT_TRUE(host.is_acked(host.chat("minutes")));

@@ -36,7 +36,7 @@ def test_a_guest_who_missed_the_reopeners_promotion_gives_her_his_events(call: C
     heir.chat().acked()
     leave(founder, heir)
     lose_logs(call)
-    reopen(call, heir, guest)
+    reopen(call, heir, guest, force=True)  # the founder and one guest stay away
     leave(guest, heir)
 
     call.restart(absent)

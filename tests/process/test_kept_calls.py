@@ -167,7 +167,7 @@ def test_a_moderator_needs_no_token_to_reopen_at_a_new_key(call: Call) -> None:
     call.rendezvous.launch()
 
     heir.wait_for("state", needs_reopening=True)
-    heir.request("reopen").acked()
+    heir.request("reopen", force=True).acked()  # without the founder
 
 
 def test_a_member_with_later_events_sets_them_aside_and_joins_again(call: Call) -> None:

@@ -71,6 +71,20 @@ TEST_P(ClosingTab, ThatCameBackAndThenCrashedHasSaidNoGoodbye) {
   EXPECT_TRUE(is_muted("bo"));
 }
 
+TEST_P(ClosingTab, EndsNoMeetingIfTheOtherThenReloads) {
+  say(call, "ada", "agenda");
+  call.close_tab(other());
+  call.run_for(1s);
+  call.close_tab(GetParam());
+  call.run_for(1s);
+  come_back(GetParam());
+  come_back(other());
+  call.join("cy");
+  ASSERT_TRUE(call.settle());
+  EXPECT_TRUE(is_muted("bo"));
+  EXPECT_EQ(call.chats("cy"), Names{"agenda"});
+}
+
 INSTANTIATE_TEST_SUITE_P(HostOrGuest, ClosingTab, testing::Values("ada", "bo"));
 
 }  // namespace

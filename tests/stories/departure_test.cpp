@@ -51,7 +51,7 @@ INSTANTIATE_TEST_SUITE_P(ALeafOrASleeper, KickedHost, testing::Bool());
 class KickedHostBesideAHungDisk : public testing::TestWithParam<bool> {};
 
 TEST_P(KickedHostBesideAHungDisk, DoesNotAskItTwiceToTakeOver) {
-  Story call({.video_kbps = 0});
+  Story call(with_an_absent_owner({.video_kbps = 0}));
   call.join("ada");
   call.join("bo", GetParam() ? Person{.link = kPhone} : kLeaf);
   call.join("cy", {.claimed_kbps = 25'000});

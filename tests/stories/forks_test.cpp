@@ -71,6 +71,7 @@ TEST(ASnapshotOfAnotherBranch, IsNotTakenForTheRestOfAMembersLog) {
     EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
     leave_in_turn(call, {"ada"});
     suffer(call, Loss::kLogs);
+    reopen_without(call, "cy", {"ada"});
     say(call, "cy", "reopened", 15s);
     leave_in_turn(call, {"cy"});
     expect_to_be_told_of_a_fork(call, "bo");
@@ -86,7 +87,7 @@ TEST(AMemberWhoseSnapshotLiesBeyondTheFork, IsToldOfItWhileTheMeetingRuns) {
     leave_in_turn(call, {"bo"});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo"});
     expect_to_be_told_of_a_fork(call, "bo");
   });
 }

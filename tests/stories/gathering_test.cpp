@@ -24,10 +24,10 @@ class Gathering : public testing::TestWithParam<Loss> {
     call.join_all({"ada", "bo"});
     call.run_for(12s);
   }
-  void meet_again(const Names& names) {
+  void meet_again(const Names& names, const Names& absent = {}) {
     suffer(call, GetParam());
     for (const std::string& name : names) call.restart(name);
-    reopen_when_told(call, "ada");
+    reopen_without(call, "ada", absent);
     EXPECT_TRUE(call.settle());
   }
 
@@ -80,7 +80,7 @@ TEST_P(Gathering, BridgesAMeetingThatNobodyPresentWasAt) {
   call.join("cy");
   say(call, "cy", "carried");
   leave_in_turn(call, {"cy"});
-  meet_again({"ada", "cy"});
+  meet_again({"ada", "cy"}, {"bo", "di"});
   EXPECT_THAT(call.chats("ada"), Contains("carried"));
   leave_in_turn(call, {"cy", "ada"});
   call.restart("di");
@@ -98,7 +98,7 @@ TEST_P(Gathering, KeepsAllOfALongLogThatBeganAtALaterMeeting) {
   leave_in_turn(call, {"cy"});
   suffer(call, GetParam());
   call.restart("cy");
-  reopen_when_told(call, "cy");
+  reopen_without(call, "cy", {"ada", "bo", "di"});
   leave_in_turn(call, {"cy"});
   call.restart("di");
   say(call, "di", "what did I miss?", 15s);
@@ -119,7 +119,7 @@ TEST_P(Gathering, TakesFromAGuestWhoMissedThePromotionsOfTheReopenerAndHerSponso
   }
   suffer(call, GetParam());
   for (const char* name : {"bo", "di"}) call.restart(name);
-  reopen_when_told(call, "di");
+  reopen_without(call, "di", {"absent", "ada", "cy"});
   say(call, "bo", "hello", 20s);
   leave_in_turn(call, {"bo"});
   call.restart("absent");
@@ -159,7 +159,7 @@ TEST_P(ReopeningUnasked, ALatecomerPassesOnEarlierMeetingsWithoutShowingThem) {
   call.restart("bo");
   say(call, "bo", "what did I miss?");
   EXPECT_EQ(call.chats("bo").size(), kLinesForASnapshot + 3);
-  EXPECT_THAT(call.diary("bo").all<Forgotten>(), IsEmpty());
+  EXPECT_THAT(gaps_of(call, "bo"), IsEmpty());
   EXPECT_THAT(call.chats("cy"), testing::Not(Contains("first meeting")));
 }
 
@@ -180,7 +180,7 @@ TEST_P(ReopeningUnasked, IsDoneByTheModeratorThoughAGuestHosts) {
   suffer(call, GetParam());
   say(call, "bo", "still here", 10s);
   EXPECT_THAT(call.chats("ada"), ElementsAre("carried", "still here"));
-  EXPECT_THAT(call.diary("bo").all<Forgotten>(), IsEmpty());
+  EXPECT_THAT(gaps_of(call, "bo"), IsEmpty());
 }
 
 // Nobody keeps a link with one whose kick waits, so he cannot answer.
@@ -268,7 +268,7 @@ TEST_P(RandomWeeks, LoseNoLineThatSomeonePresentHeld) {
   Story call(setting);
   call.join_all({"ada", "archiver"});
   leave_in_turn(call, {"archiver", "ada"});
-  std::set<std::string> known{"ada"};
+  std::set<std::string> known{"ada", "archiver"};
   std::set<std::string> owed;
   std::string last = "ada";
   int losses = 0;
@@ -291,7 +291,9 @@ TEST_P(RandomWeeks, LoseNoLineThatSomeonePresentHeld) {
     if (is_lost) {
       std::erase_if(owed, [&](const std::string& line) { return !held.contains(line); });
       call.impair(present, {.loss = {0.05}});
-      force_reopening_when_told(call, "ada");  // someone's leave may never have been stored
+      Names absent;
+      std::ranges::set_difference(known, present, std::back_inserter(absent));
+      reopen_without(call, "ada", absent);
       call.heal();
     }
     for (const std::string& name : present) {
@@ -341,10 +343,11 @@ TEST(AMemberWhoMissedWhatNobodyHas, IsToldSoAndJoinsTheMeeting) {
     EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "cy")), Answer::kAcked);
     leave_in_turn(call, {"ada"});
     suffer(call, Loss::kLogs);
+    reopen_without(call, "cy", {"ada"});
     call.run_for(10s);
     call.restart("bo");
     say(call, "bo", "hello", 10s);
-    EXPECT_EQ(call.diary("bo").all<Forgotten>().size(), 1);
+    EXPECT_EQ(gaps_of(call, "bo").size(), 1);
   }
 }
 
@@ -392,7 +395,7 @@ TEST(AMemberFromBeforeAGap, GetsEveryLineAfterIt) {
   leave_in_turn(call, {"cy"});
   suffer(call, Loss::kLogs);
   call.restart("cy");
-  reopen_when_told(call, "cy");
+  reopen_without(call, "cy", {"ada", "bo"});
   leave_in_turn(call, {"cy"});
   call.restart("bo");
   say(call, "bo", "what did I miss?", 15s);
@@ -425,7 +428,7 @@ Names kept_of_an_untagged_folder(bool has_branch) {
     leave_in_turn(call, {"ada", "cy"});
     suffer(call, Loss::kLogs);
     for (const char* name : {"bo", "cy"}) call.restart(name);
-    reopen_when_told(call, "cy");
+    reopen_without(call, "cy", {"absent", "ada"});
     if (call.is_up("bo")) call.kill("bo");
     call.restart("absent");
     say(call, "absent", "hello", 20s);
@@ -467,7 +470,7 @@ bool is_served_after_reopening(Duration before, Duration after, const Dates& dat
     if (dates.is_limit_lifted_for_the_reopening) call.set_keeper_limits({});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo", "cy"});
     leave_in_turn(call, {"ada"});
     if (dates.is_limit_lifted_for_the_reopening) {
       call.set_keeper_limits({.chat_days = 1});
@@ -642,7 +645,6 @@ TEST_P(ACouncilOfMembers, LiftsNoMuteIfAllCrashAsTheServerLosesTheCall) {
 
 INSTANTIATE_TEST_SUITE_P(Losses, ACouncilOfMembers, testing::Values(Loss::kLogs, Loss::kRestored));
 
-// Only a server that still has its backup can tell that the break was short.
 TEST(AReopeningAfterACrashOfAll, LiftsNoMuteAndGivesALatecomerNoChatFromBeforeAnUntimedBreak) {
   for (const Loss loss : {Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored}) {
     for (const auto& [lull, gap] : {std::pair(3s, 0s), std::pair(35s, 0s), std::pair(3s, 31s)}) {
@@ -660,8 +662,7 @@ TEST(AReopeningAfterACrashOfAll, LiftsNoMuteAndGivesALatecomerNoChatFromBeforeAn
       say(call, "ada", "after");
       call.join("latecomer");
       EXPECT_TRUE(call.settle());
-      if (loss != Loss::kRestored || gap > 30s)
-        EXPECT_THAT(call.chats("latecomer"), ElementsAre("after"));
+      EXPECT_THAT(call.chats("latecomer"), ElementsAre("after"));
       EXPECT_TRUE(is_muted(call, "bo"));
     }
   }
@@ -734,7 +735,7 @@ TEST(AServersNewKey, IsFollowedByAMemberWhoMissedADeletedLine) {
   call.kill("ada");
   suffer(call, Loss::kLogsAndKey);
   call.restart("ada");
-  reopen_when_told(call, "ada");
+  reopen_without(call, "ada", {"bo"});
   call.restart("bo");
   say(call, "bo", "hello", 20s);
 }

@@ -481,7 +481,7 @@ TEST(KeeperCouncil, AKickedGuestWhoComesFirstNeitherHostsNorReadsOn) {
 }
 
 TEST(KeeperCouncil, AKickedModeratorIsShutOutToo) {
-  Story call(kept_by_servers());
+  Story call(with_an_absent_owner(kept_by_servers()));
   call.join_all({"ada", "bo"});
   EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
   call.kill("ada");

@@ -11,11 +11,6 @@ inline Setting with_a_lone_server(CouncilPolicy council = CouncilPolicy::kServer
   return {.video_kbps = 0, .council = council, .servers = 1};
 }
 
-inline Setting owned_by_its_founder(Setting setting) {
-  setting.founder_owns = true;
-  return setting;
-}
-
 enum class Loss : uint8_t { kLogs, kLogsAndKey, kRestored, kRolledBack };
 
 inline void suffer(Story& call, Loss loss) {
@@ -44,6 +39,27 @@ inline void reopen_when_told(Story& call, const std::string& who) {
 
 inline Request forced_reopening() {
   return {.kind = RequestKind::kReopen, .target = std::string(kForce)};
+}
+
+// The events that it was told it will not get, apart from the indexes that reopenings skipped.
+inline std::vector<Forgotten> gaps_of(const Story& call, const std::string& who) {
+  std::vector<Forgotten> gaps = call.diary(who).all<Forgotten>();
+  std::erase_if(gaps, [](const Forgotten& gap) { return gap.by_reopening; });
+  return gaps;
+}
+
+inline Names awaited_by(const Story& call, const std::string& who) {
+  return call.diary(who).all<StateChanged>().back().reopening_waits_for;
+}
+
+// The reopening must wait for exactly those members, and is then forced.
+inline void reopen_without(Story& call, const std::string& who, const Names& absent) {
+  EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, who); }, 20s)) << who;
+  const Ticket asked = call.submit(who, {.kind = RequestKind::kReopen});
+  EXPECT_TRUE(call.run_until([&] { return awaited_by(call, who) == absent; }, 20s))
+      << who << " waits for " << testing::PrintToString(awaited_by(call, who));
+  if (!absent.empty()) call.submit(who, forced_reopening());
+  EXPECT_EQ(call.await(asked, 15s), Answer::kAcked);
 }
 
 // For a call whose log ends with members in it who are not here.

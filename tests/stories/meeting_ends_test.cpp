@@ -193,6 +193,13 @@ TEST(SleepingMeeting, SwitchesEveryDeviceOffAsItWakesHoweverLateItsNetworkReturn
   call.run_for(40s + 1ms);
   for (const char* name : {"ada", "bo", "cy"})
     EXPECT_EQ(call.diary(name).all<MicrophoneMuted>().size(), 1U) << name;
+  // Whatever they said before they knew that they had slept reaches no newcomer.
+  const Time woke_at = call.now();
+  call.arrive("di");
+  call.run_for(15s);
+  EXPECT_EQ(call.state("di"), PeerState::kConnected);
+  for (const Arrival& arrival : call.diary("di").arrivals)
+    EXPECT_GE(arrival.stamp.captured, woke_at);
 }
 
 class MeetingInAnOutage : public testing::TestWithParam<uint32_t> {

@@ -38,7 +38,7 @@ TEST_P(MembersAndKeeper, AGuestWhoLeftEarlyFollowsANewKey) {
   leave_in_turn(call, {"bo", "cy", "ada"});
   suffer(call, Loss::kLogsAndKey);
   call.restart("ada");
-  reopen_when_told(call, "ada");
+  reopen_without(call, "ada", {"bo", "cy", "di"});
   if (GetParam() % 2 == 0) leave_in_turn(call, {"ada"});
   call.restart("di");
   say(call, "di", "hello", 20s);

@@ -27,12 +27,35 @@ TEST_P(TheLastToLeave, GetsInThoughAReopeningLostOnlyLeaves) {
   }
 }
 
+TEST_P(TheLastToLeave, IsToldOfNoForkIfItRanOnOutOfReach) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    const auto [loss, ada_stays] = GetParam();
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(12s);
+    say(call, "bo", "good night");
+    leave_in_turn(call, {"ada", "cy"});
+    call.partition({"bo"});
+    suffer(call, loss);
+    call.restart("ada");
+    force_reopening_when_told(call, "ada");
+    say(call, "ada", "good morning");
+    // Only a member could tell him of a new key.
+    if (!ada_stays && loss != Loss::kLogsAndKey) leave_in_turn(call, {"ada"});
+    call.heal();
+    ASSERT_TRUE(call.run_until([&] { return !call.is_up("bo"); }, 20s));
+    EXPECT_THAT(call.diary("bo").all<JoinRefused>().at(0).why,
+                testing::HasSubstr("No chat or order"));
+    call.restart("bo");
+    say(call, "bo", "hello", 15s);
+    EXPECT_THAT(call.chats("bo"), testing::Contains("good morning"));
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Losses, TheLastToLeave,
                          testing::Combine(testing::Values(Loss::kLogs, Loss::kLogsAndKey,
                                                           Loss::kRestored),
                                           testing::Bool()));
 
-// Nobody who is there knows of Bo's meeting, so the reopening needs no force.
 TEST(ANewHistory, UsesNoIndexOfAMeetingThatItLacks) {
   for (const Loss loss : {Loss::kLogs, Loss::kLogsAndKey, Loss::kRestored}) {
     Story call(with_a_lone_server());
@@ -45,7 +68,7 @@ TEST(ANewHistory, UsesNoIndexOfAMeetingThatItLacks) {
     const uint64_t last_used = call.diary("bo").all<Applied>().back().index;
     suffer(call, loss);
     call.restart("ada");
-    reopen_when_told(call, "ada");
+    force_reopening_when_told(call, "ada");
     say(call, "ada", "hello");
 
     const std::vector<Forgotten> skips = call.diary("ada").all<Forgotten>();
@@ -57,7 +80,7 @@ TEST(ANewHistory, UsesNoIndexOfAMeetingThatItLacks) {
 }
 
 TEST(TheOwner, CannotBeKickedEvenInAnOutage) {
-  Story call(owned_by_its_founder(with_a_lone_server()));
+  Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
   EXPECT_EQ(call.await(call.order("bo", RequestKind::kKick, "ada")), Answer::kRefused);
@@ -90,7 +113,7 @@ Answer chat_in_the_meeting_after_a_reopening(const std::string& who_might) {
     }
     call.run_for(4s);
     call.set_server_up(0, true);
-    reopen_when_told(call, "ada");
+    reopen_without(call, "ada", {"cy"});
     call.run_for(10s);
     EXPECT_TRUE(std::ranges::any_of(call.diary("ada").all<Applied>(), [](const Applied& event) {
       return event.begins_meeting && event.index > 1;
@@ -114,7 +137,7 @@ std::string refusals_of_a_second_reopening(Loss missed) {
     leave_in_turn(call, {"ada", "cy", "bo"});
     suffer(call, missed);
     call.restart("bo");
-    reopen_when_told(call, "bo");
+    reopen_without(call, "bo", {"ada", "cy"});
     call.restart("cy");
     say(call, "cy", "carried", 20s);
     leave_in_turn(call, {"bo", "cy"});
@@ -155,7 +178,7 @@ bool cy_follows_a_new_key(bool saw_bo_kicked) {
     suffer(call, Loss::kLogsAndKey);
     call.restart("bo");
     EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "bo"); }, 20s));
-    EXPECT_EQ(ask_though_kicked(call, "bo", {.kind = RequestKind::kReopen}), Answer::kAcked);
+    EXPECT_EQ(ask_though_kicked(call, "bo", forced_reopening()), Answer::kAcked);
     call.restart("cy");
     follows = call.run_until([&] { return call.state("cy") == PeerState::kConnected; }, 1min);
   });
@@ -203,7 +226,7 @@ TEST_P(AFolderThatIsLonger, StopsNoHealthyCallByAskingToReopenIt) {
 
 Answer founders_reopening_after_a_kicked_ones(CouncilPolicy council, bool he_stays) {
   Answer answer = Answer::kNone;
-  play_unchecked(owned_by_its_founder(with_a_lone_server(council)), [&](Story& call) {
+  play_unchecked(with_a_lone_server(council), [&](Story& call) {
     call.join_all({"ada", "bo"});
     EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
     leave_in_turn(call, {"bo"});
@@ -250,7 +273,7 @@ TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCallThoughAGuestHasJoine
     call.restart("ada");
     call.run_for(40s);
     ASSERT_TRUE(call.is_up("ada"));
-    reopen_when_told(call, "ada");
+    reopen_without(call, "ada", {"cy"});
     say(call, "ada", "mine again");
   });
 }
@@ -273,8 +296,8 @@ bool wins_the_call_back(const std::string& kicker, const std::string& kicked) {
               Answer::kAcked);
     call.restart(kicker);
     call.run_for(5s);
-    wins = call.is_up(kicker) &&
-           ask_though_kicked(call, kicker, {.kind = RequestKind::kReopen}) == Answer::kAcked;
+    wins =
+        call.is_up(kicker) && ask_though_kicked(call, kicker, forced_reopening()) == Answer::kAcked;
   });
   return wins;
 }

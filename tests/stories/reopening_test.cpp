@@ -26,9 +26,6 @@ class Reopening : public testing::TestWithParam<DiskFate> {
     call.set_server_up(0, true);
   }
   Ticket reopen(const std::string& who) { return call.submit(who, {.kind = RequestKind::kReopen}); }
-  Names awaited_by(const std::string& who) const {
-    return call.diary(who).all<StateChanged>().back().reopening_waits_for;
-  }
   size_t histories(const std::string& of) const {
     std::set<uint64_t> ids;
     for (const HistoryBegan& history : call.diary(of).all<HistoryBegan>()) ids.insert(history.id);
@@ -59,7 +56,7 @@ TEST_P(Reopening, WithAMemberMissingItWaitsForAModeratorToForceIt) {
   EXPECT_EQ(call.await(call.submit("bo", forced_reopening())), Answer::kRefused);
   const Ticket asked = reopen("ada");
   EXPECT_EQ(call.await(asked, 1min), Answer::kNone);
-  EXPECT_THAT(awaited_by("ada"), ElementsAre("cy"));
+  EXPECT_THAT(awaited_by(call, "ada"), ElementsAre("cy"));
   EXPECT_EQ(call.await(reopen("ada")), Answer::kRefused);
   EXPECT_EQ(call.await(call.submit("ada", forced_reopening())), Answer::kAcked);
   EXPECT_EQ(call.answer(asked), Answer::kAcked);
@@ -91,24 +88,28 @@ TEST_P(Reopening, WaitsForAbsentMembersAndKeepsTheLineThatOnlyTheyHold) {
   call.restart("ada");
   const Ticket asked = reopen("ada");
   EXPECT_EQ(call.await(asked, 1min), Answer::kNone);
-  EXPECT_THAT(awaited_by("ada"), ElementsAre("bo", "cy"));
+  EXPECT_THAT(awaited_by(call, "ada"), ElementsAre("bo", "cy"));
   EXPECT_THAT(last_reason(call, "ada"), HasSubstr("waits for bo and cy"));
 
   call.restart("bo");
   EXPECT_EQ(call.await(asked, 20s), Answer::kNone);
-  EXPECT_THAT(awaited_by("ada"), ElementsAre("cy"));
+  EXPECT_THAT(awaited_by(call, "ada"), ElementsAre("cy"));
 
   call.restart("cy");
   EXPECT_EQ(call.await(asked, 15s), Answer::kAcked);
   EXPECT_THAT(call.chats("ada"), ElementsAre("one", "carried"));
 }
 
-TEST_P(Reopening, DoesNotWaitForOneWhomAPresentMemberSawLeave) {
-  leave_in_turn(call, {"ada", "bo", "cy"});
+TEST_P(Reopening, WaitsForAGuestWhoLeftOnlyIfNobodySawTheServerFail) {
+  leave_in_turn(call, {"bo"});
+  call.keeper_config().restore = true;
+  lose_the_servers_disk();
+  say(call, "cy", "two", 15s);
+  leave_in_turn(call, {"ada", "cy"});
   call.keeper_config().restore = true;
   lose_the_servers_disk();
   for (const char* name : {"ada", "cy"}) call.restart(name);
-  reopen_when_told(call, "ada");
+  reopen_without(call, "ada", {"bo"});
 }
 
 TEST_P(Reopening, WaitsForMembersWhoWentOnWhileTheModeratorWasCutOff) {
@@ -123,7 +124,7 @@ TEST_P(Reopening, WaitsForMembersWhoWentOnWhileTheModeratorWasCutOff) {
   call.set_server_up(0, true);
   call.restart("ada");
   EXPECT_EQ(call.await(reopen("ada"), 30s), Answer::kNone);
-  EXPECT_THAT(awaited_by("ada"), ElementsAre("bo", "cy"));
+  EXPECT_THAT(awaited_by(call, "ada"), ElementsAre("bo", "cy"));
 }
 
 TEST_P(Reopening, EventsThatOnlyTheHostsDiskHoldsAreUploadedToo) {
@@ -200,12 +201,13 @@ TEST(ReopeningFromASnapshot, AMemberWhoWasAwayResumesAndIsToldWhatItLacks) {
   say(call, "cy", "before");
   call.set_server_up(0, false, DiskFate::kEmpty);
   call.set_server_up(0, true);
+  reopen_without(call, "cy", {"ada"});
   say(call, "cy", "two", 10s);
   call.leave("cy");
   call.run_for(4s);
   call.restart("bo");
   say(call, "bo", "three", 4s);
-  const std::vector<Forgotten> told = call.diary("bo").all<Forgotten>();
+  const std::vector<Forgotten> told = gaps_of(call, "bo");
   ASSERT_EQ(told.size(), 1);
   EXPECT_EQ(told[0].first, 4);
   EXPECT_THAT(call.chats("bo"), ElementsAre("before", "two", "three"));
@@ -233,13 +235,14 @@ TEST(ReopeningFromASnapshot, AMemberWhoHadNoVoteKeepsItsEventsAndSkipsNoneUntold
   leave_in_turn(call, {"ada"});
   call.set_server_up(0, false, DiskFate::kEmpty);
   call.set_server_up(0, true);
+  reopen_without(call, "ed", {"ada"});
   say(call, "ed", "two", 10s);
   call.leave("ed");
   call.run_for(500ms);
   call.restart("di");
   say(call, "di", "three", 15s);
 
-  const std::vector<Forgotten> told = call.diary("di").all<Forgotten>();
+  const std::vector<Forgotten> told = gaps_of(call, "di");
   ASSERT_EQ(told.size(), 1);
   EXPECT_EQ(told[0].first, 7);
 }

@@ -63,6 +63,14 @@ TEST(SplitMeeting, SoDoesAnUnsavedKick) {
     EXPECT_EQ(call.diary("pest").arrivals.size(), heard) << seed;
     EXPECT_EQ(call.chats("pest"), Names{}) << seed;
     EXPECT_EQ(call.chats("outsider"), Names{}) << seed;
+    // Their lines were meant for the meeting that the outsider's has followed.
+    for (const char* name : {"bo", "cy"}) {
+      const std::vector<Refused> refusals = call.diary(name).all<Refused>();
+      ASSERT_EQ(refusals.size(), 1U) << seed;
+      EXPECT_EQ(refusals[0].why, "the meeting has ended");
+      EXPECT_FALSE(refusals[0].may_have_applied);
+    }
+    EXPECT_EQ(call.chats("ada"), Names{}) << seed;
   }
 }
 

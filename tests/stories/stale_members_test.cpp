@@ -91,16 +91,40 @@ TEST(StaleMembers, ANapperWithholdsALineUntilTheServersAreBackButNotTheMuteBehin
   EXPECT_EQ(call.chats("bo"), Names{"quiet, please"});
 }
 
-TEST(StaleMembers, OneWhoKeptCompanyHandsOnAMissedLineInAnOutage) {
-  Story call(with_a_lone_server());
-  call.join_all({"ada", "bo", "cy", "di"});
-  order(call, "ada", kPromote, "di");
-  leave_in_turn(call, {"di"});
-  call.partition({"bo"}, 9s);
-  say(call, "ada", "item two");
-  call.set_rendezvous_up(false);
-  call.run_for(15s);
-  EXPECT_EQ(call.chats("bo"), Names{"item two"});
+TEST(StaleMembers, HandOnAMissedLineInAnOutageOnlyWhileTheyHearEveryModerator) {
+  for (const bool is_one_away : {false, true}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo", "cy", "di"});
+    order(call, "ada", kPromote, "di");
+    if (is_one_away) leave_in_turn(call, {"di"});
+    call.partition({"bo"}, 9s);
+    say(call, "ada", "item two");
+    call.set_rendezvous_up(false);
+    call.run_for(15s);
+    EXPECT_EQ(call.chats("bo"), is_one_away ? Names{} : Names{"item two"});
+    call.set_rendezvous_up(true);
+    ASSERT_TRUE(call.settle());
+    EXPECT_EQ(call.chats("bo"), Names{"item two"});
+  }
+}
+
+TEST(StaleMembers, WhoWereCutOffTogetherHandOnNoChatThatWasDeletedMeanwhile) {
+  for (const bool bo_restarts : {false, true}) {
+    Story call(with_a_lone_server());
+    call.join_all({"ada", "bo", "cy", "di"});
+    bo_restarts ? call.kill("bo") : call.partition({"bo"});
+    say(call, "ada", kSecret);
+    call.run_for(1s);
+    call.partition({"cy", "di"});
+    order(call, "ada", kDeleteChat, "");
+    call.run_for(7s);
+    call.kill("ada");
+    call.set_server_up(0, false, DiskFate::kIntact);
+    call.heal();
+    if (bo_restarts) call.restart("bo");
+    call.run_for(10s);
+    EXPECT_THAT(call.chats("bo"), IsEmpty()) << bo_restarts;
+  }
 }
 
 // Bo misses a line, and cy is away while ada, who had left, comes back to delete it.
@@ -201,6 +225,24 @@ TEST(StaleMembers, OneWhoMissedADeletionAndRestartsInAnOutageHearsTheCall) {
   call.run_for(6s);
   EXPECT_GT(call.diary("bo").arrivals.size(), before);
   EXPECT_EQ(call.chats("bo"), Names{"sorry"});
+}
+
+TEST(StaleMembers, OneWhoRestartsInAnOutageHearsTheCallThoughALineIsWithheldFromIt) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.give_floor("cy");
+  call.run_for(3s);
+  call.kill("bo");
+  say(call, "ada", kSecret);
+  call.run_for(1s);
+  call.set_rendezvous_up(false);
+  call.kill("ada");
+  call.run_for(6s);
+  const size_t before = call.diary("bo").arrivals.size();
+  call.restart("bo");
+  call.run_for(6s);
+  EXPECT_GT(call.diary("bo").arrivals.size(), before);
+  EXPECT_THAT(call.chats("bo"), IsEmpty());
 }
 
 TEST(StaleMembers, HandNoExpiredChatToOneWhoMissedIt) {

@@ -51,7 +51,7 @@ void expect_ada_to_win(Story& call, const std::string& guest) {
   call.run_for(10s);
   ASSERT_TRUE(call.is_up(guest));
   call.restart("ada");
-  force_reopening_when_told(call, "ada");
+  reopen_without(call, "ada", {guest == "bo" ? "cy" : "bo"});
   say(call, guest, "ours again", 15s);
   EXPECT_THAT(call.chats("ada"), ElementsAre("hello", "carried", "ours again"));
   call.run_for(5s);
@@ -89,7 +89,7 @@ TEST(ARolledBackDisk, IsWonBackFromAKickedGuest) {
 
 TEST(ARolledBackDisk, IsWonBackFromAKickedModeratorWhoKickedTheChair) {
   for (const bool reopens_too : {false, true}) {
-    play_unchecked(with_a_lone_server(), [&](Story& call) {
+    play_unchecked(with_an_absent_owner(with_a_lone_server()), [&](Story& call) {
       lose_a_kick(call, Loss::kRolledBack, true);
       EXPECT_EQ(pest_asks(call, {.kind = RequestKind::kKick, .target = "ada"}), Answer::kAcked);
       // Each run earns it a later receipt.
@@ -179,7 +179,7 @@ TEST_P(AHostWhoMissedAKick, LosesTheCallToItsHolder) {
       call.run_for(40s);
       ASSERT_TRUE(call.is_up(name)) << name;
     }
-    reopen_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo"});
     say(call, "cy", "ours again", 15s);
     EXPECT_THAT(call.chats("ada"), Contains("carried"));
     EXPECT_TRUE(call.run_until([&] { return !call.is_up("pest"); }, 20s));
@@ -195,7 +195,7 @@ INSTANTIATE_TEST_SUITE_P(Branches, AHostWhoMissedAKick,
 class AGuestWhomTheUsurperKicked : public testing::TestWithParam<std::tuple<Loss, bool>> {};
 
 TEST_P(AGuestWhomTheUsurperKicked, GivesItsLineToWhoeverWinsTheCallBack) {
-  play_unchecked(with_a_lone_server(), [](Story& call) {
+  play_unchecked(with_an_absent_owner(with_a_lone_server()), [](Story& call) {
     const auto [loss, has_company] = GetParam();
     lose_a_kick(call, loss, true, has_company);
     if (has_company) {
@@ -312,7 +312,7 @@ INSTANTIATE_TEST_SUITE_P(Kicks, AGuestWhoMissedAnUnban,
 
 TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensItUnaskedWithTheOrdersThatItLost) {
   for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
-    Story call(with_a_lone_server(council));
+    Story call(with_an_absent_owner(with_a_lone_server(council)));
     call.join_all({"ada", "bo", "cy", "di", "ed"});
     order(call, "ada", RequestKind::kKick, "ed");
     EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
@@ -334,6 +334,21 @@ TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensItUnaskedWithTheOrdersThatIt
     say(call, "cy", "next week", 15s);
     EXPECT_THAT(call.chats("cy"), Contains("we go on"));
   }
+}
+
+TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensItThoughManyOrdersFollowed) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(12s);
+  order(call, "ada", RequestKind::kPromote, "cy");
+  Ticket last;
+  for (int round = 0; round < 130; ++round) last = call.order("ada", RequestKind::kPromote, "ada");
+  ASSERT_EQ(call.await(last), Answer::kAcked);
+  leave_in_turn(call, {"ada"});
+  suffer(call, Loss::kRestored);
+  reopen_without(call, "cy", {"ada"});
+  say(call, "bo", "we go on", 15s);
 }
 
 }  // namespace

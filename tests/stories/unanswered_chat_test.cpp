@@ -36,7 +36,7 @@ class SlowDisks : public testing::TestWithParam<double> {};
 
 // Each commit passes for a sign of life, though the line waits for a dozen of them.
 TEST_P(SlowDisks, DoNotLeaveAPeerConnectedWhileItsLineWaitsBehindAKickOfTheHost) {
-  Story call({.video_kbps = 0, .fsync_ms = GetParam()});
+  Story call(with_an_absent_owner({.video_kbps = 0, .fsync_ms = GetParam()}));
   call.join("ada");
   for (const char* name : {"bo", "cy", "di"}) call.arrive(name);
   ASSERT_TRUE(call.settle(40s));

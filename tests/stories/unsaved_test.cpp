@@ -34,7 +34,7 @@ class Unsaved : public testing::Test {
   }
 
   const Names survivors{"bo", "cy", "di", "ed"};
-  Story call{kept_by_servers()};
+  Story call{with_an_absent_owner(kept_by_servers())};
 };
 
 TEST_F(Unsaved, AMuteWhoseAuthorHasDiedHoldsForANewcomerToo) {
@@ -49,8 +49,11 @@ TEST_F(Unsaved, AMuteWhoseAuthorHasDiedHoldsForANewcomerToo) {
   ASSERT_TRUE(call.run_until([&] { return !call.host().empty(); }));
   call.run_for(4s);
   call.join("flo");
+  call.give_floor("cy");
+  call.run_for(1s);
+  const size_t heard = call.diary("di").arrivals.size() + call.diary("flo").arrivals.size();
   call.run_for(10s);
-
+  EXPECT_EQ(call.diary("di").arrivals.size() + call.diary("flo").arrivals.size(), heard);
   for (const char* name : {"di", "flo"}) {
     EXPECT_TRUE(call.stats(name).members.at(2).muted) << name;
     EXPECT_EQ(call.diary(name).all<Applied>().at(6).kind, EventKind::kMute) << name;

@@ -340,6 +340,50 @@ TEST(AnOrderThatASleeperHolds, LapsesOnceItsAuthorHasComeBackAndGoneOnOrItsMeeti
   }
 }
 
+TEST_F(WaitingOrders, OfTwoModeratorsMutesTheOneThatAnswersTheOtherStands) {
+  ASSERT_EQ(call.await(call.order("ada", kPromote, "bo")), Answer::kAcked);
+  lose_server();
+  call.order("bo", kMute, "cy");
+  call.run_for(2s);
+  const Ticket lift = call.order("ada", kUnmute, "cy");
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  expect_acked({lift});
+  ASSERT_TRUE(call.settle());
+  for (const MemberSummary& member : call.stats("di").members) EXPECT_FALSE(member.muted);
+}
+
+// Only Bo holds Ada's orders, or only she does, and sleeps while Cy orders the opposite.
+class ASleeper : public WaitingOrders, public testing::WithParamInterface<const char*> {};
+
+TEST_P(ASleeper, BringsNoOrderThatAnotherModeratorHasOverruled) {
+  const std::string sleeper = GetParam();
+  ASSERT_EQ(call.await(call.order("ada", kPromote, "cy")), Answer::kAcked);
+  ASSERT_EQ(call.await(call.order("ada", kMute, "ed")), Answer::kAcked);
+  call.partition({"ada", "bo"});
+  call.run_for(7s);
+  const Ticket door = call.order("ada", kDoor, "open");
+  call.order("ada", kMute, "ed");
+  call.order("ada", kUnmute, "ed");
+  call.order("ada", kMute, "di");
+  call.run_for(2s);
+  call.kill(sleeper == "ada" ? "bo" : "ada");
+  call.pause(sleeper);
+  call.heal();
+  expect_acked({call.order("cy", kDoor, "locked"), call.order("cy", kMute, "ed")});
+  call.wake(sleeper);
+  call.run_for(15s);
+  EXPECT_EQ(call.peer("cy").meeting().door, DoorState::kLocked);
+  Names muted;
+  for (const MemberSummary& member : call.stats("cy").members) {
+    if (member.muted) muted.push_back(member.name);
+  }
+  EXPECT_THAT(muted, ElementsAre("di", "ed"));
+  if (sleeper == "ada") EXPECT_EQ(call.answer(door), Answer::kRefused);
+}
+
+INSTANTIATE_TEST_SUITE_P(Who, ASleeper, testing::Values("ada", "bo"));
+
 // Flo starts from a snapshot that was taken after Ada had left, and must reach the same verdict.
 TEST_F(WaitingOrders, ANewcomerAcceptsTheOrderOfAModeratorWhomItNeverMet) {
   call.partition({"ada", "bo"});

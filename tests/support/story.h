@@ -51,12 +51,18 @@ struct Setting {
   bool turn = false;
   Names turn_regions{"home"};  // that then have a server
   bool first_invite = false;  // newcomers have the link that was published, whoever is kicked since
-  bool founder_owns = false;  // otherwise the call's owner never comes, so anyone can be kicked
+  bool founder_owns = true;   // otherwise the call's owner never comes, so anyone can be kicked
 };
 
 // For a story about members' seats, or one that needs events acknowledged with every server down.
 inline Setting seated_members(Setting setting = {}) {
   setting.council = CouncilPolicy::kMembers;
+  return setting;
+}
+
+// For a story in which the founder is kicked.
+inline Setting with_an_absent_owner(Setting setting = {}) {
+  setting.founder_owns = false;
   return setting;
 }
 

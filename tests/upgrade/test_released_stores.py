@@ -150,6 +150,10 @@ def test_a_moderator_reopens_a_backup_that_lacks_orders_of_0_5_0(
     call.rendezvous.options = ()
     call.rendezvous.launch()
 
+    founder.wait_for("state", needs_reopening=True)
+    founder.request("reopen")
+    founder.wait_for("state", reopening_waits_for=["cy"])  # a moderator, who has left
+    founder.request("reopen", force=True).acked()
     host.chat().acked()
 
 

@@ -39,6 +39,9 @@ bool ControlLog::is_signing_off() const {
 
 void ControlLog::leave() {
   if (stopped() || is_signing_off()) return;
+  // The owner declines to take the call back, so its next run sets this log aside and joins.
+  if (holdup().obstacle == Obstacle::kLostKick)
+    return stop(Standing::kRefused, explain(Verdict::kForked), false);
   // A knock that has gone out may have been admitted, and a leave must follow that join.
   const bool may_have_knocked =
       joiner_.has_knocked_ahead() || !replica_.transport.contacts().empty();

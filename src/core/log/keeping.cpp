@@ -68,6 +68,7 @@ bool ControlLog::needs_reopening() const {
     case Obstacle::kKeeperForgot:
     case Obstacle::kOtherKeeper:
     case Obstacle::kUsurped:
+    case Obstacle::kLostKick:
     case Obstacle::kReopeningWaits:
       return true;
     // The last meeting's voters could not hand their seats to a keeper that has lost the call.

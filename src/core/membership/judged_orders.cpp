@@ -6,10 +6,46 @@ namespace lanternhall::control {
 namespace {
 
 constexpr size_t kMostRuns = 128;
+constexpr size_t kMostDecisions = 1024;
 
 size_t lane_index(const Entry& order) { return static_cast<size_t>(lane_of(order.kind)); }
 
 }  // namespace
+
+std::optional<JudgedOrders::Decision> JudgedOrders::decision_in(const Entry& order,
+                                                                Position position) {
+  using enum EntryKind;
+  const bool undoes = order.kind == kUnmute || order.kind == kUnban;
+  const EntryKind subject = !undoes ? order.kind : order.kind == kUnmute ? kMute : kKick;
+  if (subject != kMute && subject != kKick && settings_of(subject) == 0) return std::nullopt;
+  return Decision{subject,
+                  order.targets.empty() ? kNobody : order.targets[0],
+                  undoes ? uint8_t{1} : order.setting,
+                  order.author.member,
+                  position,
+                  id_of_order(order)};
+}
+
+bool have_same_subject(const Entry& order, const Entry& other) {
+  const auto one = JudgedOrders::decision_in(order);
+  const auto another = JudgedOrders::decision_in(other);
+  return one && another && one->is_about(*another);
+}
+
+const JudgedOrders::Decision* JudgedOrders::unseen_by(const Entry& order) const {
+  const std::optional<Decision> own = decision_in(order);
+  const auto last = std::ranges::find_if(
+      decisions_, [&](const Decision& each) { return own && own->is_about(each); });
+  const bool is_unseen = last != decisions_.end() && last->author != order.author.member &&
+                         last->position > order.seen && last->order != order.follows_order;
+  return is_unseen ? &*last : nullptr;
+}
+
+bool JudgedOrders::is_overruled(const Entry& order) const {
+  const Decision* unseen = unseen_by(order);
+  const std::optional<Decision> own = decision_in(order);
+  return unseen && own && unseen->value != own->value;
+}
 
 const JudgedOrders::Run* JudgedOrders::find(const Seat& seat) const {
   const auto found = std::ranges::find(runs_, seat, &Run::seat);
@@ -51,6 +87,14 @@ JudgedOrders::Run& JudgedOrders::touch(const Seat& seat, Position position) {
 void JudgedOrders::note(const Entry& order, bool took_effect, Position position) {
   Run& run = touch(order.author, position);
   run.last_number[lane_index(order)] = order.number;
+  // A late order that merely agrees leaves the decision with its author, or the next late one of
+  // the same run could undo it.
+  if (const std::optional<Decision> own = decision_in(order, position);
+      own && took_effect && (!unseen_by(order) || is_overruled(order))) {
+    std::erase_if(decisions_, [&](const Decision& each) { return own->is_about(each); });
+    if (decisions_.size() == kMostDecisions) decisions_.erase(decisions_.begin());
+    decisions_.push_back(*own);
+  }
   // A change of council is done only once the seats have changed. Until then a retry asks anew.
   if (!took_effect || order.token == 0 || order.kind == EntryKind::kSetCouncil) return;
   if (run.tokens.size() == kMostSignedOrders) run.tokens.erase(run.tokens.begin());
@@ -60,6 +104,7 @@ void JudgedOrders::note(const Entry& order, bool took_effect, Position position)
 void JudgedOrders::cut_off(Position position) {
   cutoff_ = position;
   runs_.clear();
+  decisions_.clear();
 }
 
 void JudgedOrders::cut_off(const Seat& run, Position position) {
@@ -67,7 +112,7 @@ void JudgedOrders::cut_off(const Seat& run, Position position) {
 }
 
 Bytes JudgedOrders::encode() const {
-  size_t room = 2 * sizeof(Position);
+  size_t room = 3 * sizeof(Position) + decisions_.size() * sizeof(Decision);
   for (const Run& run : runs_) room += sizeof(Run) + run.tokens.size() * sizeof(uint64_t);
   Bytes bytes(room);
   Writer out(bytes);
@@ -77,6 +122,8 @@ Bytes JudgedOrders::encode() const {
     for (const uint64_t number : run.last_number) out.varint(number);
     for (const uint64_t token : run.tokens) out.fixed(token);
   }
+  out.varint(decisions_.size());
+  for (const Decision& decision : decisions_) Encoder{out}(decision);
   bytes.resize(out.size());
   return bytes;
 }
@@ -91,6 +138,8 @@ bool JudgedOrders::decode(ByteView bytes) {
     for (uint64_t& number : run.last_number) number = in.varint();
     for (uint64_t& token : run.tokens) token = in.fixed<uint64_t>();
   }
+  decisions_.resize(in.varint_up_to(kMostDecisions));
+  for (Decision& decision : decisions_) Decoder{in}(decision);
   return in.ok() && in.remaining() == 0;
 }
 

@@ -31,6 +31,8 @@ std::string_view explain(Verdict verdict) {
       return "moderators cannot kick themselves";
     case Verdict::kOwnerStays:
       return "the call's owner cannot be kicked";
+    case Verdict::kOverruled:
+      return "another moderator ordered otherwise while this order waited";
     case Verdict::kOwnMute:
       return "only another moderator can lift this mute";
     case Verdict::kNotBanned:
@@ -77,6 +79,9 @@ std::string_view explain(Verdict verdict) {
       return "left the call";
     case Verdict::kForked:
       return kCallHasForked;
+    case Verdict::kReopened:
+      return "the call was reopened while you were out of touch. No chat or order was lost, so "
+             "just join again";
     case Verdict::kStaleIncarnation:
       return "another process has joined the call with this identity, and took its place";
     default:
@@ -206,6 +211,7 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (!verifier_->verify(author->key, signed_part(entry), entry.signature)) {
     return Verdict::kBadSignature;
   }
+  if (entry.is_carried && judged_orders_.is_overruled(entry)) return Verdict::kOverruled;
   // These would outlast the stand-in, and could shut a moderator out or undo its kick.
   const bool lasting = entry.kind == EntryKind::kPromote || entry.kind == EntryKind::kUnban ||
                        (!has_target(entry.kind) && entry.kind != EntryKind::kMuteAll);

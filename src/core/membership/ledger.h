@@ -52,6 +52,8 @@ enum class Verdict : uint8_t {
   kMeetingOver,
   kRepeated,
   kOwnerStays,
+  kOverruled,
+  kReopened,
 };
 
 std::string_view explain(Verdict verdict);
@@ -83,6 +85,8 @@ struct Account {
     if (self.presence == Presence::kPresent) codec(self.key);
     codec.require(self.presence <= Presence::kKicked);
   }
+  // A moderator by right, and no stand-in, whether or not it is present.
+  bool is_appointed() const { return member.appointed() && presence != Presence::kKicked; }
   bool may_be_running() const {
     return presence == Presence::kPresent || presence == Presence::kExpired;
   }
@@ -182,6 +186,10 @@ class Ledger {
   const std::optional<Secret>& invite_code() const { return invite_code_; }
   const std::map<MemberId, Account>& accounts() const { return accounts_; }
   const Account* account(MemberId member) const;
+  bool is_kicked(MemberId member) const {
+    const Account* found = account(member);
+    return found && found->presence == Presence::kKicked;
+  }
   // Nothing in a call from before release 0.6.
   const std::optional<Deed>& deed() const { return deed_; }
   // Nobody until the owner has joined.

@@ -31,7 +31,7 @@ std::optional<Position> CatchUp::first_of_last_leaves() const {
   const LogStore& store = replica_.store;
   if (!store.is_kept()) return std::nullopt;
   Position shared = replica_.settled();
-  while (shared > std::max({store.base(), replica_.commit(), Position{2}}) &&
+  while (shared > std::max(store.base(), Position{2}) &&
          tells_only_of_leaving(store.entry_at(shared).kind))
     --shared;
   return shared < replica_.settled() ? std::optional(shared + 1) : std::nullopt;
@@ -224,7 +224,9 @@ bool CatchUp::take_reading() {
     note_other_branch(last);
     return false;
   }
-  if (!last.entries.empty()) shared_through_ = 0;
+  if (last.entries.empty()) return true;
+  shared_through_ = 0;
+  kicked_there_.reset();
   return true;
 }
 
@@ -261,6 +263,8 @@ bool CatchUp::take(const KeeperLink::Reading& reading) {
     if (!replica_.take({entry.term, ++position}, entry.body)) {
       // The entry before it must have been read too, and so be known to be the same.
       if (position == reading.after + 1 || !replaces_only_leaves(position)) return false;
+      has_applied_lost_leaves_ = position <= replica_.commit();
+      if (has_applied_lost_leaves_) return false;
       store.truncate(position - 1);
       store.append(entry.term, entry.body);
     }
@@ -279,16 +283,28 @@ void CatchUp::note_other_branch(const KeeperLink::Reading& reading) {
       reading.snapshot
           ? is_own(position, Summary::of(reading.snapshot->bytes).lineage.tag_at(position))
           : position <= shared_through_;
+  if (reading.snapshot || position <= 1) kicked_there_.emplace();
+  if (Ledger start(replica_.transport);
+      reading.snapshot && start.restore({position, reading.snapshot->bytes})) {
+    for (const auto& [id, account] : start.accounts()) {
+      if (account.presence == Presence::kKicked) kicked_there_->insert(id);
+    }
+  }
   bool is_shared = true;
   for (const keeper::Entry& read : reading.entries) {
     const std::optional<Entry> entry = decode(read.body);
     is_shared &= is_own(++position, entry ? entry->seating.tag : TermTag::kUnknown);
     if (is_shared && other_branch_.is_whole) shared_through_ = position;
+    if (kicked_there_ && entry && !entry->targets.empty()) {
+      if (entry->kind == EntryKind::kKick) kicked_there_->insert(entry->targets[0]);
+      if (entry->kind == EntryKind::kUnban) kicked_there_->erase(entry->targets[0]);
+    }
     if (is_shared || !entry || entry->kind == EntryKind::kLeave) continue;
     // A moderator who has only knocked there has accepted nothing.
     if (is_request(entry->kind) || (entry->kind == EntryKind::kJoin &&
                                     !moderates(entry->author.member, replica_.whole_ledger())))
-      other_branch_.members.push_back(entry->author.member);
+      other_branch_.members.try_emplace(entry->author.member,
+                                        entry->kind == EntryKind::kJoin ? entry->name : "a member");
   }
 }
 

@@ -16,8 +16,9 @@ class CatchUp {
  public:
   // What the last reading showed of a log that contradicts this one.
   struct OtherBranch {
-    std::vector<MemberId> members;  // who have joined it, or made a request there
-    bool is_whole = false;          // it was read from where the two logs part
+    // Who have joined it, or made a request there, with the names under which they joined.
+    std::map<MemberId, std::string> members;
+    bool is_whole = false;  // it was read from where the two logs part
   };
 
   explicit CatchUp(Replica& replica) : replica_(replica) {}
@@ -45,11 +46,15 @@ class CatchUp {
   // From now on the log is read from there, where it may have forked. False if that is so already.
   bool seek_fork(Position after);
   // Where the entries begin that end this log, and say only that members have gone. A later history
-  // may replace them without a fork. Nothing if there are none, or this run has applied them.
+  // may replace them without a fork. Nothing if there are none.
   std::optional<Position> first_of_last_leaves() const;
+  // The keeper's log lacks only those. But this run has applied them, so only the next can join.
+  bool has_applied_lost_leaves() const { return has_applied_lost_leaves_; }
   bool seeks_fork() const { return shared_through_ != 0; }
   Position shared_through() const { return shared_through_; }
   const OtherBranch& other_branch() const { return other_branch_; }
+  // Whom that log has kicked. Nothing until it has been read from its beginning.
+  const std::optional<std::set<MemberId>>& kicked_there() const { return kicked_there_; }
 
   // True if the reading is dropped, and the log must be read again from its first entry.
   bool drop_late_snapshot();
@@ -82,9 +87,11 @@ class CatchUp {
   std::optional<PublicKey> vouched_keeper_;
   bool has_met_other_keeper_ = false;
   bool reads_whole_log_ = false;
+  bool has_applied_lost_leaves_ = false;
   Position taken_through_ = 0;   // by the last reading
   Position shared_through_ = 0;  // with the keeper's log, at the least. 0 until a fork is sought
   OtherBranch other_branch_;
+  std::optional<std::set<MemberId>> kicked_there_;
 };
 
 }  // namespace lanternhall::control

@@ -69,6 +69,11 @@ bool OrderQueue::sign(Unsigned& given) {
 
 void OrderQueue::enqueue(std::optional<RequestId> id, uint64_t serial, Entry order) {
   order.number = ++last_number_;
+  for (const UnsavedOrders::Held& held : unsaved_.all()) {
+    const Entry waiting = held.entry();
+    if (waiting.author.member != replica_.id() && have_same_subject(order, waiting))
+      order.follows_order = id_of_order(waiting);
+  }
   endorse_order(order, replica_.context.config);
   order.signature = replica_.transport.sign(signed_part(order));
   if (signed_.empty()) timer_.restart();
@@ -208,9 +213,13 @@ void OrderQueue::spread(Alarm& alarm) {
     return alarm.no_later_than(due);
   }
   for (Signed& order : signed_) {
-    if (order.id && lane_of(order.kind) != OrderLane::kSecret &&
-        !std::exchange(order.is_spread, true))
-      unsaved_.add_own(order.body);
+    if (!order.id || lane_of(order.kind) == OrderLane::kSecret ||
+        std::exchange(order.is_spread, true))
+      continue;
+    Entry carried = decode_trusted(order.body);
+    carried.is_carried = true;
+    order.body = encode(carried);
+    unsaved_.add_own(order.body);
   }
 }
 

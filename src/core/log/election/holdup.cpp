@@ -7,11 +7,14 @@ namespace lanternhall::control {
 namespace {
 
 std::string listed(std::span<const std::string> names) {
+  constexpr size_t kMostNamed = 8;
+  const size_t named = names.size() > kMostNamed + 1 ? kMostNamed : names.size();
   std::string text;
-  for (const std::string& name : names) {
+  for (const std::string& name : names.first(named)) {
     if (!text.empty()) text += &name == &names.back() ? " and " : ", ";
     text += name;
   }
+  if (named < names.size()) text += " and " + std::to_string(names.size() - named) + " others";
   return text;
 }
 
@@ -67,6 +70,10 @@ std::string explain(const Holdup& holdup) {
              "events of this state folder. Nothing was deleted. A moderator can `reopen` it in "
              "place of the other branch. To join that instead, use a new state folder with this "
              "one's identity";
+    case Obstacle::kLostKick:
+      return "the call has forked: it has gone on without the removal of " + listed(holdup.absent) +
+             ". Nothing was deleted. To keep what has happened since, leave, join again and repeat "
+             "that removal. Or `reopen` the call from the events that you hold";
     case Obstacle::kBanned:
       return "you were kicked, and the call has no host who could say whether that was undone";
     case Obstacle::kVotersAbsent:
@@ -78,8 +85,8 @@ std::string explain(const Holdup& holdup) {
              ". A moderator can `reopen` it without them, by forcing that";
     case Obstacle::kReopeningWaits:
       return "the reopening waits for " + listed(holdup.absent) +
-             ", who may hold events that nobody here has. Ask them to join, or force `reopen` to "
-             "go on without those events";
+             ", who may hold events that it would lack. Ask any who are absent to join, or force "
+             "`reopen` to go on without those events";
   }
   return "";
 }

@@ -22,7 +22,8 @@ enum class Obstacle : uint8_t {
   kFull,
   kNeedsToken,
   kForked,
-  kUsurped,  // a fork in which the other branch has lost a kick
+  kUsurped,   // a fork in whose other branch someone takes part whom this one has kicked
+  kLostKick,  // a fork whose other branch lacks a kick that the call's owner knows of
   kBanned,
   kVotersAbsent,
   kReopeningWaits,

@@ -60,6 +60,7 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
     return Verdict::kCallRemoved;
   // By value, since a step may change the state.
   Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
+  if (catch_up_.has_applied_lost_leaves()) return Verdict::kReopened;
   if (forks_.has_appealed() && std::holds_alternative<std::monostate>(outcome)) {
     replica_.keeper.open().stay_connected(true);
     catch_up();
@@ -419,7 +420,7 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
                   .history_follows = standing.purpose == Purpose::kReopen ? confirmed : 0,
                   .permit = opens ? replica_.keeper.permit() : store.seating().permit},
       .by_keeper = standing.purpose,
-      .skipped_indexes = reopening_.is_asked()
+      .skipped_indexes = standing.purpose == Purpose::kReopen
                              ? (standing.reign.term - store.end().term) * kIndexesSkippedPerTerm
                              : 0,
       .is_meeting = gathering && std::ranges::any_of(gathering->answers(), is_meeting),
@@ -433,7 +434,9 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
 
 Holdup KeeperElection::holdup() const {
   if (!reopening_.absent().empty()) return {Obstacle::kReopeningWaits, reopening_.absent()};
-  if (holds_out() && forks_.is_usurped()) return {Obstacle::kUsurped};
+  if (holds_out() && forks_.is_run_by_the_kicked()) return {Obstacle::kUsurped};
+  if (std::vector<std::string> names = forks_.lost_kicks(); holds_out() && !names.empty())
+    return {Obstacle::kLostKick, std::move(names)};
   if (obstacle_ != Obstacle::kNone) return {obstacle_};
   if (replica_.store.seats_members() || keepers_ledger_) return why_members_wait();
   const keeper::Client* client = replica_.keeper.client();

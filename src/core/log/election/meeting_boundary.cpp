@@ -69,12 +69,14 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
     return Boundary::kMeeting;
   // Everyone on the roster may have left since, in entries that the keeper has lost.
   const bool is_lost = client && client->view().standing == keeper::Standing::kForgotten;
-  // Others may have ended the meeting during the restart, by an order that was never stored.
-  const bool was_alone = ledger.roster().members().size() == 1;
-  if (has_restarted_in_time(ledger) && was_alone && !is_lost) return Boundary::kNone;
-  const bool all_have_gone = std::ranges::all_of(ledger.roster().members(), [&](const Member& one) {
-    return ledger.has_said_goodbye(one.id);
+  // Anyone who stayed may have ended the meeting during the restart, by an order that was never
+  // stored.
+  const bool was_alone = std::ranges::all_of(ledger.roster().members(), [&](const Member& one) {
+    return one.id == replica_.id() || ledger.has_said_goodbye(one.id);
   });
+  if (has_restarted_in_time(ledger) && was_alone && !is_lost) return Boundary::kNone;
+  const bool all_have_gone =
+      was_alone && (!ledger.roster().find(replica_.id()) || ledger.has_said_goodbye(replica_.id()));
   return is_lost || all_have_gone ? Boundary::kMeeting : Boundary::kBacklog;
 }
 

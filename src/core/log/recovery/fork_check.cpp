@@ -3,14 +3,6 @@
 #include "core/log/replica/access_list.h"
 
 namespace lanternhall::control {
-namespace {
-
-bool is_kicked(MemberId member, const Ledger& ledger) {
-  const Account* account = ledger.account(member);
-  return account && account->presence == Presence::kKicked;
-}
-
-}  // namespace
 
 bool ForkCheck::is_unchecked() const {
   return !is_done_ && !replica_.attendance.has_joined() && replica_.store.is_kept();
@@ -19,13 +11,15 @@ bool ForkCheck::is_unchecked() const {
 bool ForkCheck::is_pending() const {
   if (!is_unchecked() || replica_.leader.is_self()) return false;
   const Ledger& ledger = replica_.whole_ledger();
-  if (is_kicked(replica_.id(), ledger)) return false;
+  if (ledger.is_kicked(replica_.id())) return false;
   return std::ranges::any_of(ledger.roster().all_silenced(),
-                             [&](MemberId one) { return is_kicked(one, ledger); });
+                             [&](MemberId one) { return ledger.is_kicked(one); });
 }
 
 bool ForkCheck::needs_keeper() const {
-  return is_pending() || (!is_done_ && catch_up_.first_of_last_leaves());
+  // A run that has joined had its log compared long ago, and may have been cut off since.
+  const bool is_due = replica_.attendance.has_joined() ? !has_given_up_ : !is_done_;
+  return is_pending() || (is_due && catch_up_.first_of_last_leaves());
 }
 
 bool ForkCheck::begins_to_seek_fork() {
@@ -35,7 +29,7 @@ bool ForkCheck::begins_to_seek_fork() {
 }
 
 bool ForkCheck::doubts(MemberId member) const {
-  return is_unchecked() && is_kicked(member, replica_.whole_ledger());
+  return is_unchecked() && replica_.whole_ledger().is_kicked(member);
 }
 
 std::optional<LogMark> ForkCheck::unchecked_end() const {
@@ -43,13 +37,24 @@ std::optional<LogMark> ForkCheck::unchecked_end() const {
   return LogMark{replica_.settled(), replica_.store.tag_at(replica_.settled())};
 }
 
-bool ForkCheck::is_usurped() const {
+std::vector<std::string> ForkCheck::lost_kicks() const {
+  const std::optional<std::set<MemberId>>& kicked_there = catch_up_.kicked_there();
+  std::vector<std::string> names;
+  if (!kicked_there || replica_.whole_ledger().owner() != replica_.id()) return names;
+  for (const auto& [id, account] : replica_.whole_ledger().accounts()) {
+    if (account.presence == Presence::kKicked && !kicked_there->contains(id))
+      names.push_back(account.member.name);
+  }
+  return names;
+}
+
+bool ForkCheck::is_run_by_the_kicked() const {
   const keeper::Client* client = replica_.keeper.client();
   if (!client) return false;
   const keeper::View& view = client->view();
   const Ledger& ledger = replica_.whole_ledger();
-  std::vector<MemberId> there = catch_up_.other_branch().members;
-  there.push_back(view.host.member);
+  std::vector<MemberId> there{view.host.member};
+  for (const auto& [id, name] : catch_up_.other_branch().members) there.push_back(id);
   if (std::ranges::any_of(there, [&](MemberId one) { return moderates(one, ledger); }))
     return false;
   const bool is_banned = view.standing == keeper::Standing::kBanned;
@@ -58,12 +63,12 @@ bool ForkCheck::is_usurped() const {
                          !view.may_take_back && moderates(replica_.id(), ledger);
   const bool was_reopened = view.history > replica_.store.seating_at(replica_.settled()).history;
   if (is_banned)
-    return !is_judged && !is_kicked(replica_.id(), ledger) && replica_.has_kicked(view.kicker);
-  if (was_reopened && is_kicked(view.founder, ledger)) return !is_judged;
+    return !is_judged && !ledger.is_kicked(replica_.id()) && replica_.has_kicked(view.kicker);
+  if (was_reopened && ledger.is_kicked(view.founder)) return !is_judged;
   if (was_reopened && moderates(view.founder, ledger)) return false;
   // A moderator may have lifted the ban in a part that was not read.
   if (!catch_up_.other_branch().is_whole && (is_judged || was_reopened)) return false;
-  return std::ranges::any_of(there, [&](MemberId one) { return is_kicked(one, ledger); });
+  return std::ranges::any_of(there, [&](MemberId one) { return ledger.is_kicked(one); });
 }
 
 bool ForkCheck::may_take_back() const {
@@ -88,7 +93,7 @@ std::optional<Verdict> ForkCheck::hear_appeal(bool holds_out, Alarm& alarm) {
     if (client.in_touch() || replica_.now() < appealed_at_ + kOwnKeeperWithin ||
         (is_pending() && catch_up_.has_met_other_keeper()))
       return std::nullopt;
-    is_done_ = true;
+    is_done_ = has_given_up_ = true;
   }
   appealed_at_ = kNever;
   const std::optional<Verdict> verdict = std::exchange(appealed_, std::nullopt);

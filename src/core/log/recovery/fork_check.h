@@ -27,8 +27,12 @@ class ForkCheck {
     return is_done_ = fits || !is_usurped();
   }
 
-  // The keeper's branch rests on a kick that it has lost, and no moderator has accepted it.
-  bool is_usurped() const;
+  bool is_usurped() const { return is_run_by_the_kicked() || !lost_kicks().empty(); }
+  // Someone whom this log has kicked takes part in the keeper's branch, and no moderator does.
+  bool is_run_by_the_kicked() const;
+  // The names of those whom this log has kicked, and the keeper's has not. It is empty unless this
+  // peer is the call's owner, who may take the call back from anyone.
+  std::vector<std::string> lost_kicks() const;
   // The keeper would let this moderator replace its branch.
   bool may_take_back() const;
 
@@ -46,7 +50,8 @@ class ForkCheck {
   Replica& replica_;
   CatchUp& catch_up_;
   bool is_done_ = false;
-  bool fits_ = false;  // the keeper's log went on from this one
+  bool has_given_up_ = false;  // on the keeper, which did not answer
+  bool fits_ = false;          // the keeper's log went on from this one
   Time appealed_at_ = kNever;
   std::optional<Verdict> appealed_;
 };

@@ -59,6 +59,12 @@ bool Gathering::fits(const Holdings& holdings) const {
   return !replica_.store.differs(shared, holdings.lineage.tag_at(shared));
 }
 
+bool Gathering::holds_other_branch(MemberId member) const {
+  const auto answer = answers_.find(member);
+  return answer != answers_.end() && !fits(answer->second) &&
+         start_of(answer->second.history) >= start_of(replica_.store.seating().history);
+}
+
 bool Gathering::has_found_later_branch() const {
   return std::ranges::any_of(answers_, [this](const auto& answer) {
     return start_of(answer.second.history) > start_of(replica_.store.seating().history) &&
@@ -271,6 +277,23 @@ bool Gathering::collect(Position stored, Alarm& alarm) {
   }
   alarm.no_later_than(now + kAskAgainAfter);
   return extend_log();
+}
+
+// A host that is still running has said all that it ever acknowledged. The rest of its entries
+// would keep indexes that a later host may have given to other events. Their authors offer them
+// again.
+void Gathering::drop_what_was_never_acknowledged() {
+  LogStore& store = replica_.store;
+  const TermTag last = store.tag_at(store.last());
+  const auto wrote_last = [&](BootId run) { return last == tag_of(store.end().term, run); };
+  const bool is_running =
+      wrote_last(replica_.seat().boot) ||
+      std::ranges::any_of(replica_.transport.contacts(), [&](const Contact& contact) {
+        return answers_.contains(contact.id) && wrote_last(contact.boot);
+      });
+  Position keep = store.last();
+  while (is_running && keep > replica_.settled() && store.tag_at(keep) == last) --keep;
+  if (store.is_kept() && store.seating_at(keep).is_kept()) store.truncate(keep);
 }
 
 bool Gathering::extend_log() {

@@ -21,12 +21,16 @@ class Gathering {
   // True once everyone who is heard has said what they hold, or has had time to.
   bool canvass(Alarm& alarm);
   const std::map<MemberId, Holdings>& answers() const { return answers_; }
+  // It has events that this log contradicts, and that no earlier reopening has given up.
+  bool holds_other_branch(MemberId member) const;
   // Someone holds a later history, which lacks events of this log.
   bool has_found_later_branch() const;
   // It has begun to collect, or someone holds a newer log than this one.
   bool is_worth_collecting() const;
   // After the canvass. True once nothing is left to take. The keeper has the log up to `stored`.
   bool collect(Position stored, Alarm& alarm);
+  // After that, for a peer that is about to stand.
+  void drop_what_was_never_acknowledged();
 
  private:
   struct Source {

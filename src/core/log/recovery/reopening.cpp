@@ -6,9 +6,6 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kBetweenCanvasses = 1s;
-// A keeper's restart takes no longer. A longer silence may have been this meeting's own outage,
-// during which others used the call.
-constexpr Duration kLongestRestart = 15s;
 
 }  // namespace
 
@@ -16,13 +13,16 @@ void Reopening::ask(bool takes_back) {
   end();
   is_asked_ = true;
   takes_back_ = takes_back;
+  other_branch_ = catch_up_.other_branch().members;
   replica_.keeper.close();  // its view may be from before the loss
   replica_.keeper.open().stay_connected(true);
   check_ = Check{replica_.now()};
 }
 
+// The silence may have been this meeting's own, while someone else hosted. But in so short a time
+// no guest can have stood in, so only an appointed moderator can have given an order.
 bool Reopening::heard_keeper_until_it_failed() const {
-  return replica_.host.able_at() >= replica_.keeper.started_at() - kLongestRestart;
+  return replica_.host.able_at() >= replica_.keeper.started_at() - kStandInAfter;
 }
 
 // So that only one tries: the last host if it moderates, and otherwise the first on the roster.
@@ -111,6 +111,7 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
     if (!store.imported() && start_of(view.history) > start_of(store.history()))
       return give_up("the rendezvous has a later history than this state folder");
   }
+  other_branch_.merge(std::map(catch_up_.other_branch().members));
   check_.reset();
   begin_gathering();
   return Step::kWait;
@@ -178,7 +179,10 @@ Reopening::Step Reopening::gather(Gathering& gathering, Alarm& alarm) {
   absent_ = is_forced_ ? std::vector<std::string>{} : absent_from(gathering);
   // What was gathered may have named yet another keeper, which is gone too.
   if (is_at_other_keeper_) replica_.keeper.accept_any_keeper();
-  if (absent_.empty() && (is_asked_ || heard_keeper_until_it_failed())) return Step::kStand;
+  if (absent_.empty() && (is_asked_ || heard_keeper_until_it_failed())) {
+    gathering.drop_what_was_never_acknowledged();
+    return Step::kStand;
+  }
   next_canvass_ = replica_.now() + kBetweenCanvasses;
   if (!is_asked_) return Step::kGiveUp;
   gathering_.reset();
@@ -195,15 +199,25 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
     if (entry.kind == EntryKind::kExpire && store.term_at(at) == store.end().term)
       dropped.insert(entry.author.member);
   }
+  const Ledger& ledger = replica_.whole_ledger();
+  const bool saw_it_fail = heard_keeper_until_it_failed();
   std::vector<std::string> names;
-  for (const auto& [id, account] : replica_.whole_ledger().accounts()) {
-    const bool was_there = account.presence == Presence::kPresent ||
-                           (account.presence == Presence::kExpired && dropped.contains(id));
-    // One who cannot answer holds no more than the last host, if nobody has hosted since.
-    const bool is_excused = std::ranges::count(shunned_, id) > 0 && id != replica_.host.id() &&
-                            heard_keeper_until_it_failed();
-    if (was_there && !is_excused && id != replica_.id() && !gathering.answers().contains(id))
+  for (const auto& [id, account] : ledger.accounts()) {
+    if (id == replica_.id() || account.presence == Presence::kKicked) continue;
+    const bool was_there = account.presence == Presence::kPresent || dropped.contains(id);
+    const bool may_have_returned = saw_it_fail ? account.member.appointed() : ledger.may_read(id);
+    // A member whose kick waits has no links, and so cannot answer. If nobody has hosted since, it
+    // holds no more than the last host does.
+    const bool is_excused =
+        saw_it_fail && std::ranges::count(shunned_, id) > 0 && id != replica_.host.id();
+    const bool is_missing =
+        (was_there || may_have_returned) && !is_excused && !gathering.answers().contains(id);
+    if (is_missing || gathering.holds_other_branch(id) ||
+        (takes_back_ && other_branch_.contains(id)))
       names.push_back(account.member.name);
+  }
+  for (const auto& [id, name] : other_branch_) {
+    if (takes_back_ && !ledger.account(id)) names.push_back(name);
   }
   std::ranges::sort(names);
   return names;
@@ -233,6 +247,7 @@ void Reopening::end() {
   check_.reset();
   gathering_.reset();
   absent_.clear();
+  other_branch_.clear();
   is_asked_ = is_forced_ = takes_back_ = is_at_other_keeper_ = false;
 }
 

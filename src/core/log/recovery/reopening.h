@@ -6,11 +6,16 @@
 namespace lanternhall::control {
 
 // Prepares a moderator's reopening of a call that the keeper has lost, up to the ballot. It checks
-// that something is lost, and gathers what those present hold. Whoever is still in the call at the
-// end of that log may hold later events, so it waits for each of them unless it is forced.
+// that something is lost, and gathers what those present hold. Unless it is forced, it then waits
+// for everyone who may hold events that the new history would lack:
+//
+// - those who are in the call at the end of the gathered log;
+// - every former member, who may have come back since. If the meeting heard the keeper until that
+//   failed, only former moderators count;
+// - those who have taken part in another branch, which it would replace.
 //
 // It begins unasked only if the meeting heard the keeper until that failed, and then goes on only
-// if every member answers.
+// if it need wait for nobody.
 class Reopening {
  public:
   enum class Step : uint8_t { kWait, kStand, kGiveUp };
@@ -72,6 +77,7 @@ class Reopening {
   bool is_at_other_keeper_ = false;
   HistoryId examined_history_ = 0;
   std::vector<std::string> absent_;
+  std::map<MemberId, std::string> other_branch_;  // see CatchUp::OtherBranch
   std::string failure_;
   Time next_canvass_ = kLongAgo;
 };

@@ -221,7 +221,7 @@ bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
 
 bool moderates(MemberId member, const Ledger& ledger) {
   const Account* account = ledger.account(member);
-  return account && account->member.appointed() && account->presence != Presence::kKicked;
+  return account && account->is_appointed();
 }
 
 Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config) {

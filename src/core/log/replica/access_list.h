@@ -34,7 +34,10 @@ std::vector<keeper::Change> warrants_of(const Ledger& ledger, const CipherSuite&
 std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& ledger,
                                               const PeerConfig& config);
 
+// By right, and not as a stand-in.
 bool moderates(MemberId member, const Ledger& ledger);
+// A guest stands in once the moderators have been missed for longer than a page takes to reload.
+inline constexpr Duration kStandInAfter = 10s;
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite);
 // Whether that member moderates by the ledger, or would if it had not missed those orders.
 bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,

@@ -16,6 +16,17 @@ void Currency::begin_doubt() {
   is_out_of_touch_ = true;
 }
 
+// Where members are the council, chat cannot be deleted.
+void Currency::note_unheard_moderators() {
+  if (!replica_.store.is_kept()) return;
+  for (const auto& [id, account] : replica_.ledger().accounts()) {
+    if (id == replica_.id() || !account.is_appointed()) continue;
+    const Contact* contact = replica_.transport.find(id);
+    if (!contact || contact->last_heard <= replica_.now() - kHostIsGoneAfter)
+      unheard_moderators_.insert(id);
+  }
+}
+
 void Currency::on_host_word(Position commit, Time as_of) {
   if (replica_.ledger().applied() < awaited_.commit) return;
   complete_at_ = complete_at();
@@ -29,11 +40,15 @@ void Currency::review(bool is_meeting, Alarm& alarm) {
   if (now - replica_.host.current_at() < kHostIsGoneAfter || !replica_.attendance.has_attended()) {
     doubted_since_ = company_since_ = kNever;
     is_out_of_touch_ = false;
-    return;
+    return unheard_moderators_.clear();
   }
   const Time heard_at = replica_.transport.anyone_heard_at();
   if (heard_at <= now - kHostIsGoneAfter) begin_doubt();
-  if (!is_in_doubt() && is_served_by_keeper() && !is_behind_keeper()) is_out_of_touch_ = false;
+  note_unheard_moderators();
+  if (!is_in_doubt() && is_served_by_keeper() && !is_behind_keeper()) {
+    is_out_of_touch_ = false;
+    unheard_moderators_.clear();
+  }
   // What a sleeper hears as it thaws has lain in its socket.
   if (heard_at <= std::max(doubted_since_, replica_.context.thawed_at)) return;
   if (company_since_ == kNever) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/boundary/context.h"
 #include "core/log/replica/messages.h"
 
@@ -13,7 +15,10 @@ class Replica;
 // It is then out of touch until a host or the keeper has told it the present, and hands on no
 // stored text and takes no place at the rendezvous meanwhile. Its media cannot wait for that, since
 // a call goes on while its servers are down. So it is in doubt, and sends none, only until it has
-// been told or has found that nobody can tell it. See journal/who-is-current.md.
+// been told or has found that nobody can tell it.
+//
+// Members who are cut off together cannot tell that from an outage of the servers. So with no host,
+// they hand on stored text only while they hear every moderator. See journal/who-is-current.md.
 class Currency {
  public:
   static constexpr Duration kServersAnswerWithin = 1500ms;
@@ -28,7 +33,10 @@ class Currency {
 
   // This peer has applied all that was committed by then, by the word of the host itself.
   Time complete_at() const;
-  bool is_out_of_touch() const { return is_out_of_touch_; }
+  // While no host has worked, a moderator other than that member may have deleted chat unheard.
+  bool may_have_missed_deletion(MemberId asker) const {
+    return is_out_of_touch_ || unheard_moderators_.size() > unheard_moderators_.count(asker);
+  }
   bool is_in_doubt() const { return doubted_since_ != kNever; }
   // No host has been known to work since it woke, so it vouches for nothing.
   bool has_slept() const;
@@ -49,6 +57,7 @@ class Currency {
   };
 
   void begin_doubt();
+  void note_unheard_moderators();
   bool is_served_by_keeper() const;
 
   Replica& replica_;
@@ -59,6 +68,7 @@ class Currency {
   Time company_since_ = kNever;  // in that doubt
   Time unserved_since_ = kNever;
   bool is_out_of_touch_ = false;
+  std::set<MemberId> unheard_moderators_;  // at some time since a host or the keeper last spoke
 };
 
 }  // namespace lanternhall::control

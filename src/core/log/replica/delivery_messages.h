@@ -85,7 +85,7 @@ struct Deferral {
 // Neighbours in the tree send it to each other too, for its last part.
 struct Witness {
   static constexpr MessageType kType = MessageType::kWitness;
-  LogEnd commit;
+  LogEnd commit;            // only chat has been committed since
   bool mute_waits = false;  // so it may only listen
   // These have been without a host too, and had committed no more.
   ShortList<MemberId, 128> hostless;

@@ -53,11 +53,8 @@ Ledger Replica::ledger_of_reading() const {
 }
 
 bool Replica::has_kicked(MemberId member) {
-  const auto is_kicked_in = [member](const Ledger& ledger) {
-    const Account* account = ledger.account(member);
-    return account && account->presence == Presence::kKicked;
-  };
-  return is_kicked_in(whole_ledger()) && (is_kicked_in(ledger_) || member != kicked_in_doubt_);
+  return whole_ledger().is_kicked(member) &&
+         (ledger_.is_kicked(member) || member != kicked_in_doubt_);
 }
 
 Seat Replica::counted_run(MemberId elector) {

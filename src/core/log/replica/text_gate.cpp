@@ -15,7 +15,7 @@ bool knows_of_deletions(const Replica& replica, MemberId to, bool is_stranded) {
   const Account* account = replica.ledger().account(to);
   const Contact* contact = replica.transport.find(to);
   const bool is_inside = replica.attendance.has_attended() || replica.leader.is_self();
-  if (!account || !is_inside || currency.is_out_of_touch()) return false;
+  if (!account || !is_inside || currency.may_have_missed_deletion(to)) return false;
   // Whoever has applied a run's join has applied every deletion from before that run.
   if (!contact || contact->boot == account->boot) return true;
   return is_stranded && (account->presence == Presence::kPresent ||

@@ -215,9 +215,11 @@ struct Entry {
   // In an order: the last position that its author had applied, and in a deletion its index too.
   Position seen = 0;
   uint64_t seen_index = 0;
-  // The host had the order from those who held it, so it counts though its author has gone. The
-  // signature leaves this out.
+  // The order has waited, and members held it. So it counts though its author has gone, but not if
+  // another moderator has ordered otherwise meanwhile. The signature leaves this out.
   bool is_carried = false;
+  // In an order: the id of the last one on its subject that its author knew to be waiting, or 0.
+  uint64_t follows_order = 0;
   UnknownExtensions unknown_extensions;
   // In an entry with text: the minutes by which `time_ms` was behind the keeper's date.
   uint32_t date_lag = 0;
@@ -227,7 +229,8 @@ struct Entry {
     codec.extensions(self.unknown_extensions, extension<1>(self.skipped_indexes),
                      extension<2>(self.deed), extension<10>(self.date_lag),
                      extension<15>(self.ends_orders), extension<25>(self.seen),
-                     extension<26>(self.seen_index), extension<27>(self.is_carried));
+                     extension<26>(self.seen_index), extension<27>(self.is_carried),
+                     extension<35>(self.follows_order));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }

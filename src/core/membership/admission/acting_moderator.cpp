@@ -2,11 +2,11 @@
 
 #include <utility>
 
+#include "core/log/replica/access_list.h"
+
 namespace lanternhall::control {
 namespace {
 
-// Longer than it takes to open a page again.
-constexpr Duration kMissedAfter = 10s;
 constexpr Duration kSilentAfter = 1s;
 // Longer than a member without a seat goes unasked.
 constexpr Duration kTimeToCatchUp = 3s;
@@ -74,7 +74,7 @@ void ActingModerator::review() {
     if (!member.moderator) continue;
     // A host that the council does not answer is more likely to be the one who is cut off.
     const Progress* progress = replication_.find(member.id);
-    if (progress && progress->silence(replica_.now()) >= kMissedAfter &&
+    if (progress && progress->silence(replica_.now()) >= kStandInAfter &&
         replica_.now() - replication_.confirmed_at() < kIdlePatience) {
       continue;
     }
@@ -84,7 +84,7 @@ void ActingModerator::review() {
     moderator_attends |= member.appointed();
   }
   unattended_since_ = attended ? kNever : std::min(unattended_since_, replica_.now());
-  const bool missed = !any_answers || replica_.now() - kMissedAfter >= unattended_since_;
+  const bool missed = !any_answers || replica_.now() - kStandInAfter >= unattended_since_;
   const bool needed = !moderator_attends && (sitting || missed);
   const auto yet_to_answer = [this](const Progress& member) {
     return !member.voice && !is_silent(member);

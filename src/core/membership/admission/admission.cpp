@@ -100,7 +100,7 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     const ByteView body = in.blob();
     const std::optional<Entry> request = decode(body);
     if (!request || !is_request(request->kind) || request->author != run || request->is_blank ||
-        request->is_carried)
+        (request->is_carried && !is_order(request->kind)))
       return false;
     const bool orders = is_order(request->kind);
     if (orders ? !is_new(*request) : request->number != next) continue;

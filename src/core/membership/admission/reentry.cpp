@@ -15,8 +15,16 @@ bool Reentry::may_bear_witness() const {
   return replica_.host.age() >= kStalledAfter && !replica_.currency.has_slept();
 }
 
+// Chat has no bearing on who may listen or speak, and a member may have to withhold it.
+LogEnd Reentry::last_entry_but_chat() const {
+  const LogStore& store = replica_.store;
+  Position last = replica_.shareable();
+  while (last > store.base() && has_text(store.entry_at(last).kind)) --last;
+  return {store.term_at(last), last};
+}
+
 Witness Reentry::testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const {
-  Witness witness{replica_.news().commit, mute_waits};
+  Witness witness{last_entry_but_chat(), mute_waits};
   for (const MemberId member : witnesses_) {
     if (!witness.hostless.full() && counts(member)) witness.hostless.push_back(member);
   }
@@ -61,7 +69,7 @@ void Reentry::tell_neighbours(Alarm& alarm) {
 
 void Reentry::on_witness(MemberId from, const Witness& witness) {
   if (replica_.attendance.has_joined()) {
-    if (!may_bear_witness() || witness.commit != replica_.news().commit) return;
+    if (!may_bear_witness() || witness.commit != last_entry_but_chat()) return;
     for (const MemberId member : witness.hostless) {
       if (!replica_.ledger().account(member) || !witnesses_.insert(member).second) continue;
       grew_at_ = replica_.now();
@@ -73,6 +81,8 @@ void Reentry::on_witness(MemberId from, const Witness& witness) {
   if (LogStore& store = replica_.store; !witnessed_)
     store.set_reentry(std::max<uint64_t>(store.reentry() + 1, replica_.wall_clock() / 1s));
   witnessed_ = std::max(witnessed_.value_or(witness.commit), witness.commit);
+  if (replica_.store.holds(witness.commit))
+    replica_.commit_through(std::max(witness.commit.position, replica_.settled()));
   // Everyone must then be asked again, as any of them may be the one to outlast the mute.
   if (witness.mute_waits) {
     if (!has_every_witness_) witnesses_.clear();
@@ -89,8 +99,7 @@ void Reentry::ask_missing_witnesses(Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   size_t missing = 0;
   for (const auto& [id, account] : ledger.accounts()) {
-    const bool could_know = ledger.roster().find(id) ||
-                            (account.member.appointed() && account.presence != Presence::kKicked);
+    const bool could_know = ledger.roster().find(id) || account.is_appointed();
     if (!could_know || id == replica_.id() || witnesses_.contains(id)) continue;
     if (++missing <= kAskedPerRound) replica_.post.send(id, joiner_.knock());
   }

@@ -34,6 +34,7 @@ class Reentry {
   enum class Grant : uint8_t { kNothing, kListening, kSpeaking };
 
   bool may_bear_witness() const;
+  LogEnd last_entry_but_chat() const;
   Witness testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const;
   bool is_listed_in(const Ledger& ledger) const;
   // Nothing while they are being read.

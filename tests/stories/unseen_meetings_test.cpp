@@ -1,0 +1,153 @@
+// A lone server loses events of which the moderator who reopens the call has never heard.
+
+#include "stories/lost_calls.h"
+
+namespace lanternhall::story {
+namespace {
+
+using enum RequestKind;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+void order(Story& call, const std::string& who, RequestKind kind, const std::string& target) {
+  EXPECT_EQ(call.await(call.order(who, kind, target), 20s), Answer::kAcked) << target;
+}
+
+uint64_t index_of(const Story& call, const std::string& who, const std::string& text) {
+  for (const Applied& event : call.diary(who).all<Applied>()) {
+    if (event.text == text) return event.index;
+  }
+  return 0;
+}
+
+// Ada is alone and cut off while Bo comes, acts and leaves. Then the server loses its logs.
+void miss_a_visit(Story& call, const std::function<void()>& act) {
+  leave_in_turn(call, {"pest", "bo"});
+  call.run_for(3s);
+  call.partition({"ada"});
+  call.restart("bo");
+  act();
+  call.kill("bo");
+  suffer(call, Loss::kLogs);
+  call.heal();
+}
+
+TEST(AnUnaskedReopening, UsesNoIndexOfAnEventThatItNeverSaw) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo", "pest"});
+    miss_a_visit(call, [&] { say(call, "bo", "carried"); });
+    say(call, "ada", "back", 20s);
+    EXPECT_GT(index_of(call, "ada", "back"), index_of(call, "bo", "carried") + 1000);
+  });
+}
+
+TEST(AnUnaskedReopening, WaitsForAModeratorWhoMayHaveKickedSomeone) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo", "pest"});
+    order(call, "ada", kPromote, "bo");
+    miss_a_visit(call, [&] { order(call, "bo", kKick, "pest"); });
+    call.restart("pest");
+    call.run_for(20s);
+    EXPECT_EQ(call.host(), "");
+    call.restart("bo");
+    say(call, "ada", "back", 20s);
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up("pest"); }, 20s));
+  });
+}
+
+TEST(AnUnaskedReopening, FollowsNoSilenceInWhichAGuestCouldHaveStoodIn) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo", "pest"});
+    miss_a_visit(call, [&] {
+      EXPECT_TRUE(call.run_until(
+          [&] {
+            return std::ranges::any_of(call.stats("bo").members, [](const MemberSummary& one) {
+              return one.name == "bo" && one.moderator;
+            });
+          },
+          14s));
+      order(call, "bo", kKick, "pest");
+    });
+    call.run_for(20s);
+    EXPECT_EQ(call.host(), "");
+    EXPECT_TRUE(is_told_to_reopen(call, "ada"));
+  });
+}
+
+// Bo, a moderator, leaves the first meeting last. Ada, the owner, holds a second without him.
+void miss_a_meeting(Story& call) {
+  call.join_all({"ada", "bo", "pest"});
+  order(call, "ada", kPromote, "bo");
+  leave_in_turn(call, {"pest", "ada", "bo"});
+  call.restart("ada");
+  say(call, "ada", "carried");
+  order(call, "ada", kKick, "pest");
+  leave_in_turn(call, {"ada"});
+  suffer(call, Loss::kLogs);
+  call.restart("bo");
+}
+
+TEST(AModeratorWhoLeftLast, WaitsForFormerMembersWhoMayHaveMetSince) {
+  Story call(with_a_lone_server());
+  miss_a_meeting(call);
+  const Ticket asked = call.submit("bo", {.kind = kReopen});
+  EXPECT_EQ(call.await(asked, 1min), Answer::kNone);
+  EXPECT_THAT(awaited_by(call, "bo"), ElementsAre("ada", "pest"));
+  call.restart("ada");
+  EXPECT_EQ(call.await(asked, 20s), Answer::kAcked);
+  EXPECT_THAT(call.chats("bo"), ElementsAre("carried"));
+}
+
+class TheOwnerOfALostKick : public testing::TestWithParam<bool> {
+ protected:
+  static void return_to_a_fork(Story& call) {
+    miss_a_meeting(call);
+    force_reopening_when_told(call, "bo");
+    say(call, "bo", "other");
+    if (!GetParam()) leave_in_turn(call, {"bo"});
+    call.restart("ada");
+  }
+};
+
+TEST_P(TheOwnerOfALostKick, TakesTheCallBackOnlyByForce) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    return_to_a_fork(call);
+    ASSERT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "ada"); }, 20s));
+    EXPECT_THAT(last_reason(call, "ada"), HasSubstr("without the removal of pest"));
+    EXPECT_EQ(call.await(call.submit("ada", {.kind = kReopen}), 20s), Answer::kNone);
+    EXPECT_THAT(awaited_by(call, "ada"), ElementsAre("bo"));
+    EXPECT_EQ(call.await(call.submit("ada", forced_reopening()), 20s), Answer::kAcked);
+    say(call, "ada", "ours again");
+    EXPECT_THAT(call.chats("ada"), ElementsAre("carried", "ours again"));
+    call.restart("pest");
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up("pest"); }, 20s));
+  });
+}
+
+TEST_P(TheOwnerOfALostKick, AcceptsTheOtherBranchByLeaving) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    return_to_a_fork(call);
+    ASSERT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "ada"); }, 20s));
+    EXPECT_THAT(call.diary("ada").all<JoinRefused>(), IsEmpty());
+    leave_in_turn(call, {"ada"});
+    EXPECT_THAT(call.diary("ada").all<JoinRefused>(),
+                Contains(testing::FieldsAre(HasSubstr("Join again"))));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(WhileTheReopenerStaysOrNot, TheOwnerOfALostKick, testing::Bool());
+
+TEST(TheOwner, IsOnlyToldOfAForkIfItsKickWasRepeatedThere) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    miss_a_meeting(call);
+    force_reopening_when_told(call, "bo");
+    order(call, "bo", kKick, "pest");
+    call.restart("ada");
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up("ada"); }, 20s));
+  });
+}
+
+}  // namespace
+}  // namespace lanternhall::story
