@@ -16,6 +16,7 @@ from typing import Any
 from harness import PROGRAM, ROOT
 
 from . import fleet_machines
+from . import fleet_phases as phases
 from . import fleet_verdict as verdict
 from .simulator import simulate
 from .trials import print_table
@@ -41,12 +42,11 @@ def read_machines(results: Path) -> list[Any]:
 
 
 def worst_load(results: Path, index: int) -> list[str]:
-    """The most of its cores that a machine used, and that its host took, between two readings."""
-    ticks = [[int(word) for word in line.split()[1:4]] for load in results.rglob(f"{index}.load")
-             for line in load.read_text().splitlines() if line[:1].isdigit()]
-    steps = [[late - early for early, late in zip(*pair)] for pair in zip(ticks, ticks[1:])]
-    return [f"{max((step[kind] / max(sum(step), 1) for step in steps), default=0.0):.0%}"
-            for kind in (0, 2)]
+    """The most of its cores that a machine used, and that its host took, in any one second."""
+    seconds = [dict(zip(phases.ACTIVITIES, phases.shares([ticks])))
+               for _, ticks in phases.load_of(results, index) if sum(ticks) > 0]
+    used = [one["user"] + one["kernel"] + one["network"] for one in seconds]
+    return [f"{max(each, default=0.0):.0%}" for each in (used, [one["stolen"] for one in seconds])]
 
 
 def print_machines(results: Path, machines: list[Any]) -> None:
@@ -94,7 +94,9 @@ def judge(options: argparse.Namespace, results: Path) -> list[str]:
         options.scenario, "--scale", real["scale"], "--seed", real["seed"], check=False))
     if any(real[key] != simulated[key] for key in ("scenario", "seed")):
         sys.exit("the swarm and the simulator played different scenarios or seeds")
-    print_calls(list(verdict.gather(machines).values()), real, simulated)
+    calls = list(verdict.gather(machines).values())
+    phases.print_phases(results, machines, calls)
+    print_calls(calls, real, simulated)
     terms = verdict.TERMS.get(real["scenario"], verdict.Terms())
     return verdict.misses(machines, simulated, terms, real["scale"])
 

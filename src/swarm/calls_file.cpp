@@ -45,10 +45,26 @@ Json events_json(const check::RunPlan& plan, const check::Results& results) {
     if (event.victims == 0 && event.affected == 0) continue;
     events[plan.events.at(number)] = {{"victims", event.victims},
                                       {"gap_ms", samples_ms(event.gap_us)},
+                                      {"video_gap_ms", samples_ms(event.video_gap_us)},
                                       {"hostless_ms", samples_ms(event.hostless_us)},
                                       {"contenders", event.contenders.max}};
   }
   return events;
+}
+
+// The first time at which each event removed a member here.
+Json strikes_json(const check::RunPlan& plan, const CallRecord& call) {
+  Json strikes = Json::object();
+  for (const auto& [time, event] : call.strikes())
+    strikes.emplace(plan.events.at(event), time.time_since_epoch() / 1ms);
+  return strikes;
+}
+
+Json milestones_json(const CallRecord& call) {
+  Json milestones = Json::object();
+  for (const auto& [time, name] : call.milestones())
+    milestones[name].push_back(time.time_since_epoch() / 1ms);
+  return milestones;
 }
 
 Json call_json(const check::RunPlan& plan, uint32_t first, const CallRecord& call) {
@@ -62,15 +78,19 @@ Json call_json(const check::RunPlan& plan, uint32_t first, const CallRecord& cal
           {"log_before_restart", call.log_before_restart()},
           {"log_after_restart", call.log_after_restart()},
           {"violations", violations_json(call)},
+          {"struck_ms", strikes_json(plan, call)},
+          {"milestones_ms", milestones_json(call)},
           {"events", events_json(plan, call.results)}};
 }
 
 }  // namespace
 
 void write_calls_file(const std::filesystem::path& file, const check::Run& run, uint32_t first,
-                      uint64_t calls_in_run, std::span<const CallRecord* const> calls) {
+                      std::chrono::system_clock::time_point start, uint64_t calls_in_run,
+                      std::span<const CallRecord* const> calls) {
   const check::MachineHealth& health = run.results.machines.front();
   Json document = {{"machine", health.index},
+                   {"start_unix_ms", start.time_since_epoch() / 1ms},
                    {"calls_in_run", calls_in_run},
                    {"peers", health.peers},
                    {"fell_behind", health.fell_behind},

@@ -301,8 +301,10 @@ check::Run run_swarm(scenario::Scenario scenario, const Options& options,
   for (const CallRecord* call : calls) run.results.merge(call->results);
   run.results.machines = {health_of(machine, first, lanes, fronts)};
   run.cost = check::measure_cost(to_seconds(boot_time() - began));
-  if (!options.calls_file.empty())
-    write_calls_file(options.calls_file, run, first, count_calls(scenario), calls);
+  if (!options.calls_file.empty()) {
+    const auto start = WallClock::now() - machine.clock.now().time_since_epoch();
+    write_calls_file(options.calls_file, run, first, start, count_calls(scenario), calls);
+  }
   return run;
 }
 

@@ -6,6 +6,23 @@ namespace {
 // Of one kind. A broken fence can be found again with every packet.
 constexpr ptrdiff_t kMostFindings = 64;
 
+std::optional<std::string_view> milestone_of(const Fact& fact) {
+  const auto* step = std::get_if<Step>(&fact);
+  if (step == nullptr) return std::nullopt;
+  switch (step->trace.kind) {
+    case TraceKind::kRootBegan:
+      return "root";
+    case TraceKind::kStood:
+      return "stood";
+    case TraceKind::kElected:
+      return "elected";
+    case TraceKind::kHostBegan:
+      return "hosts";
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 CallRecord::CallRecord(const check::CallTruth& truth, std::vector<MachineIndex> machines)
@@ -19,8 +36,9 @@ void CallRecord::open(Notebook& notebook, bool is_restart) {
   earlier_findings_ = story_.findings.size();
 }
 
-// Where a call spans machines, each of the others has its notes.
 void CallRecord::add(const Note& note) {
+  if (const auto name = milestone_of(note.fact)) milestones_.push_back({note.time, *name});
+  // Where a call spans machines, each of the others has its notes.
   if (machines_.size() > 1) return;
   notebook_->add(truth_.number, note);
   if (is_restart_) story_.notes.push_back(note);

@@ -274,6 +274,7 @@ void HostedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow bl
   if (replaying_ || (victim != kNoSeat && !plays(victim))) return;
   const Struck fact{occasion.incident, occasion.round, blow};
   record(victim, fact);
+  if (blow == check::Blow::kRemoves) record_.add_strike(now_, occasion.incident);
   // A moment early, so that the others' checkers see the call as it was before any blow.
   if (victim != kNoSeat) tell({now_ - 1us, victim, fact});
 }
