@@ -10,8 +10,16 @@
 
 About 247,000 peers send 280 Gbit/s. A two-core machine carried 248 of them and did not carry 388, so with every call spread over ten machines the fleet would need close to 1,000. The later sections have the plan that replaced that one, and its rehearsals.
 
-## What has been run
-**The full run has not been made**, so all three questions are open.
+## The full run
+It passed every term of the verdict, which had been fixed beforehand and was not changed. It took 246 virtual machines of eight cores for under eight minutes, with the product of 5555d10e. [where-the-time-goes.md](where-the-time-goes.md) has its phases, and [the results](../docs/performance.md#the-fleet) its figures.
+
+1. **Yes, in two shards of 20,000.** A server took 28,000 datagrams a second when calm, up to 48,000 when the hosts died, and up to 91,000 at the partition's end. The worst second was that of the server which came back after its power cut: 115,000 datagrams, of which it put off 29,000. No server put off a host's write.
+2. **No.** There was no violation in 5.4 billion media packets and 337,188 handoffs, not even on the 57 machines that fell behind. The run did show pictures that froze for up to 21 s, which no rule forbids. The simulator has those too, and nobody had looked, because its table stops at the p99 for video.
+3. **Yes.** Every event's gap was within a tenth of the simulator's, at the median and at p99.
+
+We had expected to miss the term that 70% of the calls are timed. A rehearsal on 24 machines ten minutes earlier had timed 37%, like those below. The full run timed 73%, because the hosts of those machines took only 4% of the median machine's cores, though 45% of the worst one's. That was luck, and a second run might well miss the term. It would lose little by that: the gap at a host's death was 108 / 516 ms in the timed calls, and 110 / 535 in all of them.
+
+## Earlier runs
 
 The simulator played all 40,000 calls and 247,001 peers with no violation, in 29,500 CPU-seconds. When 2,208 hosts and a server died, the audio gap was 104 / 541 ms. That build had the eight changes that were
 [taken back](changes-taken-back.md). At 9df6e960, which lacks them, six sixteenths of the calls had no violation either.
@@ -27,7 +35,7 @@ In the first, eight machines went unheard by another for a second or more, and o
 Five of twenty machines of peers fell behind, so 1,000 of this kind will not all keep up at 248 peers each.
 
 ## The question for a rehearsal on eight-core machines
-The full run is now planned for 246 machines of eight cores, in two shards with three servers each. A tenth of the calls cross machines, and the rest stay whole. One cell of each kind and one shard's servers need 23 machines, and no single machine can answer these.
+The full run was planned for 246 machines of eight cores, in two shards with three servers each. A tenth of the calls cross machines, and the rest stay whole. One cell of each kind and one shard's servers need 23 machines, and no single machine can answer these.
 
 1. Do ten machines that share 667 calls, and ten that each keep 200 calls whole, keep up with real time, with their traffic in real tunnels and their syncs on their own disks?
 2. Does every acknowledged event survive when a machine of each kind and a server lose power, with their unsynced writes?
