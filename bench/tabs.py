@@ -1,10 +1,11 @@
-"""Meetings of tabs at three real servers, through TLS, while one server is killed and returns.
+"""Meetings of tabs at groups of real servers, through TLS, while one is killed and returns.
 
 By default the load shares this machine with the servers. To spread them over a closed network, run
 the same command on each of --machines, with one --start-at, and its own --machine and --out. Then
 give those files to --report."""
 
 import argparse
+import gzip
 import json
 import resource
 import time
@@ -18,26 +19,27 @@ from harness import BUILD, PROGRAM, Loopback
 
 from .servers_parts import Second
 from .servers_report import by_part, rate, spread
-from .tabs_parts import Plan, play_load, play_server
+from .tabs_parts import SERVERS, Plan, play_load, play_server
 from .trials import print_table
 
-SERVERS = 3
 STARTING_S = 8
-PHASES = "arriving", "settling", "calm", "one dead", "returning"
+PHASES = "earlier", "arriving", "settling", "calm", "one dead", "returning"
 
 
 def play(options: argparse.Namespace) -> list[Second]:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    count = SERVERS * len(options.weights)
     with TemporaryDirectory(dir=options.folder) as folder, Loopback() as network:
         if options.machines:
-            plan = Plan(options, [*map(gethostbyname, options.machines[:SERVERS])], Path(folder))
-            if options.machine < SERVERS:
+            plan = Plan(options, [*map(gethostbyname, options.machines[:count])], Path(folder))
+            if options.machine < count:
                 return play_server(plan, options.machine)
-            return play_load(plan, options.machine - SERVERS, len(options.machines) - SERVERS)
-        plan = Plan(options, [network.add_host().ip for _ in range(SERVERS)], Path(folder))
-        with ThreadPoolExecutor(SERVERS) as pool:
-            servers = [pool.submit(play_server, plan, place) for place in range(SERVERS)]
+            return play_load(plan, options.machine - count, len(options.machines) - count,
+                             gethostbyname(options.machines[options.machine]))
+        plan = Plan(options, [network.add_host().ip for _ in range(count)], Path(folder))
+        with ThreadPoolExecutor(count) as pool:
+            servers = [pool.submit(play_server, plan, place) for place in range(count)]
             return play_load(plan, 0, 1) + [each for part in servers for each in part.result()]
 
 
@@ -55,7 +57,8 @@ def tabs_row(phase: str, seconds: list[Second]) -> list[object]:
                      for name in ("tabs", "connected", "sockets")),
             count("connections"), count("connections_failed"), count("messages_up"),
             times("join"), times("write"), times("recovery"),
-            spread([second["lag_ms"] for second in all_seconds])]
+            spread([second["lag_ms"] for second in all_seconds]),
+            f"{sum(rate(load, 'cpu_s') for load in loads):.2f}"]
 
 
 def server_rows(phase: str, seconds: list[Second]) -> list[list[object]]:
@@ -65,14 +68,32 @@ def server_rows(phase: str, seconds: list[Second]) -> list[list[object]]:
         programs = [program for program in ("server", "proxy") if f"{program}_s" in last]
         busiest = max(rate(list(pair), *(f"{each}_s" for each in programs))
                       for pair in zip(part, part[1:]))
-        rows.append([phase, name, int(last["pages"]),
-                     f"{rate(part, 'requests_total', 'keeper_datagrams_total'):.0f}",
+        idle = rate(part, "idle_s", "stolen_s") / last["cores"]
+        rows.append([phase, name, int(last["keeper_records"]), int(last["pages"]),
+                     f"{rate(part, 'page_messages_total'):.0f}",
                      f"{rate(part, 'signals_total'):.0f}",
                      " + ".join(f"{1000 * rate(part, f'{each}_s'):.1f}" for each in programs),
                      f"{1000 * busiest:.0f}",
+                     f"{rate(part, *(f'{each}_s' for each in programs)) / last['cores']:.1%}",
+                     f"{1 - idle:.0%}",
                      " + ".join(f"{last[f'{each}_mib']:.0f}" for each in programs),
                      f"{rate(part, 'stolen_s'):.2f}"])
     return rows
+
+
+def print_return(calm: list[Second], returning: list[Second]) -> None:
+    """The killed server's share of its group's sockets is back once all tabs have moved back."""
+    def shares(seconds: list[Second]) -> list[tuple[float, float]]:
+        servers = by_part([each for each in seconds if each.get("metrics")], "metrics")
+        own, *others = (servers.get(f"server 1{letter}", []) for letter in "abc")
+        return [(one["at"], one["pages"] / max(1, one["pages"] + two["pages"] + three["pages"]))
+                for one, two, three in zip(*(part[::-1] for part in [own, *others]))]
+
+    usual = min((share for _, share in shares(calm)), default=1)
+    began = min(second["at"] for second in returning) - 1
+    back = [at - began for at, share in shares(returning) if share >= 0.99 * usual]
+    print("The killed server had 99% of its share of the sockets again",
+          f"after {min(back):.0f} s." if back else "too late.")
 
 
 def report(seconds: list[Second]) -> bool:
@@ -81,17 +102,21 @@ def report(seconds: list[Second]) -> bool:
               if (chosen := [second for second in seconds if second["phase"] == phase])}
     print("Times are the median, p99 and longest, in ms, as tabs see them.")
     print_table(["phase", "tabs", "connected", "sockets", "connections made", "failed",
-                 "messages sent", "join", "write", "recovery", "the load's lag"],
+                 "messages sent", "join", "write", "recovery", "the load's lag", "its cores"],
                 [tabs_row(*each) for each in phases.items()])
-    print_table(["phase", "part", "sockets", "requests/s", "signals/s", "CPU ms/s, with the proxy",
-                 "in the busiest second", "MiB", "cores stolen"],
+    print_table(["phase", "part", "calls", "sockets", "messages/s", "signals/s",
+                 "CPU ms/s, with the proxy", "in the busiest second", "of its machine",
+                 "the machine's busy share", "MiB", "cores stolen"],
                 [row for each in phases.items() for row in server_rows(*each)])
+    if "returning" in phases:
+        print_return(phases["calm"], phases["returning"])
     verdicts = [second for second in seconds if "lost" in second]
-    total = {name: sum(each[name] for each in verdicts)
-             for name in ("acknowledged", "lost", "conflicts", "unanswered")}
+    total: dict[str, int] = {name: sum(each[name] for each in verdicts)
+                             for name in ("acknowledged", "lost", "conflicts", "unanswered")}
     print(", ".join(f"{count} {name}" for name, count in total.items()))
-    loads = {second["part"] for second in seconds if second["part"].startswith("load")}
-    return len(verdicts) == len(loads) > 0 and total["lost"] + total["conflicts"] == 0
+    expected: int = max(second.get("expected", 1) for second in seconds)
+    print(f"{len(verdicts)} of the load's {expected} processes gave a verdict.")
+    return len(verdicts) == expected and total["lost"] + total["conflicts"] == 0
 
 
 def main() -> None:
@@ -99,9 +124,11 @@ def main() -> None:
     parser.add_argument("--front", default="gateway", help="what ends TLS",
                         choices=("gateway", "haproxy", "caddy", "caddy-by-tcp"))
     parser.add_argument("--calls", type=int, default=60, help="of 15 tabs on average")
+    parser.add_argument("--weights", type=int, nargs="+", default=[1], help="one for each group")
     parser.add_argument("--waiting", type=int, default=0, help="further tabs, in the preview")
     parser.add_argument("--processes", type=int, default=2, help="of the load, on all machines")
     parser.add_argument("--threads", type=int, help="of each server, if not one for each core")
+    parser.add_argument("--earlier-s", type=int, default=0, help="in which half of the calls come")
     parser.add_argument("--arrive-s", type=int, default=30)
     parser.add_argument("--seconds", type=int, default=30, help="of calm")
     parser.add_argument("--dead-s", type=int, default=30, help="with 0, no server dies")
@@ -112,22 +139,24 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=PROGRAM)
     parser.add_argument("--load", type=Path, default=BUILD / "tab_load")
     parser.add_argument("--page", type=Path, default=BUILD / "page")
+    parser.add_argument("--certificate", type=Path, help="with its key, if openssl is not there")
     parser.add_argument("--folder", default=str(BUILD), help="on the disk to be measured")
     parser.add_argument("--machines", nargs="+", help="their names or addresses, servers first")
     parser.add_argument("--machine", type=int, default=0, help="this one's place there, from 0")
     parser.add_argument("--start-at", type=float, help="the Unix time at which tabs first arrive")
-    parser.add_argument("--out", type=Path, help="a file for the figures of each second")
+    parser.add_argument("--out", type=Path, help="a gzip file for the figures of each second")
     parser.add_argument("--report", type=Path, nargs="+", help="only sum up these files")
     options = parser.parse_args()
     if options.machines and not (options.out and options.start_at):
         parser.error("--machines needs --out and --start-at")
     options.start_at = options.start_at or time.time() + STARTING_S
     if options.report:
-        seconds = [each for file in options.report for each in json.loads(file.read_text())]
+        seconds = [each for file in options.report
+                   for each in json.loads(gzip.decompress(file.read_bytes()))]
     else:
         seconds = play(options)
     if options.out:
-        options.out.write_text(json.dumps(seconds))
+        options.out.write_bytes(gzip.compress(json.dumps(seconds).encode()))
     if not options.machines and not report(seconds):
         raise SystemExit("Some acknowledged events were not read back.")
 

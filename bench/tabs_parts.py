@@ -4,9 +4,11 @@ They exchange no messages, and keep step by the date."""
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,7 +21,8 @@ HTTPS_PORT = 8443
 PAGE_URL = f"https://localhost:{HTTPS_PORT}"
 SAMPLES = ROOT / "packaging/samples"
 SETTLING_S = 45  # in which tabs close the sockets that they needed only to join
-ENDING_S = 3
+SERVERS = 3  # of a group
+ENDING_S = 12  # in which the last lines are answered
 # Nothing here may ask a certificate authority, or open a port for administration.
 CADDYFILE = """{{
     auto_https off
@@ -41,19 +44,39 @@ def cpu_seconds(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)
 
 
+def make_certificate() -> bytes:
+    return subprocess.run(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - "
+        "-subj /CN=localhost -addext subjectAltName=DNS:localhost".split(),
+        capture_output=True, check=True).stdout
+
+
 class Plan:
     def __init__(self, options: argparse.Namespace, ips: list[str], folder: Path) -> None:
         self.options, self.ips, self.folder = options, ips, folder
-        self.key, self.certificate = folder / "key", folder / "certificate.pem"
-        self.key.touch(0o600)
-        self.key.write_text(f"lanternhall-keeper-1 {'5a' * 32}\n")
-        self.certificate.write_bytes(subprocess.run(
-            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - "
-            "-subj /CN=localhost -addext subjectAltName=DNS:localhost".split(),
-            capture_output=True, check=True).stdout)
-        self.phases = (["arriving"] * options.arrive_s + ["settling"] * SETTLING_S
+        self.certificate = options.certificate or folder / "certificate.pem"
+        if not options.certificate:
+            self.certificate.write_bytes(make_certificate())
+        self.groups_file = folder / "groups"
+        self.groups_file.write_text("".join(
+            f"{weight} {self.names(group, '{}:' + str(PORT))} {self.urls(group)}\n"
+            for group, weight in enumerate(options.weights)))
+        self.phases = (["earlier"] * options.earlier_s + ["arriving"] * options.arrive_s
+                       + ["settling"] * SETTLING_S
                        + ["calm"] * options.seconds + ["one dead"] * options.dead_s
                        + ["returning"] * (options.return_s if options.dead_s else 0))
+
+    def names(self, group: int, form: str) -> str:
+        return ",".join(map(form.format, self.ips[SERVERS * group:][:SERVERS]))
+
+    def urls(self, group: int) -> str:
+        return self.names(group, "https://{}:" + str(HTTPS_PORT))
+
+    def key_for(self, place: int) -> Path:
+        file = self.folder / f"{place}.key"
+        file.touch(0o600)
+        file.write_text(f"lanternhall-keeper-1 {place // SERVERS + 1:064x}\n")
+        return file
 
     def seconds(self) -> Iterator[tuple[int, str]]:
         """The phase of each second, as it ends."""
@@ -73,12 +96,14 @@ class Plan:
         return [options.program, "rendezvous", "--listen", f"{ip}:{PORT}",
                 "--http", f"{self.local_ip(place)}:{HTTP_PORT}", *way_in,
                 "--metrics", f"{ip}:{METRICS_PORT}", "--page-dir", options.page,
-                "--key-file", self.key, "--state-dir", self.folder / str(place),
-                "--servers", ",".join(f"{each}:{PORT}" for each in self.ips),
-                "--position", place + 1, "--page-url", PAGE_URL,
-                "--urls", ",".join(f"https://{each}:{HTTPS_PORT}" for each in self.ips),
+                "--key-file", self.key_for(place), "--state-dir", self.folder / str(place),
+                "--servers", self.names(place // SERVERS, "{}:" + str(PORT)),
+                "--position", place % SERVERS + 1, "--page-url", PAGE_URL,
+                "--urls", self.urls(place // SERVERS),
+                *(["--groups-file", self.groups_file] if len(options.weights) > 1 else []),
                 # A machine of the load is one address with thousands of homes.
                 "--new-calls-per-hour", 1_000_000,
+                *(["--max-connections-per-address", 100_000] if options.machines else []),
                 *(["--threads", options.threads] if options.threads else [])]
 
     def local_ip(self, place: int) -> str:
@@ -102,23 +127,25 @@ class Plan:
         return ["env", f"HOME={self.folder}", "caddy", "run", "--adapter", "caddyfile",
                 "--config", file]
 
-    def load_command(self, number: int) -> list[object]:
+    def load_command(self, number: int, ip: str | None) -> list[object]:
+        """The page's name leads to the first group, as in the manual."""
         options = self.options
-        homes = ["--first-home", f"127.{3 + number}.0.1", "--homes", 60_000]
+        homes = [ip] if ip else [f"127.{3 + number}.0.1", "--homes", "60000"]
         return [options.load, PAGE_URL, "--page-dir", options.page,
-                "--page-addresses", *(f"{ip}:{HTTPS_PORT}" for ip in self.ips),
-                "--calls", options.calls // options.processes,
+                "--page-addresses", *(f"{ip}:{HTTPS_PORT}" for ip in self.ips[:SERVERS]),
+                "--calls", len(range(number, options.calls, options.processes)),
                 "--waiting", options.waiting // options.processes,
+                "--earlier-s", options.earlier_s,
                 "--arrive-s", options.arrive_s, "--seconds", len(self.phases),
-                "--seed", options.seed + number, *([] if options.machines else homes),
+                "--seed", options.seed + number, "--first-home", *homes,
                 # Through a proxy a browser uses HTTP/2, and so one connection.
                 *(["--page-connections", 6] if options.front == "gateway" else []),
                 *options.load_options.split()]
 
 
 def play_server(plan: Plan, place: int) -> list[Second]:
-    """The first machine dies and returns. The last is then stopped, so that the logs are read back
-    with the one that returned."""
+    """The first machine dies and returns. The third is then stopped, so that the first group's logs
+    are read back with the one that returned."""
     seconds: list[Second] = []
     with Loopback() as network:
         def start() -> dict[str, subprocess.Popen[bytes]]:
@@ -129,7 +156,8 @@ def play_server(plan: Plan, place: int) -> list[Second]:
                     for name, command in commands.items()}
 
         def note(phase: str) -> None:
-            second: Second = {"part": f"server {place + 1}", "phase": phase, "at": time.time(),
+            second: Second = {"part": f"server {place // SERVERS + 1}{'abc'[place % SERVERS]}",
+                              "phase": phase, "at": time.time(), "cores": os.cpu_count(),
                               "metrics": metrics_of(plan.ips[place]), **machine_seconds()}
             for name, process in running.items():
                 second |= {f"{name}_s": cpu_seconds(process.pid),
@@ -149,14 +177,30 @@ def play_server(plan: Plan, place: int) -> list[Second]:
                 running = start()
         time.sleep(ENDING_S)
         reading_ends = time.time() + plan.options.patience
+        empty_for = 0
         while time.time() < reading_ends and not (place == 2 and plan.options.dead_s):
-            if (plan.folder / "read").exists():
+            # Readers who find a server too busy come back within this time.
+            if (empty_for := 0 if metrics_of(plan.ips[place]).get("pages") else empty_for + 1) > 15:
                 break
-            time.sleep(0.5)
+            time.sleep(1)
     return seconds
 
 
-def play_load(plan: Plan, place: int, machines: int) -> list[Second]:
+def merged(lines: list[Second]) -> Second:
+    """What a machine's processes said of one second."""
+    counts: Counter[str] = Counter()
+    times: dict[str, list[int]] = {}
+    for line in lines:
+        counts.update(line["counts"])
+        for name, values in line["times_ms"].items():
+            times.setdefault(name, []).extend(values)
+    return {"counts": counts, "times_ms": times, "at": max(line["at"] for line in lines),
+            "lag_ms": max(line["lag_ms"] for line in lines), "processes": len(lines),
+            **{name: sum(line[name] for line in lines)
+               for name in ("tabs", "connected", "sockets", "cpu_s")}}
+
+
+def play_load(plan: Plan, place: int, machines: int, ip: str | None = None) -> list[Second]:
     time.sleep(max(0, plan.options.start_at - time.time()))
     numbers = range(place, plan.options.processes, machines)
     files = [plan.folder / f"load-{number}" for number in numbers]
@@ -164,15 +208,14 @@ def play_load(plan: Plan, place: int, machines: int) -> list[Second]:
         loads = []
         for number, file in zip(numbers, files):
             with file.open("wb") as output:
-                loads.append(network.spawn(plan.load_command(number), stdout=output,
+                loads.append(network.spawn(plan.load_command(number, ip), stdout=output,
                                            stderr=sys.stderr.buffer))
         for load in loads:
             load.wait()
-    (plan.folder / "read").touch()  # for servers on this machine
-    seconds = []
-    for number, file in zip(numbers, files):
-        lines = [json.loads(line) for line in file.read_text().splitlines()]
-        phases = plan.phases + ["reading"] * len(lines)
-        seconds += [line | {"part": f"load {number + 1}", "phase": phase}
-                    for line, phase in zip(lines, phases)]
-    return seconds
+    outputs = [[json.loads(line) for line in file.read_text().splitlines()] for file in files]
+    part = {"part": f"load {place + 1}"}
+    seconds = [merged(list(lines)) | part | {"phase": phase}
+               for phase, *lines in zip(plan.phases, *outputs) if all("tabs" in x for x in lines)]
+    verdicts = [lines[-1] | part | {"phase": "read"} for lines in outputs
+                if lines and "lost" in lines[-1]]
+    return [*seconds, *verdicts, part | {"phase": "read", "expected": plan.options.processes}]

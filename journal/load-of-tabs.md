@@ -17,7 +17,8 @@ returns with the storage that it had when its call began. It must apply the same
 only from the servers. A test wipes the server's disk, and checks that this is noticed.
 
 A whole tab costs the load about 2 ms a second, nearly all for the members' traffic among themselves.
-`--most-joined N` leaves a call's further tabs in the preview, where they hold the right sockets and send no signals.
+The first runs left a call's further tabs in the preview, where they held the right sockets and sent no signals. With `--most-active N`
+they now join, leave after 5 s, and keep their sockets.
 
 ## Against Chromium
 
@@ -64,7 +65,10 @@ the number of requests: the host's heartbeat, and four deputies' keepalives.
 
 ## On many machines
 
-The question for them is whether one group holds 25,000 calls under 70% busy, and through a server's death. Run
-`python3 -m bench.tabs` on each with the same `--machines` and `--start-at`. With `--load-options "--most-joined 5"` the load needs
-at most 250 cores. A server takes 4,096 connections from one address, and a tab holds one to each server while it joins, so it takes about 100 machines
-unless each is given several addresses with `--first-home` and `--homes`. The servers need over 300,000 open files. This mode has not been run.
+One process here can open 20,000 files, so three questions need more machines.
+
+1. Does one group of three eight-core machines hold 25,000 calls and 375,000 tabs under 70% busy?
+2. With two groups and 600,000 tabs, half of which arrive in five minutes, is a join's p99 under 1 s?
+3. When a server then dies and returns, is nothing lost, is a write's p99 under 1 s, and are 99% of its tabs back in 90 s?
+
+One run answers all three, with weights of 5 and 3. Run `python3 -m bench.tabs` on each machine with the same `--machines` and `--start-at`.

@@ -14,7 +14,7 @@ enum class Council {
 // How one member takes part in a call. Addresses are HOST:PORT, and empty text means the default.
 struct CallOptions {
   // Set exactly one of these two.
-  std::string rendezvous;  // starts a call: one or more addresses, with commas between
+  std::string rendezvous;  // starts a call: addresses with commas between, or a page's URL
   std::string invite;      // joins a call
 
   std::string name;       // unique in the call. Default: the state folder's, else the login name

@@ -4,6 +4,7 @@
 
 #include "arguments/values.h"
 #include "core/boundary/config.h"
+#include "session/groups.h"
 #include "session/invite.h"
 
 namespace lanternhall {
@@ -97,11 +98,12 @@ void add_call_options(CLI::App& command, CallOptions& call) {
 
 void add_rendezvous_option(CLI::App& start, CallOptions& call) {
   const auto check = [](const std::string& text) {
+    if (is_url(text)) return site_of(as_origin(trimmed(text))).why();
     const Result<std::vector<HostPort>> servers = read_host_ports(text);
     return servers ? "" : servers.why();
   };
-  add_text(start, "--rendezvous", "ADDR:PORT[,...]", call.rendezvous,
-           "Where newcomers find the call")
+  add_text(start, "--rendezvous", "ADDR:PORT[,...]|URL", call.rendezvous,
+           "Where newcomers find the call, or the page whose groups of servers it draws from")
       ->check(check)
       ->required();
   add_text(start, "--owner", "FILE", call.owner,

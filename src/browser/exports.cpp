@@ -108,16 +108,17 @@ double LANTERNHALL_EXPORT(finish)() {
   return to_ms(std::clamp(worker.tab->next_deadline(), now, now + 1s) - now);
 }
 
-// With the server's host name.
-void LANTERNHALL_EXPORT(prepare)() {
+// With the server's host name, and its list of groups.
+void LANTERNHALL_EXPORT(prepare)(bool has_list) {
   Visit visit{worker.text(0), {}, from_ms(js_wall_ms())};
+  visit.groups = has_list ? std::optional(worker.text(1)) : std::nullopt;
   LANTERNHALL_REQUIRE(getentropy(visit.entropy.data(), visit.entropy.size()) == 0);
   worker.tab.emplace(Browser{worker.web_rtc, worker.socket, worker.page, worker.page},
                      std::move(visit), worker.now());
 }
 
 // With the link.
-void LANTERNHALL_EXPORT(look)() { worker.tab->look(worker.text(0)); }
+void LANTERNHALL_EXPORT(look)() { worker.tab->look(worker.now(), worker.text(0)); }
 void LANTERNHALL_EXPORT(save_kept_minutes)(size_t number, int utc_offset_minutes) {
   worker.tab->save_kept_minutes(number, utc_offset_minutes);
 }

@@ -118,7 +118,7 @@ std::optional<gateway::Message> GatewayClient::on_message(Time now, ByteView byt
   if (state_ != State::kUp) return message;
   failures_ = unanswered_ = 0;
   heard_at_ = now;
-  ping_at_ = now + random_.jittered(gateway::kPingEvery);
+  ping_at_ = now + gateway::kPingEvery - random_.between({}, 1s);
   give_up_at_ = kNever;
   for (const Bytes& each : std::exchange(waiting_, {})) socket_.send(server_, each);
   return message;

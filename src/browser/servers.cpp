@@ -33,6 +33,28 @@ Servers::Servers(WebSocket& socket, std::string host_name, const Secret& token, 
   in_use_until_.fill(now + kKeepUnusedFor);
 }
 
+bool Servers::turn_to(Time now, const Group& group) {
+  if (names() == group.names()) return false;
+  for (GatewayClient& client : clients_) client.set_need(now, GatewayClient::Need::kNone);
+  clients_.clear();
+  listed_.clear();
+  turns_.clear();
+  ice_servers_ = {};
+  for (size_t server = 0; server < group.servers.size(); ++server) {
+    listed_.push_back({to_string(group.servers[server]), server});
+    clients_.emplace_back(socket_, server, group.urls[server], token_, seed_ + server);
+  }
+  in_use_until_.fill(now + kKeepUnusedFor);
+  review(now);
+  return true;
+}
+
+bool Servers::is_named_by(const Invite& invite) const {
+  return std::ranges::any_of(invite.rendezvous, [this](const HostPort& named) {
+    return std::ranges::count(listed_, to_string(named), &Listed::name) > 0;
+  });
+}
+
 void Servers::set_call(Time now, uint64_t call) {
   call_ = call;
   review(now);
@@ -131,6 +153,7 @@ std::optional<gateway::Message> Servers::on_message(Time now, size_t server, Byt
   const auto* welcome = message ? std::get_if<gateway::Welcome>(&*message) : nullptr;
   if (welcome != nullptr && welcome->version == gateway::kVersion) {
     if (listed_.empty() || welcome->servers.size() > size()) meet_others(*welcome);
+    wants_token_ = welcome->wants_token;
     take_ice_servers(now, server, *welcome);
     review(now);
     on_timer(now);
@@ -153,7 +176,6 @@ Time Servers::deadline() const {
 void Servers::meet_others(const gateway::Welcome& welcome) {
   has_grown_ = !listed_.empty();
   listed_.clear();
-  wants_token_ = welcome.wants_token;
   if (welcome.servers.empty())
     listed_.push_back({host_name_ + ':' + std::to_string(welcome.udp_port)});
   for (const gateway::Server& server : welcome.servers) {

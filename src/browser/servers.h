@@ -4,12 +4,13 @@
 
 #include "browser/carrier/connections.h"
 #include "browser/gateway_client.h"
+#include "session/groups.h"
 #include "session/invite.h"
 
 namespace lanternhall::browser {
 
-// The rendezvous servers that a page talks to. Server 0 is whichever first answers under the
-// page's own name, and it names the others.
+// The rendezvous servers that a page talks to. They are those of one group. If there are no groups,
+// server 0 is whichever first answers under the page's own name, and it names the others.
 //
 // A socket costs a server memory and pings, so the page holds few. One opens when a datagram is
 // sent to its server, and closes some time after the last. Only the host, its deputies, the anchors
@@ -26,13 +27,17 @@ class Servers {
             .port = static_cast<uint16_t>(server + 1)};
   }
 
-  // These hold once server 0 has welcomed the page.
+  // Before the call begins. False if the page talks to that group already.
+  bool turn_to(Time now, const Group& group);
+
+  // These hold once a server has welcomed the page.
   bool wants_token() const { return wants_token_; }
   const IceServers& ice_servers() const { return ice_servers_; }
   size_t size() const { return listed_.size(); }
   bool has_grown() const { return has_grown_; }
   // As `start --rendezvous` takes them.
   std::string names() const;
+  bool is_named_by(const Invite& invite) const;
   // In the invite's order, since that decides which of them hold the call.
   std::vector<Address> addresses_for(const Invite& invite) const;
 
@@ -48,6 +53,7 @@ class Servers {
 
   // As in GatewayClient.
   bool is_up(size_t server) const { return clients_.at(server).is_up(); }
+  bool is_failing(size_t server) const { return clients_.at(server).is_failing(); }
   // The page has lost that socket, and cannot do without it.
   bool is_missed(size_t server) const;
   void reconnect(Time now);

@@ -35,12 +35,23 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
     : browser_(browser),
       visit_(std::move(visit)),
       began_(now),
+      groups_(visit_.groups ? read_groups(*visit_.groups) : Failure{}),
       servers_(browser.socket, visit_.host_name, secret_for(kToken),
                real_suite().short_hash(visit_.entropy, {}), now) {
-  servers_.on_timer(now);
+  // Sockets open only at the next timeout, and a link usually comes before that.
+  turn_to_group_of(now, {});
 }
 
-void Tab::look(std::string_view link) {
+// An invite that names no servers yet is that of a new call.
+void Tab::turn_to_group_of(Time now, const Invite& invite) {
+  if (!groups_ || groups_->empty()) return;
+  const uint64_t draw = Reader(secret_for("lanternhall 1 page group")).fixed<uint64_t>();
+  const Group& group = invite.rendezvous.empty() ? draw_group(*groups_, draw)
+                                                 : group_with(*groups_, invite.rendezvous);
+  if (servers_.turn_to(now, group)) servers_version_.reset();
+}
+
+void Tab::look(Time now, std::string_view link) {
   if (stage_ != Stage::kPreview) return;
   const Result<Invite> invite = read_invite(link);
   const Result<std::optional<Secret>> identity = identity_in(link);
@@ -49,6 +60,7 @@ void Tab::look(std::string_view link) {
     return browser_.page.post(room::to_text({{"visits", {{"fault", fault}}}}));
   }
   linked_identity_ = *identity;
+  turn_to_group_of(now, *invite);
   browser_.page.list(EarlierVisits::key_of(*invite, {}));
 }
 
@@ -92,6 +104,7 @@ void Tab::join(Time now, std::string_view given_name, std::string_view link, std
   creates_call_ = link.empty();
   joined_at_ = now;
   stage_ = Stage::kAwaitingServer;
+  turn_to_group_of(now, invite_);
   servers_.set_in_trouble(now, true);
   load_once_welcomed();
 }
@@ -131,6 +144,8 @@ void Tab::load_once_welcomed() {
   if (servers_version_ != gateway::kVersion) {
     return fail("the server has been upgraded, so reload this page");
   }
+  if (!groups_ && !creates_call_ && !servers_.is_named_by(invite_))
+    return fail("the page could not ask which servers have this meeting, so reload it");
   if (creates_call_) {
     if (servers_.wants_token() && token_.empty())
       return fail("to start a meeting here, enter the token that this server's operator gave you");
@@ -350,12 +365,15 @@ void Tab::on_network_changed(Time now) {
 
 void Tab::on_socket_message(Time now, size_t server, ByteView bytes) {
   const bool was_up = servers_.is_up(server);
+  const bool had_failed = servers_.is_failing(server);
   const bool was_missed = servers_.is_missed(server);
   const std::optional<gateway::Message> message = servers_.on_message(now, server, bytes);
   if (!message) return;
   const auto* welcome = std::get_if<gateway::Welcome>(&*message);
   if (welcome != nullptr && !was_up) on_welcome(now, *welcome, was_missed);
   if (stage_ != Stage::kRunning) return;
+  if (had_failed && servers_.is_up(server))
+    session().peer(now).handle_reconnection(now, Servers::address_of(server));
   if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
     session().peer(now).handle_carrier(now, [&] { carrier_->on_signal(*signal); });
   } else if (const auto* datagram = std::get_if<gateway::Datagram>(&*message)) {

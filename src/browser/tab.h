@@ -39,6 +39,8 @@ struct Visit {
   std::string host_name;  // of the page's server
   Secret entropy{};       // random, and fresh for each run
   Duration wall_clock{};  // Unix time
+  // What that server lists at kGroupsPath, or nothing if it did not answer.
+  std::optional<std::string> groups = "";
 };
 
 // A browser tab as a member of a call: all that its Worker decides. Like the session within it, it
@@ -50,7 +52,7 @@ class Tab final : private Platform, private PageStore::Listener {
   // Connects to the servers while the user looks at the preview. They learn of no meeting yet.
   Tab(const Browser& browser, Visit visit, Time now);
   // For the preview. Posts what is wrong with the link, or what this browser keeps of its call.
-  void look(std::string_view link);
+  void look(Time now, std::string_view link);
   // Posts the files of one of the meetings that look() has told of.
   void save_kept_minutes(size_t number, int utc_offset_minutes);
   // Called once. An empty link starts a meeting, which may take the operator's token. In a
@@ -111,6 +113,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_save_done(ProfilePart part, const std::string& failure) override;
 
   Secret secret_for(std::string_view purpose) const;
+  void turn_to_group_of(Time now, const Invite& invite);
   void on_welcome(Time now, const gateway::Welcome& welcome, bool was_missed);
   void warn_of_upgrade(uint8_t version);
   void load_once_welcomed();
@@ -141,6 +144,7 @@ class Tab final : private Platform, private PageStore::Listener {
   bool warned_of_audio_ = false;
   Invite invite_;
   std::optional<Secret> linked_identity_;  // of a moderator's link
+  Result<std::vector<Group>> groups_;
   Servers servers_;
   std::optional<PageStore> store_;
   PageCarrier* carrier_ = nullptr;  // the member's peer owns it

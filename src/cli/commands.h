@@ -10,6 +10,7 @@ void add_start_command(CLI::App& app, int& exit_code);
 void add_join_command(CLI::App& app, int& exit_code);
 void add_events_command(CLI::App& app);
 void add_rendezvous_command(CLI::App& app, int& exit_code);
+void add_groups_command(CLI::App& app);
 void add_records_command(CLI::App& app);
 void add_stops_command(CLI::App& app);
 void add_backup_command(CLI::App& app);

@@ -31,6 +31,7 @@ int run(int argc, char** argv) {
   lanternhall::add_join_command(app, exit_code);
   lanternhall::add_events_command(app);
   lanternhall::add_rendezvous_command(app, exit_code);
+  lanternhall::add_groups_command(app);
   lanternhall::add_records_command(app);
   lanternhall::add_stops_command(app);
   lanternhall::add_backup_command(app);

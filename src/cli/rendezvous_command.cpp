@@ -30,6 +30,12 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
       ->transform(whole_number(1, keeper::kMaxServers))
       ->needs(servers);
   command
+      .add_option("--placement", options.placement,
+                  "Raise it when this server moves here. The others then refuse its old machine")
+      ->type_name("N")
+      ->transform(whole_number(0, uint64_t{1} << 53))
+      ->needs(servers);
+  command
       .add_option(
           "--token-file", options.token_file,
           "Start calls only for those who have a token from this file, which has one on each line")
@@ -106,6 +112,11 @@ void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option
       ->type_name("URL[,...]")
       ->delimiter(',')
       ->needs(http);
+  command
+      .add_option("--groups-file", options.groups_file,
+                  "All groups of servers that share the page. It is read again when it changes")
+      ->type_name("FILE")
+      ->needs(http);
   CLI::Option* turn =
       command
           .add_option("--turn", options.turn_urls,
@@ -139,6 +150,13 @@ void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
   command
       .add_option("--max-connections", options->max_connections,
                   "Refuse HTTP connections and WebSockets beyond this many")
+      ->type_name("N")
+      ->capture_default_str()
+      ->transform(whole_number(1, kMostCalls))
+      ->needs(http);
+  command
+      .add_option("--max-connections-per-address", options->max_connections_per_address,
+                  "And beyond this many from one address, as of a campus behind a NAT")
       ->type_name("N")
       ->capture_default_str()
       ->transform(whole_number(1, kMostCalls))

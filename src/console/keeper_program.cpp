@@ -50,7 +50,7 @@ std::vector<std::string> tokens_in(const std::string& file) {
 }
 
 keeper::ServiceOptions service_options(const KeeperOptions& given) {
-  keeper::ServiceOptions options{.key_file = given.key_file};
+  keeper::ServiceOptions options{.key_file = given.key_file, .placement = given.placement};
   options.limits.new_calls_per_hour = given.new_calls_per_hour;
   options.limits.records = given.max_stored_calls;
   if (!given.token_file.empty()) options.limits.tokens = tokens_in(given.token_file);

@@ -12,6 +12,7 @@ struct KeeperOptions {
   std::string key_file;
   std::string servers;
   size_t position = 0;  // from 1; 0: found by the address
+  uint64_t placement = 0;
   std::string token_file;
   uint64_t max_stored_calls = keeper::Limits{}.records;
   uint64_t max_state_mb = 0;

@@ -10,6 +10,7 @@
 #include "core/gateway/stun.h"
 #include "json/json_events.h"
 #include "runtime/os/entropy.h"
+#include "session/groups.h"
 #include "web/site.h"
 
 namespace lanternhall {
@@ -51,14 +52,6 @@ std::string metrics_of(const web::ServerCounters& total) {
       figure("", "malformed_page_messages_total", "Messages that did not parse", total.malformed),
   };
   return exposition("lanternhall_rendezvous_", figures);
-}
-
-// As a browser writes it.
-std::string as_origin(std::string url) {
-  for (char& letter : url) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
-  if (url.ends_with('/')) url.pop_back();
-  if (url.ends_with(url.starts_with("https") ? ":443" : ":80")) url.resize(url.rfind(':'));
-  return url;
 }
 
 std::vector<std::string> allowed_origins_of(const RendezvousOptions& options) {
@@ -107,9 +100,11 @@ web::ServerOptions gateway_options(const RendezvousOptions& options, const web::
           .socket = options.http_socket,
           .page_folder =
               options.page_dir.empty() ? web::default_page_folder().string() : options.page_dir,
+          .groups_file = options.groups_file,
           .greeting = greeting,
           .allowed_origins = allowed_origins_of(options),
           .max_connections = options.max_connections,
+          .max_connections_per_address = options.max_connections_per_address,
           .threads = options.threads,
           .trouble = [&keeper] { return keeper.trouble(); },
           .tell =

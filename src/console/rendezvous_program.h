@@ -18,11 +18,13 @@ struct RendezvousOptions {
   std::string http_socket;
   std::string page_dir;
   std::string page_url;
+  std::string groups_file;
   std::vector<std::string> urls;
   std::vector<std::string> allowed_origins;
   std::vector<std::string> turn_urls;
   std::string turn_secret_file;
   size_t max_connections = web::default_max_connections();
+  size_t max_connections_per_address = web::kConnectionsPerAddress;
   size_t max_calls = RendezvousServer::kDefaultMaxCalls;
   size_t threads = ServerThreads::default_count();
   KeeperOptions keeper;

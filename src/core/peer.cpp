@@ -386,6 +386,13 @@ void Peer::handle_refusal(Time now, const Address& address) {
   parts_->handle(now, [&] { parts_->links.on_refused(address); });
 }
 
+void Peer::handle_reconnection(Time now, const Address& server) {
+  parts_->handle(now, [&] {
+    parts_->links.on_reconnected(server);
+    parts_->log.on_keeper_reconnected(server);
+  });
+}
+
 void Peer::move_rendezvous(Time now, size_t server, const Address& address) {
   parts_->handle(now, [&] { parts_->links.move_rendezvous(server, address); });
 }

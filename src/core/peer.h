@@ -71,6 +71,8 @@ class Peer {
   void network_changed(Time now);
   // That address answered a datagram with "port unreachable".
   void handle_refusal(Time now, const Address& address);
+  // A page's socket to that server was lost and is open again, so the server may have restarted.
+  void handle_reconnection(Time now, const Address& server);
   // The name of PeerConfig::rendezvous[server] now gives another address.
   void move_rendezvous(Time now, size_t server, const Address& address);
 

@@ -79,6 +79,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       return write(std::move(*redirect), keeps_alive);
     if (request.target() == "/ws" && is_foreign(request)) return refuse_as_foreign(request);
     if (request.target() == "/ws" && beast::websocket::is_upgrade(request)) return upgrade(request);
+    if (request.target() == kGroupsPath && request.method() == http::verb::get)
+      return write(groups_response(), keeps_alive);
     Response response = respond(request, gateway_.site, options.trouble);
     share_with(options.allowed_origins, request, response);
     write(std::move(response), keeps_alive);
@@ -97,6 +99,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     refusal.set(http::field::access_control_allow_origin, "*");
     if (request.method() == http::verb::head) refusal.body() = {};
     write(std::move(refusal), false);
+  }
+
+  // Links show these names to anyone, so any site may read them.
+  Response groups_response() {
+    Response response = plain_response(http::status::ok, text_ = gateway_.groups.text());
+    response.set(http::field::access_control_allow_origin, "*");
+    return response;
   }
 
   void upgrade(const Request& request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "web/groups_file.h"
 #include "web/pages.h"
 #include "web/server.h"
 
@@ -18,6 +19,7 @@ struct Gateway {
   Site site;
   Quota quota;
   Pages pages;
+  GroupsFile groups{options.groups_file, options.greeting, options.tell};
   uint16_t https_port = 0;
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> requests = 0;

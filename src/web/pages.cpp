@@ -19,8 +19,8 @@ constexpr Duration kHelloWithin = 10s;
 constexpr Duration kCloseWithin = 10s;
 // A page sends a Ping of its own before this. Any other client gets the WebSocket's, which also
 // keeps proxies and NATs from closing the connection.
-constexpr Duration kPingAfter = gateway::kPingEvery * 4 / 3;
-constexpr Duration kSilenceLimit = kPingAfter + 20s;
+constexpr Duration kPingAfter = gateway::kPingEvery + 5s;
+constexpr Duration kSilenceLimit = kPingAfter + 15s;
 // 500 messages or 250 kB a second. A host that greets a whole call at once needs less.
 constexpr Duration kLeastMessageCost = 2ms;
 constexpr Duration kByteCost = 4us;

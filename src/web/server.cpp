@@ -14,14 +14,12 @@
 namespace lanternhall::web {
 namespace {
 
-// A town hall's audience behind one NAT, each with a WebSocket and the page's downloads.
-constexpr size_t kMostFromOneHome = 4096;
 // Left for the keeper's files and the other sockets, and for saying no.
 constexpr size_t kSpareDescriptors = 256;
 // With TLS, and with the kernel's share.
 constexpr size_t kBytesOfAConnection = 32 * 1024;
 constexpr Duration kAcceptAgainAfter = 100ms;
-constexpr Duration kReadCertificateEvery = 2s;
+constexpr Duration kReadFilesEvery = 2s;
 
 // How many connections this process can hold, once it has asked for all that it may.
 size_t room_for_connections() {
@@ -80,7 +78,8 @@ class Server::Parts {
  public:
   Parts(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
       : gateway{options, Site(options.page_folder),
-                Quota(std::min(options.max_connections, room_for_connections()), kMostFromOneHome),
+                Quota(std::min(options.max_connections, room_for_connections()),
+                      options.max_connections_per_address),
                 Pages(options.greeting, std::move(on_datagram), std::move(send_udp))},
         workers_(options.threads) {
     const Entrance plain = options.https_address ? Entrance::kBesideHttps : Entrance::kPlain;
@@ -89,8 +88,8 @@ class Server::Parts {
       https_address = listen(*options.https_address, "HTTPS", Entrance::kSecure);
       gateway.https_port = https_address->port;
       certificate_.emplace(options.certificate, options.tell);
-      keep_refreshing_certificate();
     }
+    keep_reading_files();
     if (!options.socket.empty()) {
       accept_from(listen_at(options.socket, "cannot serve HTTP at " + options.socket.string()),
                   Entrance::kPlain);
@@ -141,12 +140,13 @@ class Server::Parts {
     });
   }
 
-  void keep_refreshing_certificate() {
-    refresher_.expires_after(kReadCertificateEvery);
+  void keep_reading_files() {
+    refresher_.expires_after(kReadFilesEvery);
     refresher_.async_wait([this](error_code error) {
       if (error) return;
-      certificate_->refresh();
-      keep_refreshing_certificate();
+      if (certificate_) certificate_->refresh();
+      gateway.groups.refresh();
+      keep_reading_files();
     });
   }
 

@@ -11,6 +11,9 @@
 
 namespace lanternhall::web {
 
+// A town hall's audience behind one NAT, each with a WebSocket and the page's downloads.
+inline constexpr size_t kConnectionsPerAddress = 4096;
+
 struct ServerOptions {
   Address address;  // for plain HTTP
   std::optional<Address> https_address;
@@ -18,10 +21,12 @@ struct ServerOptions {
   std::filesystem::path challenge_folder;  // see challenges.h. It may be empty
   std::filesystem::path socket;            // for a proxy on this machine. It may be empty
   std::filesystem::path page_folder;
+  std::filesystem::path groups_file;  // it may be empty
   Greeting greeting;
   // Other sites, whose pages may open a WebSocket, load the page's files and frame the page.
   std::vector<std::string> allowed_origins;
   size_t max_connections = 0;
+  size_t max_connections_per_address = kConnectionsPerAddress;
   size_t threads = 1;
   // What /healthz says is wrong, as a literal. Any of the server's threads may ask.
   std::function<std::string_view()> trouble;

@@ -1,9 +1,10 @@
-// An invite or stored profile is refused, or survives being written and read again.
+// An invite, list of groups or stored profile is refused, or survives being written and read again.
 
 #include <isa-l/crc.h>
 #include <sodium.h>
 
 #include "fuzz/fuzz.h"
+#include "session/groups.h"
 #include "session/stored_profile.h"
 
 namespace {
@@ -43,5 +44,10 @@ LANTERNHALL_FUZZ(input) {
   const Bytes bytes = input.ConsumeRemainingBytes<uint8_t>();
   check(read_invite, print, std::string(bytes.begin(), bytes.end()));
   check(read_invite, print, as_invite(bytes));
+
+  const auto list = [](const std::vector<Group>& groups) { return to_string(groups); };
+  check(read_groups, list,
+        "1 a:1 http://a\n2 b:1 http://" + std::string(bytes.begin(), bytes.end()));
+  check(read_groups, list, std::string(bytes.begin(), bytes.end()));
   check(read_invite, link_fragment, as_invite(bytes));
 }

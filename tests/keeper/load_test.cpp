@@ -126,7 +126,74 @@ TEST(AnIdleHost, StaysConfirmedWhicheverServerDies) {
     ASSERT_TRUE(ada.create());
     bed.run_for(5500ms);
     bed.server(dead).stop();
-    EXPECT_FALSE(bed.run_until([&] { return bed.now - ada.client.confirmed_at() > 1300ms; }));
+    EXPECT_FALSE(bed.run_until(
+        [&] { return bed.now - ada.client.confirmed_at() > kConfirmedWithin + 300ms; }));
+  }
+}
+
+TEST(AnIdleHost, AsksEachOfThreeServersOnlyEveryFewSeconds) {
+  Bed bed(3);
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  bed.run_for(5s);
+  std::map<Address, int> asked;
+  bed.tap = [&](const Address& from, const Address& to, ByteView /*datagram*/) {
+    asked[to] += from == ada.address;
+    return true;
+  };
+  EXPECT_FALSE(bed.run_until(
+      [&] { return bed.now - ada.client.confirmed_at() > kConfirmedWithin + 10ms; }, 200s));
+  for (size_t server = 0; server < kMaxServers; ++server)
+    EXPECT_NEAR(asked[Bed::address_of(server)], 43, 2);
+}
+
+// The one server that it still reaches may or may not hear of the election from the others.
+TEST(AnIdleHost, IsNeverConfirmedAsOfATimeWhenAnotherHadBeenElected) {
+  for (int trial = 0; trial < 60; ++trial) {
+    Bed bed(3);
+    Member& ada = bed.add(1);
+    Member& bo = bed.add(2);
+    ASSERT_TRUE(ada.create() && bo.look());
+    bed.run_for(5s + trial * 77ms);
+    bed.set_cut(bo.address, Bed::address_of(0));
+    for (const size_t server : {1, 2}) {
+      bed.set_cut(ada.address, Bed::address_of(server));
+      bed.set_cut(Bed::address_of(0), Bed::address_of(server), trial % 2 == 0);
+    }
+    ASSERT_TRUE(bo.win());
+    const Time elected_at = bed.now;
+    EXPECT_FALSE(bed.run_until([&] { return ada.client.confirmed_at() >= elected_at; })) << trial;
+  }
+}
+
+TEST(AnIdleHost, ThatReachesOneServerOfThreeIsSoonNoLongerConfirmed) {
+  for (size_t trial = 0; trial < 30; ++trial) {
+    Bed bed(3);
+    Member& ada = bed.add(1);
+    ASSERT_TRUE(ada.create());
+    bed.run_for(5s + trial * 170ms);
+    for (const size_t server : {1, 2}) bed.set_cut(ada.address, Bed::address_of(server));
+    const Time cut_at = bed.now;
+    bed.run_for(20s);
+    EXPECT_LT(ada.client.confirmed_at(), cut_at + kHostsTurn) << trial;
+  }
+}
+
+TEST(AnIdleHost, NeverLooksSilentForLongerThanOneTurn) {
+  Bed bed(3);
+  ASSERT_TRUE(bed.add(1).create());
+  bed.run_for(5s);
+  for (uint8_t person = 2; person < 40; ++person) {
+    bed.run_for(330ms);
+    Member& newcomer = bed.add(person);
+    newcomer.client.refresh();
+    const View& view = newcomer.client.view();
+    EXPECT_FALSE(bed.run_until(
+        [&] {
+          return view.standing == Standing::kAdmitted && view.host_silence > kConfirmedWithin;
+        },
+        500ms));
+    EXPECT_EQ(view.standing, Standing::kAdmitted);
   }
 }
 

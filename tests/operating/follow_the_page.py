@@ -11,6 +11,7 @@ from harness import BUILD, ROOT, broken_promises
 from harness.tabs import TabCall
 from tests.operating.authority import SETTINGS, start_authority
 from tests.operating.machines import DOMAIN, Machine, Site
+from tests.operating.manual import GROWING
 
 STEPS = {
     section.partition("\n")[0]: "".join(commands).replace("meet.example.org", DOMAIN)
@@ -21,7 +22,7 @@ SERVICE = "lanternhall-rendezvous"
 
 class Operator:
     def __init__(self) -> None:
-        self.untried = set(STEPS)
+        self.untried = set(STEPS) - GROWING
 
     def follow(self, machine: Machine, *headings: str) -> None:
         for heading in headings:

@@ -28,7 +28,8 @@ FakeTab::FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name,
   Visit visit{"example.org", {}, site.internet.time.now().time_since_epoch()};
   Writer(visit.entropy).fixed(site.internet.random.next());
   tab_.emplace(Browser{web_rtc, *this, *this, *this}, visit, site.internet.time.now());
-  input([&](Tab& tab, Time now) { name.empty() ? tab.look(link) : tab.join(now, name, link); });
+  input(
+      [&](Tab& tab, Time now) { name.empty() ? tab.look(now, link) : tab.join(now, name, link); });
 }
 
 void FakeTab::input(const std::function<void(Tab&, Time)>& work) {
@@ -257,6 +258,7 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
   Server& server = servers_[from.place];
   const std::optional<gateway::Message> message = gateway::decode(bytes);
   if (!server.rendezvous || !message || !carries(servers_.size(), from.place)) return;
+  ++messages.at(from.place);
   if (const auto* hello = std::get_if<gateway::Hello>(&*message)) {
     from.greeted_as = gateway::address_of_page(real_suite(), hello->token);
     gateway::Welcome welcome{

@@ -126,7 +126,8 @@ class FakeSite {
   uint8_t version = gateway::kVersion;
   bool has_turn = false;
   std::vector<std::string> turn_urls{"turn:example.org"};
-  std::vector<std::pair<Time, size_t>> dialled;  // each attempt at a socket, with its place
+  std::vector<std::pair<Time, size_t>> dialled;          // each attempt at a socket, with its place
+  std::array<size_t, gateway::kMostServers> messages{};  // that each server has had from tabs
   FakeInternet internet;
   std::string transcript;  // every tab's events
 

@@ -51,6 +51,15 @@ TEST_F(TabsSockets, AreOneForEachOrdinaryMemberAtTheSameServerAndStaySo) {
   EXPECT_THAT(take_host(tabs)->servers(), SizeIs(3));
 }
 
+TEST_F(TabsSockets, OfAnIdleCallBringAServerAMessageEveryOtherSecondAtMost) {
+  constexpr Duration kWatched = 5min;
+  gather_and_settle(15);
+  site.messages = {};
+  time.run_for(kWatched);
+  EXPECT_LE(site.messages[0] + site.messages[1] + site.messages[2], 3 * (kWatched / 2s));
+  RecordProperty("messages", site.messages[0] + site.messages[1] + site.messages[2]);
+}
+
 TEST_F(TabsSockets, OpenInTimeWhenEveryoneWhoHadThreeDies) {
   const Tabs all = gather_and_settle(9);
   const Tabs ordinary = with_one_socket(all);

@@ -39,6 +39,7 @@ class Finder {
   // What the servers hold of this peer is out of date.
   void on_moved() { client_.hurry(); }
   void on_server_moved(size_t server);
+  void on_reconnected(const Address& server) { client_.on_reconnected(server); }
   void on_secret_replaced() { move_room(); }
   // Takes this peer off the servers' lists, so that nobody looks or waits for it.
   void on_left();

@@ -23,8 +23,8 @@ inline constexpr size_t kMostBytesOfTurnUrls = 1500;
 // A page gets a new password for TURN with each Welcome, long before the last runs out.
 inline constexpr Duration kTurnPasswordLasts = 1h;
 inline constexpr Duration kRenewTurnEvery = 20min;
-// On average, while a page hears nothing else from that server.
-inline constexpr Duration kPingEvery = 30s;
+// At most, while a page hears nothing else from that server.
+inline constexpr Duration kPingEvery = 40s;
 
 // A page goes by an address that is made up from a secret of its own. So the address is the same at
 // every server and after every reconnection, and nobody else can take it.

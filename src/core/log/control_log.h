@@ -44,6 +44,7 @@ class ControlLog final : public HostRole, public HostTrouble {
     return joiner_.knock_ahead(stranger, is_listed, message);
   }
   void on_keeper_datagram(const Address& from, ByteView datagram);
+  void on_keeper_reconnected(const Address& server);
   void on_write_done(WriteId write, bool durable);
   void on_read_done(Records records);
   void on_timer();

@@ -13,6 +13,12 @@ void ControlLog::on_keeper_datagram(const Address& from, ByteView datagram) {
   settle();
 }
 
+void ControlLog::on_keeper_reconnected(const Address& server) {
+  if (stopped() || !replica_.keeper.client()) return;
+  replica_.keeper.client()->on_reconnected(server);
+  settle();
+}
+
 void ControlLog::follow_keeper() {
   if (replica_.context.config.creates_call)
     tell_creator_of(leader()->replication().keeper().view());

@@ -33,6 +33,7 @@ class Links final : public Transport {
   // That address answered a datagram with "port unreachable".
   void on_refused(const Address& address);
   void move_rendezvous(size_t server, const Address& address);
+  void on_reconnected(const Address& server) { finder_.on_reconnected(server); }
   // Tells the others if anything on this peer's card has changed.
   link::Details details() const;
   void revise_details();

@@ -70,6 +70,13 @@ void RendezvousClient::hurry() {
   plan();
 }
 
+void RendezvousClient::on_reconnected(const Address& server) {
+  for (size_t position = 0; position < servers_.size(); ++position) {
+    if (context_->config.rendezvous[position] == server) servers_[position].due = context_->now;
+  }
+  plan();
+}
+
 std::vector<RendezvousClient::Outgoing> RendezvousClient::move_to(const CallId& call,
                                                                   const SigningKey& key) {
   std::vector<std::optional<Outgoing>> last(servers_.size());
@@ -147,6 +154,10 @@ void RendezvousClient::plan() {
 void RendezvousClient::await_refresh(Server& server) {
   server.due = context_->now + context_->random.jittered(rendezvous::kSlowRefresh);
   server.quick_due = context_->now + context_->random.jittered(rendezvous::kQuickRefresh);
+  if (context_->config.is_tab && server.holds_identity && server.answered == server.asked) {
+    server.due = server.quick_due =
+        context_->now + rendezvous::kPagesRefresh - context_->random.between({}, 1s);
+  }
 }
 
 Duration RendezvousClient::retry_wait(const Server& server) {

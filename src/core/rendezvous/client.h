@@ -31,6 +31,8 @@ class RendezvousClient {
   void set_visiting(bool is_visiting) { is_visiting_ = is_visiting; }
   // The peer's address has changed, so what the servers hold is wrong.
   void hurry();
+  // That server may have restarted, and so lost this peer's entry.
+  void on_reconnected(const Address& server);
   // Moves to another room. Gives the withdrawals from this one, which are to be sent at once.
   std::vector<Outgoing> move_to(const CallId& call, const SigningKey& key);
   // The next requests carry it again.

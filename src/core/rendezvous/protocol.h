@@ -21,6 +21,8 @@ inline constexpr size_t kEntriesPerCall = kAnchorsPerCall + kSeekersPerCall;
 // empty after a restart. The rest need only keep a NAT mapping open for introductions.
 inline constexpr Duration kQuickRefresh = 3200ms;
 inline constexpr Duration kSlowRefresh = 15s;
+// A page needs neither, since its socket stays open and tells it of a restart.
+inline constexpr Duration kPagesRefresh = 23s;  // at most
 inline constexpr Duration kAnchorLifetime = 25s;
 inline constexpr Duration kSeekerLifetime = 5s;
 

@@ -175,6 +175,7 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
           .run_step = Reader(random_secret()).fixed<uint32_t>() >> 8,
           .servers = options.servers,
           .server = options.server,
+          .placement = options.placement,
           .restore = restore,
           .has_new_key = owner != key,
           .former_secret =
@@ -237,6 +238,17 @@ void Service::review_condition() {
         "another of the three servers was restored, and calls have gone on there. To make three "
         "again, move keeper.db and keeper.db-wal away, and take that server's key. Keep them if "
         "calls went on here too");
+  }
+  if (condition == Condition::kMoved) {
+    std::atomic<uint64_t> placement = 0;
+    threads_.for_each_shard([&](size_t shard) {
+      const Server& server = shards_[shard]->server();
+      if (server.condition() == Condition::kMoved) placement = server.placement();
+    });
+    throw std::runtime_error(fmt::format(
+        "this server has moved to another machine, with --placement {}. To move it here, point its "
+        "name at this machine, and give a higher --placement",
+        placement.load()));
   }
   if (condition == Condition::kOutnumbered) {
     throw std::runtime_error(

@@ -14,6 +14,7 @@ struct ServiceOptions {
   std::filesystem::path key_file;  // inside the folder, if empty
   std::vector<Address> servers;    // see ServerConfig
   size_t server = 0;
+  uint64_t placement = 0;
   uint64_t max_bytes = UINT64_MAX;
   Limits limits;
 };

@@ -9,11 +9,13 @@
 #include "runtime/os/entropy.h"
 #include "runtime/os/or_throw.h"
 #include "runtime/session/folder_choice.h"
+#include "runtime/session/group_choice.h"
 #include "runtime/session/rendezvous_watch.h"
 #include "runtime/state/call_note.h"
 #include "runtime/state/identity.h"
 #include "runtime/state/mappings_file.h"
 #include "runtime/state/migrate/mark.h"
+#include "session/groups.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -169,13 +171,14 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   const bool joins = options.rendezvous.empty();
   if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
   if (joins && !options.owner.empty()) fail("only a new call can be given an owner");
-  Invite invite =
-      or_throw(joins ? read_invite(options.invite)
-                     : new_invite(options.rendezvous, random_secret(), random_secret()));
+  const bool draws_group = is_url(options.rendezvous);
+  const std::string named = draws_group ? draw_servers_of(options.rendezvous) : options.rendezvous;
+  Invite invite = or_throw(joins ? read_invite(options.invite)
+                                 : new_invite(named, random_secret(), random_secret()));
   const std::optional<Secret> linked = or_throw(identity_in(options.invite));
   std::string name = label("name", options.name);
   const std::string region = label("region", options.region);
-  const std::vector<HostPort> given = invite.rendezvous;
+  std::vector<HostPort> given = invite.rendezvous;
   std::vector<std::string> warnings;
   // For `join` the folder may know others, which a silent name must not hold up.
   Located servers = joins ? Located{} : locate_and_warn(given, bound, warnings);
@@ -192,6 +195,11 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
     profile = or_throw(std::move(read));
   std::optional<StoredProfile> earlier;
   if (!joins) earlier = used ? profile : former_profile(folder);
+  // A call stays in its group.
+  if (earlier && draws_group) {
+    given = invite.rendezvous = earlier->invite.rendezvous;
+    servers = locate_and_warn(given, bound, warnings);
+  }
   if (earlier) {
     return_to(earlier->invite, bound, invite, servers, warnings);
     if (name.empty()) name = label("name", earlier->name);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kLineBytes = 60;
 constexpr Duration kLeavingTakes = 3s;
+constexpr Duration kConnectsFor = 5s;  // to its standby and others, after it has joined
 
 std::string name_of(size_t visit) { return "guest" + std::to_string(visit); }
 
@@ -35,9 +36,7 @@ void Call::begin() { add_member(); }
 
 void Call::add_member() {
   if (is_quiet_) return;
-  const size_t joined =
-      std::ranges::count_if(members_, [](const auto& each) { return !each->name().empty(); });
-  const std::string name = joined < habits_.most_joined ? name_of(visits_++) : "";
+  const std::string name = name_of(visits_++);
   members_.push_back(
       crowd_.send(world_, {.name = name, .link = link_}, std::bind_front(&Call::on_event, this)));
 }
@@ -46,17 +45,31 @@ void Call::add_member() {
 void Call::remove(const Visitor* member) {
   std::erase_if(said_, [&](const auto& line) { return line.second.speaker == member; });
   unrecovered_.erase(member);
+  active_.erase(member);
+  resting_.erase(member);
   std::erase_if(members_, [&](const auto& each) { return each.get() == member; });
 }
 
 size_t Call::connected() const {
-  return std::ranges::count_if(members_, [](const auto& each) { return each->is_connected(); });
+  return std::ranges::count_if(members_, [this](const auto& each) {
+    return each->is_connected() || resting_.contains(each.get());
+  });
 }
 
 void Call::on_event(Visitor& member, const nlohmann::json& event) {
   if (event["event"] == "host") host_ = event["name"];
   if (event["event"] == "applied") on_applied(member, event);
   if (member.is_connected() && founders_storage_.empty()) on_founded(member);
+  if (member.is_connected() && !is_reading_back_) make_room(member);
+}
+
+void Call::make_room(Visitor& member) {
+  if (active_.contains(&member) || resting_.contains(&member)) return;
+  if (active_.size() < habits_.most_active) return void(active_.insert(&member));
+  resting_.insert(&member);
+  after(world_.agenda, kConnectsFor, [weak = member.weak_from_this()] {
+    if (const auto visitor = weak.lock()) visitor->ask({{"do", "leave"}});
+  });
 }
 
 void Call::on_founded(Visitor& founder) {
@@ -96,7 +109,7 @@ Visitor* Call::anyone_connected() {
   const size_t first = world_.random.below(members_.size());
   for (size_t step = 0; step < members_.size(); ++step) {
     Visitor& member = *members_[(first + step) % members_.size()];
-    if (member.is_connected()) return &member;
+    if (member.is_connected() && !resting_.contains(&member)) return &member;
   }
   return nullptr;
 }
@@ -117,9 +130,11 @@ void Call::keep_talking() {
 void Call::keep_turning_over() {
   if (is_quiet_) return;
   after(world_.agenda, random_wait(habits_.stay / habits_.size), [this] { keep_turning_over(); });
-  Visitor* leaver = anyone_connected();
-  if (leaver == nullptr) return;
-  const bool says_goodbye = world_.random.chance(0.5);
+  if (members_.empty()) return;
+  Visitor* leaver = members_[world_.random.below(members_.size())].get();
+  const bool is_resting = resting_.contains(leaver);
+  if (!is_resting && !leaver->is_connected()) return;
+  const bool says_goodbye = !is_resting && world_.random.chance(0.5);
   if (says_goodbye) leaver->ask({{"do", "leave"}});
   after(world_.agenda, says_goodbye ? kLeavingTakes : 0s, [this, gone = leaver->weak_from_this()] {
     if (const auto member = gone.lock()) remove(member.get());
@@ -132,7 +147,7 @@ void Call::suffer_outage() {
     if (member->name() == host_ || world_.random.chance(1.0 / 3)) remove(member.get());
   }
   for (const auto& member : members_) {
-    if (!member->is_connected()) continue;
+    if (!member->is_connected() || resting_.contains(member.get())) continue;
     outage_at_ = world_.agenda.now();
     unrecovered_.insert(member.get());
     say(*member);
@@ -143,6 +158,8 @@ void Call::suffer_outage() {
 void Call::read_back() {
   is_reading_back_ = true;
   members_.clear();
+  active_.clear();
+  resting_.clear();
   if (founders_storage_.empty()) return;
   members_.push_back(crowd_.send(
       world_, {.name = name_of(0), .link = link_, .is_timed = false, .stored = founders_storage_},

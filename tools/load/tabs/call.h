@@ -26,10 +26,12 @@ class Call : public Mortal<Call> {
  public:
   struct Habits {
     size_t size = 0;
-    size_t most_joined = 0;  // any further tabs stay in the preview
-    Duration gathers_in{};   // from the first guest to the last
-    Duration line_every{};   // on average, in the whole call
-    Duration stay{};         // on average. A newcomer takes each leaver's place
+    // Any further tab joins, leaves soon after, and stays open. The servers then get from it what
+    // they would from an ordinary member, and it costs the load almost nothing.
+    size_t most_active = 0;
+    Duration gathers_in{};  // from the first guest to the last
+    Duration line_every{};  // on average, in the whole call
+    Duration stay{};        // on average. A newcomer takes each leaver's place
   };
 
   Call(World& world, Crowd& crowd, const Habits& habits)
@@ -63,6 +65,7 @@ class Call : public Mortal<Call> {
   void add_member();
   void remove(const Visitor* member);
   void on_event(Visitor& member, const nlohmann::json& event);
+  void make_room(Visitor& member);
   void on_founded(Visitor& founder);
   void on_applied(const Visitor& member, const nlohmann::json& event);
   Visitor* anyone_connected();
@@ -77,6 +80,8 @@ class Call : public Mortal<Call> {
   std::string host_;
   std::vector<Bytes> founders_storage_;
   std::vector<std::shared_ptr<Visitor>> members_;
+  std::set<const Visitor*> active_;
+  std::set<const Visitor*> resting_;  // see Habits::most_active
   size_t visits_ = 0;
   size_t lines_ = 0;
   std::map<std::string, Line> said_;

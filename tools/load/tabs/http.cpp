@@ -8,6 +8,8 @@
 
 #include "core/gateway/protocol.h"
 #include "runtime/net/addresses.h"
+#include "runtime/os/or_throw.h"
+#include "session/groups.h"
 
 namespace lanternhall::load {
 namespace {
@@ -24,13 +26,16 @@ constexpr size_t kLargestFile = 64 << 20;
 bool is_https(const std::string& url) { return url.starts_with("https"); }
 std::string authority_of(const std::string& url) { return url.substr(url.find('/') + 2); }
 
-Address address_of(const std::string& url) {
+// Until a connection there fails.
+std::map<std::string, Address>& known_addresses() {
   static std::map<std::string, Address> known;
+  return known;
+}
+
+Address address_of(const std::string& url) {
+  std::map<std::string, Address>& known = known_addresses();
   if (known.contains(url)) return known[url];
-  const bool has_port = url.find_last_not_of("0123456789") == url.rfind(':');
-  return known[url] = parse_address(authority_of(url) + (has_port        ? ""
-                                                         : is_https(url) ? ":443"
-                                                                         : ":80"));
+  return known[url] = parse_address(to_string(or_throw(site_of(url))));
 }
 
 asio::generic::stream_protocol::endpoint endpoint_of(const Address& address) {
@@ -80,6 +85,7 @@ class Connection : public Mortal<Connection> {
   }
   void fail() {
     ++world_.tally.counts["connections_failed"];
+    known_addresses().erase(route_.url);
     abandon();
     on_failure();
   }
@@ -253,8 +259,12 @@ class PageLoad final : public Connection {
       socket_->next_layer().close();
       return dial([this, target] { get(target); });
     }
-    abandon();
-    on_done_(true);
+    prepare(http::verb::get, std::string(kGroupsPath));
+    ask([this] {
+      if (response_->get().result() == http::status::ok) cache_.groups = response_->get().body();
+      abandon();
+      on_done_(true);
+    });
   }
 
   PageCache& cache_;

@@ -44,11 +44,12 @@ struct PageCache {
 
   std::vector<std::string> files;
   std::string base = "/";                // as index.html names it
+  std::string groups;                    // as the server last listed them
   std::map<std::string, Entry> entries;  // by target
 };
 
-// Loads the page, one file after another, with an empty cache or with `cache`. Tells whether it
-// came.
+// Loads the page and the list of groups, one file after another, with an empty cache or with
+// `cache`. Tells whether it came.
 std::unique_ptr<Transfer> load_page(World& world, const Route& route, PageCache& cache,
                                     bool is_first_visit, std::function<void(bool)> on_done);
 

@@ -23,6 +23,7 @@ namespace {
 // Sockets and tasks are served in batches, since waking for each would cost more than its work.
 constexpr Duration kTurn = 4ms;
 constexpr Duration kLastLinesWithin = 10s;
+constexpr Duration kLongestGathering = 1min;
 constexpr size_t kSmallestCall = 6;
 constexpr size_t kLargestCall = 60;
 constexpr double kMeanOfFurtherMembers = 9.5;  // which makes the mean call 15
@@ -33,9 +34,10 @@ struct Options {
   std::string page_dir;
   size_t calls = 0;
   size_t size = 0;
-  size_t most_joined = kLargestCall;
+  size_t most_active = kLargestCall;
   size_t waiting = 0;
   int seconds = 60;
+  int earlier_s = 0;
   int arrive_s = 20;
   double line_every_s = 10;
   int stay_s = 1800;
@@ -61,7 +63,8 @@ class Load {
     if (!options.first_home.empty()) crowd_.first_home = parse_address(options.first_home + ":0");
     crowd_.homes = options.homes;
     Random draws(options.seed != 0 ? options.seed : world_.random.next());
-    for (size_t call = 0; call < options.calls; ++call) plan_call(draws);
+    for (size_t call = 0; call < options.calls; ++call)
+      plan_call(draws, options.earlier_s > 0 && call % 2 == 0);
     for (size_t tab = 0; tab < options.waiting; ++tab) {
       world_.agenda.after(draws.between(0s, options.arrive_s * 1s), [this] {
         waiting_.push_back(crowd_.send(world_, {}, [](Visitor&, const nlohmann::json&) {}));
@@ -88,16 +91,18 @@ class Load {
 
  private:
   // Sizes have a long tail, and a tenth of the calls have about a third of the chat.
-  void plan_call(Random& draws) {
+  void plan_call(Random& draws, bool is_earlier) {
     const auto further = static_cast<size_t>(-kMeanOfFurtherMembers * std::log1p(-draws.unit()));
     const double talkativeness = std::max(-std::log1p(-draws.unit()), 0.01);
-    const Duration half = options_.arrive_s * 500ms;
+    const Duration from = is_earlier ? 0s : options_.earlier_s * 1s;
+    const Duration wave = (is_earlier ? options_.earlier_s : options_.arrive_s) * 1s;
+    const Duration gathering = std::min(wave / 2, kLongestGathering);
     const Call::Habits habits{
         options_.size > 0 ? options_.size : std::min(kSmallestCall + further, kLargestCall),
-        options_.most_joined, half, scaled(1s, options_.line_every_s / talkativeness),
+        options_.most_active, gathering, scaled(1s, options_.line_every_s / talkativeness),
         options_.stay_s * 1s};
     Call& call = *calls_.emplace_back(std::make_shared<Call>(world_, crowd_, habits));
-    world_.agenda.after(draws.between(0s, half), [&call] { call.begin(); });
+    world_.agenda.after(from + draws.between(0s, wave - gathering), [&call] { call.begin(); });
   }
 
   void for_each(void (Call::*action)()) {
@@ -126,6 +131,7 @@ class Load {
              {"connected", sum(&Call::connected)},
              {"sockets", world_.sockets_open},
              {"lag_ms", lag / 1ms},
+             {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
              {"counts", tally.counts},
              {"times_ms", tally.times_ms}});
     }
@@ -159,13 +165,14 @@ int run(int count, char** words) {
   app.add_option("--calls", options.calls);
   app.add_option("--size", options.size,
                  "Of every call. With 0 they have 6 to 60, and 15 on average");
-  app.add_option("--most-joined", options.most_joined,
-                 "Of a call's tabs. The rest stay in the preview, which costs the load far less, "
-                 "and hold the same sockets but send no signals")
+  app.add_option("--most-active", options.most_active,
+                 "Of a call's tabs. The rest join, leave after 5 s, and keep a member's sockets, "
+                 "which costs the load far less")
       ->check(CLI::PositiveNumber);
   app.add_option("--waiting", options.waiting, "Further tabs, which stay in the preview");
   app.add_option("--seconds", options.seconds, "Until the logs are read back");
-  app.add_option("--arrive-s", options.arrive_s, "Within which all tabs arrive");
+  app.add_option("--earlier-s", options.earlier_s, "In which half of the calls gather first");
+  app.add_option("--arrive-s", options.arrive_s, "Within which all other tabs then arrive");
   app.add_option("--line-every-s", options.line_every_s, "Of chat, in an average call")
       ->check(CLI::Range(0.01, 1e6));
   app.add_option("--stay-s", options.stay_s, "Of an average member")->check(CLI::PositiveNumber);

@@ -29,16 +29,18 @@ Route Visitor::route_to(std::string_view url) {
 void Visitor::arrive(PageCache& cache) {
   page_load_ = load_page(world_, route_to({}), cache, plan_.is_first_visit, [&](bool has_come) {
     after(world_.agenda, has_come ? 0s : kReloadAfter,
-          [&, has_come] { has_come ? open_tab() : arrive(cache); });
+          [&, has_come] { has_come ? open_tab(cache.groups) : arrive(cache); });
   });
 }
 
-void Visitor::open_tab() {
+void Visitor::open_tab(const std::string& groups) {
   page_load_.reset();
   const std::string host(gateway::host_in(world_.page_url).value_or(""));
   tab_.emplace(browser::Browser{*connections_, *this, *this, *this},
-               browser::Visit{host, random_secret(), unix_time()}, world_.agenda.now());
-  give([](Tab& /*tab*/, Time /*now*/) {});
+               browser::Visit{host, random_secret(), unix_time(), groups}, world_.agenda.now());
+  give([this](Tab& tab, Time now) {
+    if (!plan_.link.empty()) tab.look(now, plan_.link);
+  });
   if (plan_.name.empty()) return;
   later(kPreviewTakes, [this](Tab& tab, Time now) {
     pressed_join_at_ = now;

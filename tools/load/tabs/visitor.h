@@ -36,7 +36,7 @@ class Visitor final : public Mortal<Visitor>,
 
  private:
   Route route_to(std::string_view url);
-  void open_tab();
+  void open_tab(const std::string& groups);
   void give(const PeerConnections::Input& input);
   void later(Duration wait, PeerConnections::Input input);
 

@@ -7,6 +7,8 @@ import { list, Storage } from "./storage.js";
 /** @typedef {import("../messages.js").FromWorker} FromWorker */
 /** @typedef {import("../messages.js").ToWorker} ToWorker */
 
+const GROUPS_WITHIN_MS = 8000;
+
 const module = new Module(() => tell({ kind: "failed", why: "The meeting's program has stopped, so reload this page." }));
 const { input } = module;
 const storage = new Storage(() => input("storage_lost"));
@@ -92,7 +94,15 @@ const imports = {
   post_media: (at, size) => media?.postMessage(module.view(at, size).slice().buffer),
 };
 
-const loading = module.load(new URL("../core.wasm", import.meta.url), imports).then(() => input("prepare", location.hostname));
+/** The server's list of groups, or undefined if it gave no answer. */
+async function fetchGroups() {
+  const answer = await fetch(`${location.origin}/groups`, { cache: "no-store", signal: AbortSignal.timeout(GROUPS_WITHIN_MS) });
+  return answer.ok ? answer.text() : answer.status === 404 ? "" : undefined;
+}
+
+const loading = Promise.all([fetchGroups().catch(() => undefined), module.load(new URL("../core.wasm", import.meta.url), imports)]).then(
+  ([groups]) => input("prepare", location.hostname, groups ?? "", Number(groups !== undefined)),
+);
 
 /** @param {{name: string, link: string, token: string, isSomeoneElse: boolean}} visit */
 async function start({ name, link, token, isSomeoneElse }) {

@@ -10,7 +10,8 @@ namespace {
 using enum Progress::State;
 
 constexpr Duration kHeartbeat = 1s;
-constexpr size_t kWindow = 8;  // datagrams
+constexpr Duration kBetweenConfirmations = 250ms;  // that the host asks for
+constexpr size_t kWindow = 8;                      // datagrams
 // In a burst of entries each would otherwise go with all before it, ahead of the host's audio.
 constexpr Duration kBurstGathersFor = 10ms;
 constexpr size_t kKeptForLaggards = 32;
@@ -147,7 +148,7 @@ void Appender::drop_unsaved() {
 
 Time Appender::confirmed_at() const {
   return quorum_.reached(
-      kLongAgo, [](const Connection& server) { return &server.following.runs; },
+      seconded_at_, [](const Connection& server) { return &server.following.runs; },
       [](const Connection& server) { return server.following.confirmed_at; });
 }
 
@@ -225,7 +226,10 @@ void Appender::on_progress(Connection& from, const Report& report, const Progres
   } else if (follows || is_new_run) {
     server.stored = 0;
   }
-  if (follows) server.confirmed_at = std::max(server.confirmed_at, from.sent_at(report.serial));
+  if (const Time asked_at = from.sent_at(report.serial); follows && asked_at != kLongAgo) {
+    server.confirmed_at = std::max(server.confirmed_at, asked_at);
+    if (progress.seconded) on_seconded(from, asked_at - *progress.seconded);
+  }
   if (server.reached.index > before.reached.index && before.state == kFollows) {
     server.retry = {};
     if (server.sent > server.reached.index) from.back_off(server.retry, false);
@@ -234,6 +238,22 @@ void Appender::on_progress(Connection& from, const Report& report, const Progres
     server.retry = {};
   }
   advance_stored();
+}
+
+// A host that reaches only this server is still in office, but could store nothing. So it counts as
+// confirmed only while a second server follows it, and no answer is newly missing.
+void Appender::on_seconded(const Connection& from, Time confirmed_at) {
+  bool has_second = false;
+  bool is_in_doubt = false;
+  for (Connection* other : quorum_.members()) {
+    const Following& following = other->following;
+    if (other == &from || !other->can_send() || other->is_silent()) continue;
+    if (following.state != kFollows || held_by(following) != last_index()) continue;
+    if (context_.now < context_.behind_until) other->excuse();
+    has_second = true;
+    is_in_doubt |= other->awaits_answer();
+  }
+  if (has_second && !is_in_doubt) seconded_at_ = std::max(seconded_at_, confirmed_at);
 }
 
 void Appender::advance_stored() {
@@ -288,6 +308,37 @@ std::optional<uint64_t> Appender::held_by(const Following& server) const {
                                                            : std::nullopt;
 }
 
+// One server's seconded answer confirms the host, so three servers are asked in turn.
+// If an answer is late or not seconded, the next is asked. Asking them all then would treble
+// a fleet's heartbeats just as the servers fell behind.
+Time Appender::heartbeat_due(const Connection& server) const {
+  const Time soonest = server.last_sent() + kHeartbeat;
+  if (server.last_sent() < wanted_since_)
+    return std::max(wanted_since_, server.last_sent() + kBetweenConfirmations);
+  if (quorum_.needed() == 1) return soonest;
+  // After a write they are level, and each call then begins with another.
+  const auto place = [this](const Connection& one) {
+    const size_t number = one.welcome() ? one.welcome()->server : 0;
+    return std::pair(one.last_sent(), (number + context_.config.record.back()) % kMaxServers);
+  };
+  const Time latest = server.last_sent() + 3 * kConfirmedWithin;
+  Time asked_at = server.last_sent();
+  // That leaves time to ask a second.
+  Time late_at = confirmed_at() + kConfirmedWithin - 2 * server.round_trip();
+  // Without the third, the one that is late must answer before anything can be stored.
+  const bool has_spare = std::ranges::none_of(quorum_.members(), &Connection::is_silent);
+  for (const Connection* other : quorum_.members()) {
+    const Following& following = other->following;
+    if (!has_spare && other->awaits_answer() && !other->is_silent()) return latest;
+    if (!other->can_send() || following.state != kFollows) continue;
+    if (!other->awaits_answer() && place(*other) < place(server)) return latest;
+    if (!other->is_silent()) asked_at = std::max(asked_at, other->last_sent());
+    if (other->awaits_answer() && following.retry.tries <= 1)
+      late_at = std::max(late_at, following.retry.due);
+  }
+  return std::clamp(std::min(asked_at + kHostsTurn, late_at), soonest, latest);
+}
+
 void Appender::serve(Connection& server, Alarm& alarm) {
   if (!server.can_send()) return;
   Following& following = server.following;
@@ -299,10 +350,10 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   // A server that is ahead of the quorum may be naming a run that has ended.
   const bool is_ahead = following.stored > stored_index_ && !is_mute_;
   const bool is_idle = follows && served_from == last_index() && !server.awaits_answer();
-  const Duration rest = is_ahead ? 2 * server.round_trip() + 50ms : kHeartbeat;
   const Time due = !is_idle                  ? following.retry.due
                    : server.owes_heartbeat() ? kLongAgo
-                                             : server.last_sent() + rest;
+                   : is_ahead                ? server.last_sent() + 2 * server.round_trip() + 50ms
+                                             : heartbeat_due(server);
   const Time gathered = following.sent > held ? server.last_sent() + kBurstGathersFor : kLongAgo;
   const bool has_news =
       held < last_index() && following.told_of < last_index() && last_index() - held <= kWindow;
@@ -311,7 +362,8 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   const bool is_fresh = (has_news || is_drained) && !server.is_silent();
   if (!is_fresh && due > context_.now) return alarm.no_later_than(due);
   const Time at_leisure = server.at_leisure();
-  if (!is_fresh && follows && at_leisure > context_.now && others_suffice_without(server))
+  if (!is_fresh && !is_idle && follows && at_leisure > context_.now &&
+      others_suffice_without(server))
     return alarm.no_later_than(at_leisure);
 
   // What is unanswered goes again with what is new, if they fit together.

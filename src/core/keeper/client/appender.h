@@ -26,6 +26,7 @@ class Appender {
   Position stored() const { return stored_position_; }
   size_t unsaved_bytes() const { return unsaved_bytes_; }
   Time confirmed_at() const;
+  void confirm(Time now) { wanted_since_ = now; }
   bool is_backed() const;
   bool is_outbid() const;
   bool is_unseated() const;
@@ -53,6 +54,8 @@ class Appender {
   void advance_stored();
   // The index after which a server is to be sent items. Nothing if it gets only heartbeats.
   std::optional<uint64_t> held_by(const Following& server) const;
+  void on_seconded(const Connection& from, Time confirmed_at);
+  Time heartbeat_due(const Connection& server) const;
   void serve(Connection& server, Alarm& alarm);
   // Sends one datagram of the items after that index, and gives the last one's.
   uint64_t send_items(Connection& server, uint64_t after);
@@ -70,6 +73,8 @@ class Appender {
   std::optional<Snapshot> snapshot_;
   uint32_t next_part_ = 0;
   bool is_mute_ = false;
+  Time wanted_since_ = kLongAgo;  // a confirmation
+  Time seconded_at_ = kLongAgo;   // see Progress::seconded
   Time outvoted_since_ = kNever;
   Time stuck_since_ = kNever;
 };

@@ -11,6 +11,7 @@ namespace {
 // Within a NAT's patience. A deputy also learns by it that a server has restarted.
 constexpr Duration kKeepAlive = 5s;
 constexpr Duration kKeepAliveOfThree = 12s;  // of which it needs only two
+constexpr Duration kKeepAliveOfPage = 38s;   // in place of its socket's ping
 constexpr Duration kAskAgainAfter = 250ms;   // while the servers disagree
 constexpr Duration kLinger = 2s;
 // A ballot that has one refusal and one vote waits this long for the third server.
@@ -60,11 +61,12 @@ class Client::Parts {
     const bool is_needed = stays_connected || wants_view || reader || appender || is_candidate();
     if (!is_needed) return linger();
     needed_at_ = kNever;
+    context.leisure = appender || is_candidate() || reader ? 3 * kHostsTurn : kKeepAliveOfThree;
     note_silence();
     for (Connection& server : quorum.all()) {
       const bool is_denied = server.report() && server.report()->standing < Standing::kForgotten;
       if (is_denied && !server.shows_present_invite()) server.close();
-      server.poll(!server.report() && quorum.in_touch(), alarm);
+      server.poll(quorum.in_touch(), alarm);
     }
     quorum.review(settles(), alarm);
     review_office();
@@ -228,7 +230,8 @@ class Client::Parts {
         if (!is_lone) won.votes.push_back(*second->vote);
         certificate = won;
         base = a->verdict->end;
-        vacancy = std::min(a->verdict->host_silence, b->verdict->host_silence);
+        vacancy = std::min({a->verdict->host_silence, b->verdict->host_silence,
+                            quorum.longest_possible_silence()});
         base_key_ = a->log_key();
         if (a->verdict->may_take_back && !base_key_) reader.reset();
         if (reader) reader->aim_at(first->vote->tip.link);
@@ -297,19 +300,22 @@ class Client::Parts {
 
   void keep_alive() {
     const bool is_unknown = quorum.view().standing == Standing::kUnknown;
-    const Duration rest = quorum.needed() > 1 ? kKeepAliveOfThree : kKeepAlive;
+    const Duration of_three = context.config.is_page ? kKeepAliveOfPage : kKeepAliveOfThree;
+    const Duration rest = quorum.needed() > 1 ? of_three : kKeepAlive;
     const bool is_wanted = is_unknown || wants_view || reader;
     const auto answered =
-        static_cast<size_t>(std::ranges::count_if(quorum.members(), [](const Connection* one) {
-          return one->report() && !one->awaits_answer();
+        static_cast<size_t>(std::ranges::count_if(quorum.members(), [&](const Connection* one) {
+          const bool is_late = one->ping.tries != 1 || one->ping.due <= context.now;
+          return one->report() && !(one->awaits_answer() && is_late);
         }));
     size_t fresh = 0;
     for (Connection& server : quorum.all()) {
       if (!server.report()) continue;
       const bool is_asking = server.ping.tries > 0;
       fresh += is_asking ? 0 : 1;
-      Time due =
-          is_asking ? server.ping.due : server.last_sent() + (is_unknown ? kAskAgainAfter : rest);
+      Time due = is_asking    ? server.ping.due
+                 : is_unknown ? server.last_sent() + kAskAgainAfter
+                              : server.keepalive_due(rest);
       if (is_asking && !is_wanted && answered >= quorum.needed())
         due = std::max(due, server.at_leisure());
       if (due <= context.now) {
@@ -354,6 +360,12 @@ void Client::stay_connected(bool wanted) { parts_->stays_connected = wanted; }
 
 void Client::refresh() { parts_->refresh(); }
 
+void Client::on_reconnected(const Address& server) {
+  for (Connection& connection : parts_->quorum.all()) {
+    if (connection.address() == server) connection.ping = {kLongAgo, 1};
+  }
+}
+
 void Client::set_servers(const std::vector<Address>& servers) {
   parts_->quorum.set_servers(servers);
 }
@@ -379,6 +391,10 @@ bool Client::in_touch() const { return parts_->quorum.in_touch(); }
 
 Time Client::confirmed_at() const {
   return parts_->appender ? parts_->appender->confirmed_at() : kLongAgo;
+}
+
+void Client::confirm(Time now) {
+  if (parts_->appender) parts_->appender->confirm(now);
 }
 
 Duration Client::round_trip() const { return parts_->quorum.round_trip(); }

@@ -25,6 +25,8 @@ struct ClientConfig {
   Bytes receipt;                 // Client::receipt() of an earlier run, or empty
   bool reads_whole_log = false;  // a reader with no log starts from the first entry, if it can
   uint64_t permit = 0;           // see permit_for()
+  // Its sockets keep its paths open, and tell it of restarts, so it needs few keepalives.
+  bool is_page = false;
 };
 
 struct Entry {
@@ -64,6 +66,10 @@ struct Opening {
   // Endorsed changes, oldest first, so that no later host can use their endorsements again.
   std::vector<Change> warrants;
 };
+
+// An idle host asks one of three servers this often, and a lone one every second.
+inline constexpr Duration kHostsTurn = 1550ms;
+inline constexpr Duration kConfirmedWithin = kHostsTurn + 300ms;
 
 // What the servers last said. All but the first five fields need `standing` >= kForgotten.
 struct View {
@@ -147,6 +153,8 @@ class Client {
   void stay_connected(bool wanted);
   // Asks the servers for a new view() now.
   void refresh();
+  // A page's socket to that server was lost and is open again, so the server may have restarted.
+  void on_reconnected(const Address& server);
   // For names that resolve or move later. Connections to addresses that stay are kept.
   void set_servers(const std::vector<Address>& servers);
   void set_invite(const Secret& secret, const std::optional<Secret>& code);
@@ -157,9 +165,11 @@ class Client {
   const View& view() const;
   // A quorum has left no request unanswered for long. A host's appends wait while this is false.
   bool in_touch() const;
-  // When the newest request was sent that a quorum answered as this host's. A host asks each
-  // second.
+  // A quorum still had this host in office then. While the servers answer, that is at most
+  // kConfirmedWithin ago.
   Time confirmed_at() const;
+  // Asks them all now, for a host that needs a later time.
+  void confirm(Time now);
   Duration round_trip() const;  // to a quorum
   // Worth storing now and then: it exposes a server's old disk, and lets its holder reopen.
   const Bytes& receipt() const;

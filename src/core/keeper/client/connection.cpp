@@ -1,5 +1,7 @@
 #include "core/keeper/client/connection.h"
 
+#include <utility>
+
 #include "core/keeper/wire/sealing.h"
 
 namespace lanternhall::keeper {
@@ -8,7 +10,6 @@ namespace {
 constexpr Duration kLeastWait = 15ms;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kHeartbeatMayLag = 150ms;
-constexpr Duration kLeisure = 4s;
 constexpr int kQuickTries = 3;
 constexpr int kTriesBeforeBackingOff = 6;
 constexpr Duration kLossyFor = 10s;
@@ -43,6 +44,10 @@ Time Connection::sent_at(uint64_t serial) const {
   return is_recent ? sent_at_[serial % sent_at_.size()] : kLongAgo;
 }
 
+void Connection::excuse() {
+  if (awaits_answer() && !std::exchange(was_excused_, true)) unanswered_since_ = kNever;
+}
+
 void Connection::close() {
   secret_.reset();
   session_.reset();
@@ -70,14 +75,14 @@ void Connection::back_off_at_once(Retry& retry) {
 void Connection::await_answer(Retry& retry) {
   const int tries = retry.tries++;
   Duration wait = tries == 0 ? round_trip_ + kHeartbeatMayLag : wait_after(tries);
-  if (context_.now < behind_until_)
+  if (context_.now < context_.behind_until)
     wait = std::max(wait, context_.random.jittered(kSilentAfter / 2));
   retry.due = context_.now + wait;
 }
 
-Time Connection::at_leisure() const {
-  const Duration waited = last_sent_ - std::min(unanswered_since_, last_sent_);
-  return last_sent_ + std::clamp(waited, kSilentAfter / 2, kLeisure / 2);
+Time Connection::keepalive_due(Duration rest) const {
+  const Time first = began_ + rest * (exchange_[3] + 1) / 256;
+  return last_sent_ < first ? first : last_sent_ + rest;
 }
 
 void Connection::transmit(ByteView datagram) {
@@ -90,7 +95,7 @@ void Connection::poll(bool can_wait, Alarm& alarm) {
   const Time now = context_.now;
   // A server that is behind would put off a new handshake.
   const Duration patience = unanswered_since_ < behind_until_ ? kBehindFor : kGiveUpAfter;
-  if (session_ && silence() > patience) close();
+  if (session_ && silence() > patience + (can_wait && report_ ? context_.leisure : 0s)) close();
   if (report_) return;
   if (!secret_) {
     secret_ = context_.fresh_secret();
@@ -98,8 +103,8 @@ void Connection::poll(bool can_wait, Alarm& alarm) {
     began_ = now;
   }
   // A whole fleet is calling a server that has died, and must not fall on it as it comes back.
-  if (can_wait && !session_ && handshake_.tries > 0 && (welcome_ || is_silent())) {
-    const Time due = last_sent_ + kLeisure / 2 + kLeisure * exchange_[1] / 256;
+  if (can_wait && !session_ && (is_silent() || (handshake_.tries > 0 && welcome_))) {
+    const Time due = last_sent_ + context_.leisure * (128 + exchange_[1]) / 256;
     if (now < due) return alarm.no_later_than(due);
   }
   if (handshake_.due <= now) {
@@ -162,12 +167,13 @@ void Connection::on_welcome(const Welcome& welcome) {
 void Connection::on_report(const Report& report) {
   report_ = report;
   unanswered_since_ = kNever;
+  was_excused_ = false;
   ping = {};
   const Time sent = sent_at(report.serial);
   reported_at_ = std::max({reported_at_, began_, sent});
   server_started_ = (sent == kLongAgo ? context_.now : sent) - report.uptime;
   if (sent == kLongAgo) return;
-  if (report.is_behind) behind_until_ = context_.now + kBehindFor;
+  if (report.is_behind) behind_until_ = context_.behind_until = context_.now + kBehindFor;
   if (report.serial > answered_ + 1) lossy_until_ = context_.now + kLossyFor;
   answered_ = std::max(answered_, report.serial);
   const Duration took = context_.now - sent;

@@ -54,8 +54,11 @@ class Connection {
   Time last_sent() const { return last_sent_; }
   bool awaits_answer() const { return unanswered_since_ != kNever; }
 
+  // While servers drop requests, for a heartbeat that another's answer has made needless. It is not
+  // done twice in a row.
+  void excuse();
   void close();
-  // Does the handshake, if it is needed. See Hello for `can_wait`.
+  // Does the handshake, if it is needed. `can_wait`: the other servers answer. See Hello.
   void poll(bool can_wait, Alarm& alarm);
   std::optional<Reply> on_datagram(const Header& header, ByteView datagram);
   void send(decltype(Request::body) body);
@@ -69,8 +72,12 @@ class Connection {
   // multiply just as it began to lose or delay some.
   void await_answer(Retry& retry);
   // When a request may be repeated that no quorum waits for. A whole fleet has one for a server
-  // that has died, and would otherwise crowd out its own writes.
-  Time at_leisure() const;
+  // that has died, and would otherwise crowd out its own writes. So that one is asked no more often
+  // than one that answers.
+  Time at_leisure() const { return last_sent_ + context_.leisure; }
+
+  // The first comes at a random time, so that a crowd which came together does not stay in step.
+  Time keepalive_due(Duration rest) const;
 
   Retry ping;
   Retry ballot;
@@ -115,6 +122,7 @@ class Connection {
   Duration round_trip_ = 100ms;
   bool has_timed_ = false;
   bool was_undated_ = false;
+  bool was_excused_ = false;  // since its last report
   uint64_t serial_ = 0;
   uint64_t answered_ = 0;
   std::array<Time, 32> sent_at_{};

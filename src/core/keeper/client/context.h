@@ -27,6 +27,8 @@ struct ClientContext {
   const CipherSuite& suite = *config.suite;
   Client::Listener& listener;
   Time now = kLongAgo;
+  Duration leisure{};            // see Connection::at_leisure()
+  Time behind_until = kLongAgo;  // any of the servers, which all have much the same load
   uint64_t draws = 0;
   Random random{fresh_number()};
   std::optional<Receipt> receipt = decode<Receipt>(config.receipt);

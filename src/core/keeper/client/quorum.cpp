@@ -111,6 +111,22 @@ bool Quorum::is_full() const {
          static_cast<size_t>(std::ranges::count_if(members_, has_room)) < needed();
 }
 
+bool Quorum::awaits_a_server() const {
+  const auto has_reported = [](const Connection* one) { return one->report().has_value(); };
+  return static_cast<size_t>(std::ranges::count_if(members_, has_reported)) < view_.servers &&
+         std::ranges::none_of(connections_, &Connection::is_silent);
+}
+
+Duration Quorum::longest_possible_silence() const {
+  Duration longest = Duration::max();
+  for (const Connection* member : members_) {
+    if (standing_at(*member) < Standing::kForgotten) continue;
+    const Duration age = context_.now - member->reported_at();
+    longest = std::min(longest, member->report().value_or(Report{}).host_silence + age);
+  }
+  return longest;
+}
+
 void Quorum::review_log() {
   const Report* newest = nullptr;
   view_.newest = view_.certified = {};
@@ -130,7 +146,8 @@ void Quorum::review_log() {
         (report.host != Holder{} || report.standing == Standing::kBanned ||
          report.standing >= Standing::kForgotten)) {
       if (report.host != Holder{}) view_.host = report.host;
-      view_.host_silence = std::min(view_.host_silence, report.host_silence);
+      if (!member->is_silent() || !in_touch())
+        view_.host_silence = std::min(view_.host_silence, report.host_silence);
     }
     dormant += report.is_dormant;
     view_.uptime = std::max(view_.uptime, report.uptime);
@@ -138,6 +155,9 @@ void Quorum::review_log() {
     view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;
   }
+  // An idle host speaks to the servers in turn, and may have spoken last to that one.
+  if (view_.host_silence < 24h && awaits_a_server())
+    view_.host_silence = std::max(view_.host_silence - kHostsTurn, {});
   view_.is_dormant = dormant > 0 && dormant >= needed();
   if (!newest) return;
   if (view_.history != newest->tip.reign.history) view_.kept = 0;

@@ -25,6 +25,8 @@ class Quorum {
   // Too many servers have left a request unanswered for long. A new client is neither.
   bool is_silent() const;
   Duration round_trip() const;
+  // Of the host, if no server has heard it since that server's last report.
+  Duration longest_possible_silence() const;
 
   // The greatest value that a quorum has reached, among the members for which `runs_of` gives
   // runs, if those agree.
@@ -55,6 +57,7 @@ class Quorum {
   Standing standing() const;
   bool is_full() const;
   void review_log();
+  bool awaits_a_server() const;
 
   ClientContext& context_;
   std::list<Connection> connections_;

@@ -1,10 +1,13 @@
 #include "core/keeper/server/connections.h"
 
+#include "core/gateway/protocol.h"
+
 namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kCookiePeriod = 10s;
 constexpr Duration kIdleLifetime = 30s;
+constexpr Duration kIdleLifetimeOfPage = 60s;  // see ClientConfig::is_page
 constexpr Duration kWelcomesSavedFor = 20ms;
 constexpr size_t kMostOutsiders = 16'384;
 // Every member of the largest call may be connected, and from two addresses.
@@ -34,6 +37,15 @@ void Connections::renew_welcome() {
               static_cast<uint8_t>(context_.servers())};
   for (const Address& server : context_.addresses) welcome_.addresses.push_back(server);
   welcome_.signature = context_.suite.sign(key, welcome_.signed_part());
+}
+
+Connections::Kind Connections::kind_of(const Connection& connection) {
+  if (!connection.admitted) return kOutsider;
+  return gateway::is_page(connection.visitor.address) ? kPage : kProgram;
+}
+
+Time Connections::end_of(const Connection& connection) {
+  return connection.heard + (kind_of(connection) == kPage ? kIdleLifetimeOfPage : kIdleLifetime);
 }
 
 uint64_t Connections::cookie_for(const Address& from, const PublicKey& exchange, Time at) const {
@@ -84,7 +96,8 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   if (Visitor* known = find(id)) {
     return known->address == from ? std::optional(Heard{*known, request_ = {}}) : std::nullopt;
   }
-  if (context_.is_behind || orders_[1].size() >= context_.config.limits.connections ||
+  if (context_.is_behind ||
+      size() - orders_[kOutsider].size() >= context_.config.limits.connections ||
       !quotas_.take_handshake(source)) {
     return ++context_.counters.shed, std::nullopt;
   }
@@ -105,7 +118,7 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
     shown->receipt.reset();
   }
 
-  if (orders_[0].size() >= kMostOutsiders) drop(orders_[0].front());
+  if (orders_[kOutsider].size() >= kMostOutsiders) drop(orders_[kOutsider].front());
   if (by_record_.count(shown->record) >= kMostPerRecord) {
     const std::vector<Visitor*> present = of(shown->record);
     const auto outsider =
@@ -126,7 +139,7 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
                               opener,
                               context_.now,
                               false,
-                              orders_[0].insert(orders_[0].end(), id)};
+                              orders_[kOutsider].insert(orders_[kOutsider].end(), id)};
   return Heard{table_.emplace(id, connection).first->second.visitor, request_ = {}, true};
 }
 
@@ -135,7 +148,7 @@ std::optional<Connections::Heard> Connections::on_request(const Address& from, c
   const auto found = table_.find(header.connection);
   // A server that was frozen reads its socket before poll() has dropped what is idle.
   if (found == table_.end() || found->second.visitor.address != from ||
-      found->second.heard + kIdleLifetime <= context_.now) {
+      end_of(found->second) <= context_.now) {
     // Its Enter may have been put off, and to begin again would only add to the load.
     if (!context_.is_behind) context_.send(from, encode(Header{Type::kReset, header.connection}));
     return std::nullopt;
@@ -211,10 +224,10 @@ void Connections::poll(Alarm& alarm) {
     held_.erase(held_.begin());
   }
   for (const Order& order : orders_) {
-    while (!order.empty() && table_.at(order.front()).heard + kIdleLifetime <= context_.now) {
+    while (!order.empty() && end_of(table_.at(order.front())) <= context_.now) {
       drop(order.front());
     }
-    if (!order.empty()) alarm.no_later_than(table_.at(order.front()).heard + kIdleLifetime);
+    if (!order.empty()) alarm.no_later_than(end_of(table_.at(order.front())));
   }
 }
 

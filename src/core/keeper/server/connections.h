@@ -59,6 +59,7 @@ class Connections {
 
  private:
   using Order = std::list<ConnectionId>;
+  enum Kind : uint8_t { kOutsider, kProgram, kPage, kKinds };  // the last two are admitted
   struct Connection {
     Visitor visitor;
     Sealer sealer;
@@ -78,7 +79,9 @@ class Connections {
   std::optional<Heard> on_enter(const Address& from, const Address& source, const Header& header,
                                 ByteView datagram);
   std::optional<Heard> on_request(const Address& from, const Header& header, ByteView datagram);
-  Order& order_of(const Connection& connection) { return orders_[connection.admitted ? 1 : 0]; }
+  static Kind kind_of(const Connection& connection);
+  Order& order_of(const Connection& connection) { return orders_[kind_of(connection)]; }
+  static Time end_of(const Connection& connection);
   void send_text(ConnectionId to, ByteView text);
   void drop(ConnectionId id);
 
@@ -90,7 +93,7 @@ class Connections {
   std::unordered_map<ConnectionId, Connection, SeededHash<ConnectionId>> table_{
       0, SeededHash<ConnectionId>(context_.seed)};
   std::multimap<RecordId, ConnectionId> by_record_;
-  std::array<Order, 2> orders_;  // of outsiders and of the admitted, the longest silent first
+  std::array<Order, kKinds> orders_;  // the longest silent first
   std::multimap<BatchId, Held> held_;
   RateLimit welcomes_;  // of those that can wait
   uint64_t sealed_ = 0;

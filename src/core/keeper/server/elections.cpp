@@ -9,6 +9,7 @@ constexpr Duration kShortestProbing = 120ms;
 constexpr Duration kLongestProbing = 1500ms;
 // The losers all turn to a new host at once, and its answer may wait behind that.
 constexpr Duration kSettlingIn = 1s;
+constexpr Duration kHostReconnectsWithin = 1500ms;  // it calls about once a second
 constexpr Duration kOpenerIsGoneAfter = 3s;
 // At 20% loss each way, all of those that have time to be answered fail once in 400 times.
 constexpr int kProbes = 12;
@@ -226,7 +227,13 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
   }
   const std::vector<Visitor*> present = connections_.of(record->id());
   const auto found = std::ranges::find(present, host.holder, &Visitor::holder);
-  if (found == present.end()) return std::nullopt;
+  if (found == present.end()) {
+    // After an outage of all the servers, its deputies may only have been quicker to reconnect.
+    const Time back_by = context_.started + kHostReconnectsWithin;
+    const bool was_hosting = record->head().hosting.goes_on;
+    return now < back_by && was_hosting && !context_.is_lone() ? std::optional(back_by)
+                                                               : std::nullopt;
+  }
 
   const Duration trips = 7 * std::min(kLongestProbing, (*found)->round_trip) / 4;
   const Duration window =

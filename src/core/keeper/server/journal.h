@@ -47,6 +47,14 @@ struct EarlierRuns {
   }
 };
 
+// The highest with which each server has met a partner. See ServerConfig::placement.
+struct Placements {
+  std::array<uint64_t, kMaxServers> of{};
+
+  friend bool operator==(const Placements&, const Placements&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.of[0], self.of[1], self.of[2]); }
+};
+
 struct Meta {
   static constexpr size_t kMostRuns = 128;
 
@@ -76,7 +84,9 @@ struct Meta {
 
     static void fields(auto& self, auto& codec) {
       codec.trailing_extensions(Calendar::stops_extension(self.meta.calendar),
-                                Calendar::dated_rows_extension(self.meta.calendar));
+                                Calendar::dated_rows_extension(self.meta.calendar),
+                                extension<70>(self.meta.placements),
+                                extension<71>(self.meta.placed));
     }
   };
 
@@ -101,6 +111,8 @@ struct Meta {
   RowId backdated = 0;      // the last row whose text is older than that of rows before it
   std::array<bool, kMaxServers> pledges{};  // those of partners that it holds
   Custodies custodies;
+  Placements placements;
+  uint64_t placed = 0;  // this server's placement, once both partners have stored it
   // Until it has served beside a partner.
   bool is_restored = false;
   bool began_alone = false;  // so its era is no sign of a loss

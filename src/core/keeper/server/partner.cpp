@@ -59,10 +59,19 @@ bool Partner::has_copied(const std::optional<RowId>& through) const {
   return through && copied.run == run() && copied.row >= *through;
 }
 
-void Partner::on_datagram(const Header& header, ByteView datagram) {
+// What its former machine has told this run may lack what the new one has confirmed.
+void Partner::follow_move() {
+  const Meta& meta = context_.journal.meta();
+  if (std::exchange(placement_, meta.placements.of[index()]) == meta.placements.of[index()]) return;
+  if (link_.has_moved()) link_.close();
+  if (!context_.is_trusted || meta.distrusted) caught_up_ = false;
+}
+
+void Partner::on_datagram(const Address& from, const Header& header, ByteView datagram) {
   const ConnectionId before = link_.their_salt();
   const Pledge::Number pledged = link_.their_pledge();
-  const std::optional<PartnerMessage> heard = link_.open(header, datagram);
+  const std::optional<PartnerMessage> heard = link_.open(from, header, datagram);
+  for (Partner& partner : all_) partner.follow_move();
   if (!heard) return;
   const PartnerMessage& message = *heard;
   if (link_.their_salt() != before) {
@@ -71,6 +80,7 @@ void Partner::on_datagram(const Header& header, ByteView datagram) {
     catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
     unanswered_.reset();
     vouches_ = false;
+    known_at_ = kLongAgo;
     era_ = 0;
     hurry();
   }
@@ -93,6 +103,8 @@ void Partner::on_datagram(const Header& header, ByteView datagram) {
       message.pledge == link_.their_pledge())
     pledged_through_ = notices->synced;
   std::visit([this](const auto& body) { this->on(body); }, message.body);
+  if (notices && taken_.run == run() && taken_.row >= notices->synced && message.posture.serves)
+    known_at_ = std::max(known_at_, link_.written_after(message));
 }
 
 void Partner::on(const Follow& follow) {
@@ -202,6 +214,10 @@ void Partner::follow(Alarm& alarm) {
     const bool is_pledging = is_heard() && pledge().binds() &&
                              !(pledge().is_given() && pledge().is_held() && third().is_silent());
     follow_at_ = context_.now + (is_behind || is_pledging ? kFollowAgainAfter : kFollowEvery);
+    // The two are asked in turn, so that one's word is always fresh. See Progress::seconded.
+    Partner& next = third().is_heard() ? third() : *this;
+    if (is_heard()) next.follow_at_ = std::min(next.follow_at_, context_.now + kFollowEvery / 2);
+    alarm.no_later_than(next.follow_at_);
   }
   alarm.no_later_than(follow_at_);
 }

@@ -40,6 +40,8 @@ class Partner {
   bool is_caught_up() const { return caught_up_; }
   // And all that makes up for the third server.
   bool has_vouched() const { return examined_ && has_copied(vouched_through_); }
+  // This server's records show every vote that the partner had given by then.
+  Time known_at() const { return known_at_; }
   // It has met no run of this server on another machine, or since a reboot.
   bool knows_custody() const { return examined_ && known_custody_ == context_.config.custody; }
   void note_custody(uint64_t custody);
@@ -52,11 +54,13 @@ class Partner {
   // Frees the partner of its pledge to this server.
   void release();
 
+  bool knows_our_placement() const { return link_.knows_our_placement(); }
+
   // See Follow::third.
   void ask_on_behalf_of(Run third);
   bool has_answered_for_third() const { return has_copied(third_through_); }
 
-  void on_datagram(const Header& header, ByteView datagram);
+  void on_datagram(const Address& from, const Header& header, ByteView datagram);
   void poll(Alarm& alarm);
 
  private:
@@ -70,6 +74,7 @@ class Partner {
   void answer(const Follow& follow);
   void tell(const Cursor& asked, Run third = 0);
   void end_runs_other_than(Run present);
+  void follow_move();
   bool holds_pledge() const { return context_.journal.meta().pledges[index()]; }
   bool has_copied(const std::optional<RowId>& through) const;
   void move_cursor();
@@ -79,6 +84,7 @@ class Partner {
   PartnerLink link_;
   Copier copier_{context_, link_};
   Run era_ = 0;
+  uint64_t placement_ = context_.journal.meta().placements.of[link_.partner()];
   uint64_t known_custody_ = 0;
   bool is_relayed_ = false;  // the last message
   Pledge::Number told_pledge_ = 0;
@@ -94,6 +100,7 @@ class Partner {
   std::optional<RowId> third_through_;
   Run third_ = 0;
   bool caught_up_ = false;
+  Time known_at_ = kLongAgo;
   Time follow_at_ = kLongAgo;
   Time save_at_ = kNever;
 

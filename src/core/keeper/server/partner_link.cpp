@@ -45,20 +45,36 @@ std::optional<Posture> PartnerLink::overhear(const CipherSuite& suite, const Sec
   return std::nullopt;
 }
 
+void PartnerLink::store_placement(size_t server, uint64_t placement) {
+  if (placement > context_.journal.meta().placements.of[server])
+    context_.journal.commit_meta().placements.of[server] = placement;
+}
+
 void PartnerLink::renew_challenge() {
   challenge_ = context_.suite.short_hash(context_.config.entropy, encode(challenge_));
 }
 
 Time PartnerLink::silent_at() const { return heard_at_ + kSilentAfter; }
 
+Time PartnerLink::written_after(const PartnerMessage& message) const {
+  const uint64_t number = message.received;
+  const uint64_t next = sealer_.next_number();
+  const bool is_recent = number > 0 && number < next && next - number <= sent_at_.size();
+  return is_recent && message.your_run == context_.journal.run()
+             ? sent_at_[number % sent_at_.size()]
+             : kLongAgo;
+}
+
 void PartnerLink::close() {
   renew_challenge();
   opener_.reset();
   their_salt_ = {};
+  knows_our_placement_ = false;
   their_run_ = their_pledge_ = newest_ = received_ = 0;
 }
 
-std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView datagram) {
+std::optional<PartnerMessage> PartnerLink::open(const Address& from, const Header& header,
+                                                ByteView datagram) {
   const bool is_known = opener_ && header.connection == their_salt_;
   Opener fresh(context_.suite, is_known
                                    ? Secret{}
@@ -69,6 +85,15 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
       opened ? decode_message<PartnerMessage>(opened->text) : std::nullopt;
   if (!message) return ++context_.counters.malformed, std::nullopt;
   const bool is_greeting = std::holds_alternative<Greeting>(message->body);
+  if (!is_known && !message->has_placements()) return std::nullopt;
+  // Placements only rise, so even a message that was replayed tells the truth about them.
+  for (size_t server = 0; server < kMaxServers; ++server)
+    store_placement(server, message->placements.of[server]);
+  if (message->has_placements() && message->placement < stored_placement()) {
+    if (!is_greeting && !message->is_relayed && context_.journal.meta_is_durable())
+      context_.send(from, seal(Greeting{}, 0, false));
+    return std::nullopt;
+  }
   if (!is_known) {
     if (message->is_relayed) return std::nullopt;
     if (message->echo != challenge_) {
@@ -79,7 +104,10 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
     their_salt_ = header.connection;
     opener_ = fresh;
     their_run_ = message->run;
+    store_placement(partner_, their_placement_ = message->placement);
   }
+  knows_our_placement_ |=
+      message->placements.of[context_.config.server] == context_.config.placement;
   if (opened->number >= newest_ && !message->is_relayed) {
     newest_ = opened->number;
     their_pledge_ = message->pledge;
@@ -100,6 +128,12 @@ std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView d
 void PartnerLink::send(PartnerMessage::Body body, uint64_t echo, const RecordId* through) {
   // Nobody may learn of a run, or lose what shows this disk to be old, before the disk has that.
   if (!context_.journal.meta_is_durable()) return;
+  const Bytes datagram = seal(std::move(body), echo, through != nullptr);
+  if (through) return context_.send_to_host(*through, datagram);
+  context_.send(context_.addresses[partner_], datagram);
+}
+
+Bytes PartnerLink::seal(PartnerMessage::Body body, uint64_t echo, bool is_relayed) {
   const PartnerMessage message{context_.journal.run(),
                                their_run_,
                                challenge_,
@@ -110,12 +144,12 @@ void PartnerLink::send(PartnerMessage::Body body, uint64_t echo, const RecordId*
                                pledge.number(),
                                their_pledge_,
                                context_.journal.meta().pledges[partner_],
-                               through != nullptr,
-                               std::move(body)};
-  const Bytes datagram =
-      sealer_.seal(encode(Header{Type::kPartner, salt_}, context_.runs.server), encode(message));
-  if (through) return context_.send_to_host(*through, datagram);
-  context_.send(context_.addresses[partner_], datagram);
+                               is_relayed,
+                               std::move(body),
+                               context_.config.placement,
+                               context_.journal.meta().placements};
+  sent_at_[sealer_.next_number() % sent_at_.size()] = context_.now;
+  return sealer_.seal(encode(Header{Type::kPartner, salt_}, context_.runs.server), encode(message));
 }
 
 }  // namespace lanternhall::keeper

@@ -7,7 +7,8 @@
 namespace lanternhall::keeper {
 
 // The sealed datagrams between this server and one other. It learns which run of the other is the
-// present one. It sends only to the configured address.
+// present one. It sends only to the configured address, except to tell a machine that the
+// partner has left it.
 class PartnerLink {
  public:
   PartnerLink(ServerContext& context, size_t partner);
@@ -27,17 +28,23 @@ class PartnerLink {
   Run their_run() const { return their_run_; }
   Pledge::Number their_pledge() const { return their_pledge_; }
   const Posture& their_posture() const { return their_posture_; }
+  // Its machine has been replaced since.
+  bool has_moved() const { return opener_ && their_placement_ < stored_placement(); }
+  // The partner's disk has this server's placement.
+  bool knows_our_placement() const { return opener_ && knows_our_placement_; }
   // The partner must prove its run afresh.
   void close();
   // Nothing unless it is from the partner's present run. What was meant for another run of this
   // server is given as a greeting.
-  std::optional<PartnerMessage> open(const Header& header, ByteView datagram);
+  std::optional<PartnerMessage> open(const Address& from, const Header& header, ByteView datagram);
   void send(PartnerMessage::Body body) { send(std::move(body), their_challenge_); }
   // The host may reach a partner that this server cannot.
   void send_through_host(const RecordId& record, PartnerMessage::Body body) {
     send(std::move(body), their_challenge_, &record);
   }
   Time silent_at() const;
+  // The partner wrote that message no earlier, by this server's clock.
+  Time written_after(const PartnerMessage& message) const;
 
   // What this server tells of itself.
   Posture posture;
@@ -45,7 +52,10 @@ class PartnerLink {
 
  private:
   void send(PartnerMessage::Body body, uint64_t echo, const RecordId* through = nullptr);
+  Bytes seal(PartnerMessage::Body body, uint64_t echo, bool is_relayed);
   void renew_challenge();
+  uint64_t stored_placement() const { return context_.journal.meta().placements.of[partner_]; }
+  void store_placement(size_t server, uint64_t placement);
 
   ServerContext& context_;
   size_t partner_;
@@ -53,6 +63,8 @@ class PartnerLink {
   Sealer sealer_;
   ConnectionId their_salt_{};
   Run their_run_ = 0;
+  uint64_t their_placement_ = 0;
+  bool knows_our_placement_ = false;
   uint64_t newest_ = 0;  // the datagram that gave the next two
   Pledge::Number their_pledge_ = 0;
   Posture their_posture_;
@@ -61,6 +73,7 @@ class PartnerLink {
   uint64_t their_challenge_ = 0;
   uint64_t received_ = 0;  // by the partner
   Time heard_at_;
+  std::array<Time, 64> sent_at_{};  // by the numbers of the latest datagrams
 };
 
 }  // namespace lanternhall::keeper

@@ -122,12 +122,20 @@ struct PartnerMessage {
   bool holds_your_pledge = false;
   bool is_relayed = false;  // by a call's host
   Body body;
+  uint64_t placement = 0;  // the sender's
+  Placements placements;   // on its disk
+
+  // The others have no room for them.
+  bool has_placements() const {
+    return std::holds_alternative<Greeting>(body) || std::holds_alternative<Follow>(body);
+  }
 
   static void fields(auto& self, auto& codec) {
     codec(self.run, self.your_run);
     codec.fixed(self.challenge, self.echo);
     codec(self.received, self.era, self.posture, self.pledge, self.your_pledge, self.body);
     codec.flags(self.holds_your_pledge, self.is_relayed);
+    if (self.has_placements()) codec(self.placement, self.placements);
   }
 };
 

@@ -61,6 +61,11 @@ class Server::Parts {
     meta.left_three = context.is_lone() && (meta.left_three || meta.servers == kMaxServers);
     meta.went_on_alone = meta.went_on_alone && meta.left_three;
     meta.is_superseded = meta.is_superseded && !config.restore;
+    // Three servers that grow from this one begin their placements again.
+    if (context.is_lone()) {
+      meta.placements = {};
+      meta.placed = 0;
+    }
     meta.server = context.runs.server;
     meta.servers = static_cast<uint8_t>(context.servers());
     if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
@@ -89,11 +94,15 @@ class Server::Parts {
     return was_set;
   }
 
+  uint64_t placement() const { return journal.meta().placements.of[context.config.server]; }
+
   Condition condition() const {
     if (journal.is_damaged()) return Condition::kDamaged;
     if (refusal_) return *refusal_;
     if (std::ranges::any_of(partners_, &Partner::refuses_this_disk)) return Condition::kForeign;
     if (journal.meta().is_superseded && journal.meta_is_durable()) return Condition::kSuperseded;
+    if (!context.is_lone() && placement() > context.config.placement && journal.meta_is_durable())
+      return Condition::kMoved;
     if (former_partners_.count() > 1) return Condition::kOutnumbered;
     if (journal.durable_batch() == 0) return Condition::kStarting;
     return trust.may_answer() && trust.is_stored() && !trust.is_stranded() ? Condition::kServing
@@ -206,7 +215,7 @@ class Server::Parts {
     const size_t sender = PartnerLink::sender_of(datagram);
     for (Partner& partner : partners_) {
       if (partner.index() != sender) continue;
-      partner.on_datagram(header, datagram);
+      partner.on_datagram(from, header, datagram);
       return trust.review(alarm);
     }
     ++context.counters.malformed;
@@ -290,6 +299,18 @@ class Server::Parts {
     return true;
   }
 
+  // See Progress::seconded. The servers follow each other's journals anyway, for all calls at once.
+  std::optional<Duration> seconding_of(const Record& record, const Reign& reign) const {
+    Time latest = kLongAgo;
+    for (const Partner& partner : partners_) {
+      const bool counts = context.runs.of[partner.index()] != 0 && partner.posture().counts_you;
+      if (counts && partner.is_heard() && partner.serves())
+        latest = std::max(latest, partner.known_at());
+    }
+    if (latest == kLongAgo || record.promises().heard > reign) return std::nullopt;
+    return context.now - latest;
+  }
+
   Progress on_append(Visitor& visitor, const Append& append, std::optional<Duration> sent) {
     using enum Progress::State;
     const Reign& reign = append.reign;
@@ -337,7 +358,8 @@ class Server::Parts {
       for (Partner& partner : partners_)
         partner.copier().want(record->id(), {reign, append.previous}, std::nullopt);
     }
-    if (const std::optional<Link> reached = record->reached()) return {reign, kFollows, *reached};
+    if (const std::optional<Link> reached = record->reached())
+      return {reign, kFollows, *reached, seconding_of(*record, reign)};
     for (Partner& partner : partners_) partner.copier().want(record->id(), host.base, std::nullopt);
     return {reign, kBehind};
   }
@@ -449,6 +471,8 @@ void Server::state_stop(Time now, uint32_t id, Duration length) {
   parts_->journal.commit_meta().calendar.state_stop(id, length);
   parts_->context.records.hurry_expiry();
 }
+
+uint64_t Server::placement() const { return parts_->placement(); }
 
 Condition Server::condition() const { return parts_->condition(); }
 

@@ -41,6 +41,9 @@ struct ServerConfig {
   uint32_t run_step = 0;         // random, and the same for all shards. See Journal::begin_run()
   std::vector<Address> servers;  // all three, in the same order at each; empty for a lone one
   size_t server = 0;             // this one, among those
+  // It rises each time that the server moves to another machine. Once the partners have met the
+  // new machine, they refuse lower ones for good. models/keeper_moves.pml checks it.
+  uint64_t placement = 0;
   // The operator's word that this disk is the best that is left, though it may lack something.
   bool restore = false;
   // One of three may go on alone only under a new key, or members would take it and its former
@@ -113,6 +116,7 @@ enum class Condition : uint8_t {
   kNeedsNewKey,  // the disk is that of one of three, and it is to go on alone under their key
   kForeign,      // the disk is a lone server's, and the partners have calls of their own
   kSuperseded,   // a partner was restored, and goes on alone
+  kMoved,        // the server has a higher placement on another machine
   kOutnumbered,  // it was restored to go on alone, but its partners still serve
 };
 
@@ -168,6 +172,8 @@ class Server {
   bool has_retired() const;
 
   Condition condition() const;
+  // The highest that this server is known to have had.
+  uint64_t placement() const;
   Counters counters() const;
 
  private:

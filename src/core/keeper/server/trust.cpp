@@ -175,6 +175,9 @@ void Trust::review(Alarm& alarm) {
     resume_beside(partner);
     if (!partner.is_silent()) alarm.no_later_than(partner.silent_at());
   }
+  if (!is_placed() && std::ranges::all_of(partners_, &Partner::is_caught_up) &&
+      std::ranges::all_of(partners_, &Partner::knows_our_placement))
+    journal.commit_meta().placed = context_.config.placement;
   const bool is_settled = std::ranges::all_of(partners_, [this](const Partner& partner) {
     return partner.is_silent() || counts_with(partner);
   });

@@ -16,7 +16,9 @@ class Trust {
   // Once the partners are there.
   void start();
 
-  bool may_answer() const { return context_.is_trusted && !context_.journal.meta().distrusted; }
+  bool may_answer() const {
+    return context_.is_trusted && !context_.journal.meta().distrusted && is_placed();
+  }
   // Its answers wait for that.
   bool is_stored() const { return context_.journal.durable_batch() >= stored_in_.value_or(0); }
   // The one partner that it hears answers too, but a pledge to the third keeps the two apart.
@@ -33,6 +35,10 @@ class Trust {
  private:
   // Its folder may be a backup, and no partner has yet made up for that.
   bool is_copy() const { return context_.config.is_copy && !context_.is_trusted; }
+  // Until both partners refuse its former machine, one of them could go on with that.
+  bool is_placed() const {
+    return context_.is_lone() || context_.journal.meta().placed >= context_.config.placement;
+  }
   bool lacks_original() const;
   bool is_whole() const;
   bool counts_with(const Partner& partner) const;

@@ -101,6 +101,7 @@ class Sealer {
 
   // `datagram` is what goes before, in the clear.
   Bytes seal(Bytes datagram, ByteView text);
+  uint64_t next_number() const { return next_; }
 
  private:
   const CipherSuite* suite_;

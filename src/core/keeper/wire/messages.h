@@ -213,9 +213,11 @@ struct Progress {
   Reign reign;
   State state = State::kUnclaimed;
   Link reached;  // perhaps in a draft. Only Report::tip counts as stored
+  // So long ago, another server had promised no later reign either. The two are a quorum.
+  std::optional<Duration> seconded;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.reign, self.state, self.reached);
+    codec(self.reign, self.state, self.reached, self.seconded);
     codec.require(self.state <= State::kUnseated);
   }
 };

@@ -208,7 +208,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                          : is_shorter ? view.end.position - 1
                                       : catch_up_.read_after();
   client.stand({purpose, reign, after, turns_.supporters(), replica_.isolation.has_kept_company(),
-                turns_.longest_burst(), reopening_.examined_history(),
+                turns_.patience_with_host(), reopening_.examined_history(),
                 keeper::opens(purpose)
                     ? authority_of(replica_.id(), replica_.whole_ledger(), replica_.context.config)
                     : std::nullopt});

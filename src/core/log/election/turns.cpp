@@ -22,6 +22,16 @@ void Turns::set_silence_limit(Duration limit) {
   longest_burst_ = std::max(4 * (limit - kLimitWithoutBursts), Duration{});
 }
 
+// Three servers confirm an idle host less often than a lone one does. So a host that is heard may
+// seem unable only because its path has just slowed, and must have the difference to object.
+Duration Turns::patience_with_host() const {
+  const keeper::Client* client = replica_.keeper.client();
+  const bool may_be_idle = client && client->view().servers > 1 &&
+                           replica_.now() < replica_.leader.suspect_at() &&
+                           replica_.host.age() >= kUnableFor;
+  return std::max(longest_burst_, may_be_idle ? keeper::kConfirmedWithin - 1s : 0s);
+}
+
 bool Turns::review_leader() {
   const std::pair leader(replica_.store.term(), replica_.leader.id());
   if (std::exchange(followed_, leader) != leader) following_since_ = replica_.now();

@@ -14,8 +14,8 @@ class Turns {
   // Time for whoever is ahead to win and be heard. A needless ballot costs only a probe of the
   // host.
   static constexpr Duration kTurn = 500ms;
-  // A host hears from the keeper every second. One that has not for this long may be cut off from
-  // it.
+  // A host hears from a lone keeper every second. One that has not for this long may be cut off
+  // from it.
   static constexpr Duration kUnableFor = 2500ms;
   // Most who join have been shown the host by then.
   static constexpr Duration kLookAfter = 700ms;
@@ -37,8 +37,8 @@ class Turns {
   Time own_turn() const;
   Time leader_named_at() const { return leader_named_at_; }
   uint32_t supporters() const;
-  // For so long, the call's bursts of loss may hide a living host.
-  Duration longest_burst() const { return longest_burst_; }
+  // For so long, the call's bursts of loss or a sudden delay may hide a living host.
+  Duration patience_with_host() const;
 
  private:
   Time missed_since() const;

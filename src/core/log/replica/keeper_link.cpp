@@ -39,7 +39,8 @@ keeper::Client& KeeperLink::open() {
            .earlier_secrets = retired_secrets_(),
            .keeper = own_keeper(),
            .receipt = store_.receipt(),
-           .permit = keeper::permit_for(suite, config.token, record_of(config))};
+           .permit = keeper::permit_for(suite, config.token, record_of(config)),
+           .is_page = config.is_tab};
   if (told_.permit == 0)
     told_.permit = static_cast<uint64_t>(store_.seating().permit.value_or(Permit{}));
   Listener& listener = *this;

@@ -232,7 +232,7 @@ void Replication::note_what_waits_for_the_disk() {
 }
 
 Progress Replication::keepers_progress() const {
-  // It is asked only once a second while there is nothing to store.
+  // It is seldom asked while there is nothing to store.
   return {.stored = keeper().stored(),
           .last_heard = keeper_.is_responsive() ? replica_.now() : keeper().confirmed_at(),
           .answered_through = keeper().confirmed_at()};

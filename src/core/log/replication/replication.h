@@ -80,6 +80,8 @@ class Replication {
   const KeeperSeat& keeper_seat() const { return keeper_; }
   Gathering* gathering() { return keeper_.gathering(); }
   const keeper::Client& keeper() const { return keeper_.client(); }
+  // For a host that waits for a later confirmed_at(). Members confirm it often enough unasked.
+  void ask_for_confirmation() { replica_.keeper.open().confirm(replica_.now()); }
 
   // It is given the time.
   void append(Entry entry);

@@ -65,8 +65,10 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   if (verdict == Verdict::kOutOfTurn || !has_room() || !replication_.established())
     return std::nullopt;
   // A leader that has slept may have been replaced, and would judge by an old ledger.
-  if (replication_.confirmed_at() < replica_.now() - kPatience - replica_.slowest_round_trip())
+  if (replication_.confirmed_at() < replica_.now() - kPatience - replica_.slowest_round_trip()) {
+    replication_.ask_for_confirmation();
     return std::nullopt;
+  }
   // The moderator answered another name.
   if (const Visitor* admitted = replica_.ledger().lobby().admitted(from.id);
       admitted && verdict == Verdict::kMustWait) {
@@ -283,7 +285,7 @@ void JoinPolicy::poll(Alarm& alarm) {
       const bool has_closed = ledger.has_said_goodbye(member.run.member);
       if (member.absence(now) <= (has_closed ? kReloadWithin : kExpireAfter)) continue;
       if (now - replication_.confirmed_at() >= kPatience) {
-        // A keeper confirms its host once a second, and every sweep could come just before that.
+        replication_.ask_for_confirmation();
         next_sweep_ = now + kSweepInterval / 4;
       } else if (has_room()) {
         expire(member);

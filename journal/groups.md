@@ -1,0 +1,36 @@
+# Groups of servers, and moving a server
+
+## How a page finds its group
+
+A link already names its servers, but not their URLs, and the page must not connect to whatever a link says. So it needs the operator's list.
+
+| option | result |
+| --- | --- |
+| The first WebSocket names the link's servers, and is sent on | Not built. With many groups nearly every tab pays a TLS handshake at the wrong one, a fifth more than its five. |
+| The list inside `index.html` | Not built. It would not work from a static host, or for an application that brings its own page. |
+| **One request for `/groups`** | Chosen. It uses the connection that brought the page, while the module loads. |
+
+With the list, a tab opens its three sockets at once, where it used to wait for the first server to name the others. If the request fails, the
+tab asks the page's own server, and refuses to go on when the link does not name that one.
+
+`start` fetches the same list over HTTPS. Asking by UDP would have needed no new client, but whoever forged the answer would have chosen the servers, and with them the page that learns the link's secret.
+
+The page's name stays with the first group. An authority's challenge for that name is passed among its servers at random, which would not end within ten redirects among 48.
+
+## Fencing a server's old machine
+
+A partner believes any run that echoes its challenge. An old machine that had only been cut off is still trusted, and does not catch up again.
+If a stale name then leads one partner back to it, the two form a quorum that lacks what the new machine confirmed with the third.
+
+| option | result |
+| --- | --- |
+| A placement rises by itself on an empty or copied disk | Not built. A disk that is put back to before a wipe would then be refused for good, though an old disk must be harmless. |
+| A command marks the folder | Not built. The mark is lost with the disk, so an empty old machine could not be told from an empty new one. |
+| **An option, outside the disk** | Chosen. Each machine keeps its number whatever happens to its store. |
+
+`models/keeper_moves.pml` has 1.4 million states, and needs each of five rules. The last was missing from the plan: a partner with an old disk may
+catch up with the old machine first, and learn of the move only afterwards. It must then catch up again.
+
+A partner stores a placement only from a run that has echoed its challenge, so the name must lead there. Otherwise a machine that was started too early would take a working server out.
+
+One case cannot be fenced. If the old machine was cut off while it held a partner's pledge, and that partner's disk is put back to before the move, the two are in a state that was once right.
