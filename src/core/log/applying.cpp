@@ -42,10 +42,10 @@ Position ControlLog::hidden_through() {
 
 // A snapshot may have taken the ledger past entries about this very run.
 void ControlLog::follow_snapshot() {
-  orders_.follow_snapshot();
+  outbox_.orders().follow_snapshot();
   const Account* own = replica_.ledger().account(replica_.id());
   if (stopped() || !own || own->boot != replica_.seat().boot) return;
-  requests_.on_passed(own->last_request);
+  outbox_.requests().on_passed(own->last_request);
   if (own->presence == Presence::kKicked || own->presence == Presence::kLeft) {
     const bool kicked = own->presence == Presence::kKicked;
     stop(kicked ? Standing::kKicked : Standing::kLeft,
@@ -77,7 +77,7 @@ void ControlLog::apply_committed() {
   // What is committed comes again at its index whatever this disk does, so a bad one holds up
   // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
   const Position through = replica_.store.secure(replica_.applicable(), alarm_);
-  if (ledger.applied() < through) report_history();
+  if (ledger.applied() < through) reporter_.report_history();
   const Position hidden = ledger.applied() < through ? hidden_through() : 0;
   std::optional<Forgotten> blanks;
   const auto tell_of_blanks = [&] {
@@ -92,14 +92,14 @@ void ControlLog::apply_committed() {
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const DoorState door = ledger.door();
     Outcome outcome = replica_.apply(entry);
-    if (outcome.event) outcome.event->was_foretold = waiting_orders_.has_told_of(entry);
+    if (outcome.event) outcome.event->was_foretold = outbox_.waiting_orders().has_told_of(entry);
     const bool is_hidden = ledger.applied() <= hidden;
     has_shown_events_ |= outcome.event && !is_hidden;
     if (!entry.is_blank && !is_hidden) tell_of_blanks();
     if (ledger.in_session() && ledger.meeting_began() == ledger.applied())
       replica_.snapshots.on_meeting_began();
-    if (unmutes) note_unmuted(silenced, was_held);
-    unsaved_lines_.on_applied(entry, outcome.verdict);
+    if (unmutes) unmutes_.on_applied(silenced, was_held);
+    outbox_.unsaved_lines().on_applied(entry, outcome.verdict);
     if (outcome.event && !entry.is_blank && !is_hidden) {
       replica_.context.driver.notify(*outcome.event);
     } else if (outcome.event && has_shown_events_) {
@@ -108,7 +108,7 @@ void ControlLog::apply_committed() {
     if (const auto order = unindexed_order(ledger, entry, outcome, door); order && !is_hidden)
       replica_.context.driver.notify(*order);
     if (entry.skipped_indexes > 0 && !is_hidden) {
-      report_history();
+      reporter_.report_history();
       replica_.context.driver.notify(
           Forgotten{.first = ledger.last_index() - entry.skipped_indexes + 1,
                     .last = ledger.last_index(),
@@ -116,24 +116,25 @@ void ControlLog::apply_committed() {
     }
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
-    if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
+    if (entry.kind == EntryKind::kTransferred) {
+      transfers_.on_applied(entry);
+      reporter_.on_transfer_applied(entry);
+    }
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
-    answers_.on_applied(entry, outcome);
-    requests_.on_applied(entry, outcome);
-    orders_.on_applied(entry, outcome);
+    outbox_.on_applied(entry, outcome);
     follow_end_of_meeting();
     leave_if_signed_off();
     replica_.snapshots.on_applied();
     if (ledger.applied() <= replica_.store.seating().history_follows)
       index_before_history_ = ledger.last_index();
-    if (history_of_next_event() == reported_history_ || stopped()) continue;
+    if (reporter_.has_reported_history() || stopped()) continue;
     tell_of_blanks();
-    report_history();
+    reporter_.report_history();
   }
   tell_of_blanks();
   guests_.publish(caught_up_);
   while (replica_.snapshots.one_is_due(replica_.context.driver)) {
-    replica_.context.driver.keep_applied_requests(answers_.applied().encode());
+    replica_.context.driver.keep_applied_requests(outbox_.answers().applied().encode());
     replica_.snapshots.store_next();
   }
 }
@@ -155,13 +156,13 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     client->refresh();
   if (entry.kind == EntryKind::kDeleteChat) follow_deletion(entry);
   if (outcome.event && mutes_own_microphone(entry, outcome)) {
-    const bool came_ahead = waiting_orders_.has_muted_microphone(entry);
+    const bool came_ahead = outbox_.waiting_orders().has_muted_microphone(entry);
     replica_.context.driver.notify(
         MicrophoneMuted{outcome.event->index, outcome.event->from, came_ahead});
   }
   if (entry.kind == EntryKind::kEnd && is_current()) {
     begin_leaving();
-    refuse_queued(explain(Verdict::kMeetingOver));
+    outbox_.refuse_queued(explain(Verdict::kMeetingOver));
   }
   if (outcome.event && outcome.event->kind == EventKind::kJoin)
     replica_.snapshots.on_arrival(outcome.subject, outcome.is_first_join);
@@ -205,92 +206,9 @@ bool ControlLog::mutes_own_microphone(const Entry& entry, const Outcome& outcome
   return own && !own->member.moderator && (caught_up_ || own->presence == Presence::kPresent);
 }
 
-HistoryId ControlLog::history_of_next_event() const {
-  const LogStore& store = replica_.store;
-  const Ledger& ledger = replica_.ledger();
-  const Seating seating = ledger.applied() > 0 ? ledger.seating() : store.seating_at(1);
-  // The entries of earlier releases name none.
-  if (seating.is_imported()) return store.history();
-  return std::max(seating.history, store.history_claiming(ledger.applied() + 1, replica_.commit()));
-}
-
-// Tells the application which history the next events belong to, if it does not know.
-void ControlLog::report_history() {
-  const HistoryId id = history_of_next_event();
-  if (std::exchange(reported_history_, id) != id) replica_.context.driver.notify(HistoryBegan{id});
-}
-
-void ControlLog::report_invite() {
-  const Ledger& ledger = replica_.ledger();
-  PeerConfig& config = replica_.context.config;
-  const Secret secret = ledger.secret().value_or(config.call_secret);
-  const std::optional<Secret>& code =
-      ledger.invite_code() == kDoorShut ? config.invite_code : ledger.invite_code();
-  replica_.context.driver.confirm_entry();
-  config.folders_code = code;
-  if (secret == config.call_secret && code == config.invite_code) return;
-  if (secret != config.call_secret) replica_.transport.replace_secret(secret);
-  config.call_secret = secret;
-  config.invite_code = code;
-  replica_.context.driver.notify(InviteReplaced{secret, code});
-}
-
-void ControlLog::report_moderators() {
-  std::vector<std::string> names;
-  for (const Member& member : roster().members()) {
-    if (member.moderator) names.push_back(member.name);
-  }
-  const bool stand_in = roster().stand_in() != nullptr;
-  const bool same_rights = std::exchange(has_stand_in_, stand_in) == stand_in;
-  if (std::exchange(moderators_, names) == names && same_rights) return;
-  replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
-}
-
-void ControlLog::report_meeting() {
-  MeetingState meeting = replica_.ledger().meeting();
-  if (meeting == meeting_) return;
-  meeting_ = std::move(meeting);
-  replica_.context.driver.notify(meeting_);
-}
-
-ControlLog::Unmute ControlLog::last_unmute(MemberId member) const {
-  const auto found = unmutes_.find(member);
-  return found != unmutes_.end() ? found->second : Unmute{};
-}
-
-Time ControlLog::unmuted_at() const {
-  const Unmute own = last_unmute(replica_.id());
-  return own.position == dated_unmute_.position ? std::min(own.at, dated_unmute_.at) : own.at;
-}
-
-void ControlLog::date_unmute_for(MemberId member) {
-  const Unmute last = last_unmute(member);
-  if (last.position == 0) return;
-  if (replica_.ledger().may_read(member))
-    replica_.post.send_urgently(member, Unmuted{last.position, replica_.now() - last.at});
-}
-
 bool ControlLog::handle(const Contact& /*from*/, const Unmuted& unmuted) {
-  const Time at = replica_.now() - unmuted.age;
-  const bool says_more = unmuted.position > dated_unmute_.position ||
-                         (unmuted.position == dated_unmute_.position && at < dated_unmute_.at);
-  if (says_more && !caught_up_) dated_unmute_ = {unmuted.position, at};
+  if (!caught_up_) unmutes_.on_unmuted(unmuted);
   return true;
-}
-
-// One that the folder held is from before this run, and so hides nothing of it.
-void ControlLog::note_unmuted(std::span<const MemberId> were_silenced, bool was_held) {
-  const Ledger& ledger = replica_.ledger();
-  std::erase_if(unmutes_, [&](const auto& each) { return !ledger.account(each.first); });
-  for (const MemberId member : were_silenced) {
-    if (ledger.roster().silenced(member) || (was_held && member == replica_.id())) continue;
-    unmutes_[member] = {ledger.applied(), was_held ? replica_.started : replica_.now()};
-  }
-}
-
-void ControlLog::report_unsaved_mutes() {
-  if (!is_current() || stopped()) return;
-  waiting_orders_.report(view_.silenced_ahead);
 }
 
 }  // namespace lanternhall

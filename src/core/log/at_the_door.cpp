@@ -24,8 +24,9 @@ Verdict verdict_of(Rejection::Why why) {
 }  // namespace
 
 bool ControlLog::shuts_out(MemberId member) const {
-  return caught_up_ && (guests_.is_unknown(member) || guests_.is_on_trial(member) ||
-                        waiting_orders_.is_uninformed(member) || comes_after_own_meeting(member));
+  return caught_up_ &&
+         (guests_.is_unknown(member) || guests_.is_on_trial(member) ||
+          outbox_.waiting_orders().is_uninformed(member) || comes_after_own_meeting(member));
 }
 
 void ControlLog::on_rejected(const Rejection& rejection) {

@@ -57,63 +57,21 @@ void ControlLog::start() {
   store.hurry();
 }
 
+template <class... Bodies>
+bool ControlLog::receive_any(const Contact& from, Reader& in) {
+  const auto type = in.fixed<MessageType>();
+  return ((type == Bodies::kType && (receive<Bodies>(from, in), true)) || ...);
+}
+
 void ControlLog::on_message(const Contact& from, Reader& body) {
   if (role_.is_starting()) settle();
   if (stopped()) return;
   if (keeper_election_.suspects(from.id)) return settle();
-  switch (body.fixed<MessageType>()) {
-    case MessageType::kDistances:
-      return receive<Distances>(from, body);
-    case MessageType::kAppend:
-      return receive<Append>(from, body);
-    case MessageType::kAppendReply:
-      return receive<AppendReply>(from, body);
-    case MessageType::kSuspicion:
-      return receive<Suspicion>(from, body);
-    case MessageType::kBallot:
-      return receive<Ballot>(from, body);
-    case MessageType::kVote:
-      return receive<Vote>(from, body);
-    case MessageType::kKnock:
-      return receive<Knock>(from, body);
-    case MessageType::kDirections:
-      return receive<Directions>(from, body);
-    case MessageType::kTurnedAway:
-      return receive<TurnedAway>(from, body);
-    case MessageType::kSubmit:
-      return receive<Submit>(from, body);
-    case MessageType::kFetch:
-      return receive<Fetch>(from, body);
-    case MessageType::kNews:
-      return receive<News>(from, body);
-    case MessageType::kSnapshotPart:
-      return receive<SnapshotPart>(from, body);
-    case MessageType::kErrand:
-      return receive<Errand>(from, body);
-    case MessageType::kUnmuted:
-      return receive<Unmuted>(from, body);
-    case MessageType::kSignedOrders:
-      return receive<SignedOrders>(from, body);
-    case MessageType::kOrdersHeld:
-      return receive<OrdersHeld>(from, body);
-    case MessageType::kSignedLine:
-      return receive<SignedLine>(from, body);
-    case MessageType::kWitness:
-      return receive<Witness>(from, body);
-    case MessageType::kDeferral:
-      return receive<Deferral>(from, body);
-    case MessageType::kCanvass:
-      return receive<Canvass>(from, body);
-    case MessageType::kHoldings:
-      return receive<Holdings>(from, body);
-    case MessageType::kSalvage:
-      return receive<Salvage>(from, body);
-    case MessageType::kClosing:
-      return receive<Closing>(from, body);
-    case MessageType::kLinesHeld:
-      return receive<LinesHeld>(from, body);
-  }
-  body.fail();
+  if (!receive_any<Distances, Append, AppendReply, Suspicion, Ballot, Vote, Knock, Directions,
+                   TurnedAway, Submit, Fetch, News, SnapshotPart, Errand, Unmuted, SignedOrders,
+                   OrdersHeld, SignedLine, Witness, Deferral, Canvass, Holdings, Salvage, Closing,
+                   LinesHeld>(from, body))
+    body.fail();
 }
 
 template <class Body>
@@ -179,7 +137,7 @@ bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
 
 void ControlLog::on_restart(MemberId member) {
   if (leader()) leader()->on_restart(member);
-  unsaved_lines_.on_restart(member);
+  outbox_.unsaved_lines().on_restart(member);
   if (member == replica_.leader.id()) replica_.leader.suspect_after({});
   alarm_.no_later_than(replica_.now());
 }
@@ -202,17 +160,10 @@ std::string_view ControlLog::objection_to(const Request& request) const {
       replica_.now() - kHostIsGoneAfter >= replica_.isolation.woke_at())
     return "you have been out of touch with the meeting for 30 seconds, so try again once you are "
            "back";
-  if (has_text(request.kind) && !has_room_for_chat()) return kNoRoomForChat;
   // Whoever lacks a deleted line needs the keeper to get past it.
   if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers)
     return "chat can be deleted only after joining a call with `--council servers`";
-  // The deletion would spare them, though the moderator meant them too.
-  if (request.kind == RequestKind::kDeleteChat &&
-      (unsaved_lines_.any_of_members() || requests_.has_text()))
-    return "some lines are not yet saved, so delete the chat once they are";
-  if ((is_order(draft(request).kind) ? orders_.size() : requests_.size()) >= kMostWaitingRequests)
-    return "too many requests are waiting for an answer";
-  return {};
+  return outbox_.objection_to(request);
 }
 
 void ControlLog::submit(Request request) {
@@ -222,32 +173,18 @@ void ControlLog::submit(Request request) {
   // No earlier run's try can have taken effect either.
   if (const std::string fault = fault_in(request);
       !fault.empty() && request.kind != RequestKind::kReopen)
-    return answers_.refuse(request.id, fault);
-  const uint64_t serial = answers_.open(request);
-  if (answers_.answer_if_retry(request.id)) return;
+    return outbox_.answers().refuse(request.id, fault);
+  const uint64_t serial = outbox_.answers().open(request);
+  if (outbox_.answers().answer_if_retry(request.id)) return;
   if (const std::string_view why = objection_to(request); !why.empty())
-    return answers_.refuse(request.id, why);
-  if (request.kind == RequestKind::kReopen) {
-    reopen(request);
-  } else if (is_order(draft(request).kind)) {
-    orders_.submit(request, serial);
-    requests_.on_order();
-  } else {
-    requests_.submit(request, serial);
-  }
+    return outbox_.answers().refuse(request.id, why);
+  request.kind == RequestKind::kReopen ? reopen(request) : outbox_.submit(request, serial);
   settle();
 }
 
 void ControlLog::hold_requests(bool holds) {
-  answers_.hold(holds);
+  outbox_.answers().hold(holds);
   alarm_.no_later_than(replica_.now());
-}
-
-// Those that are signed or numbered may be on their way, and keep waiting.
-void ControlLog::refuse_queued(std::string_view why) {
-  orders_.refuse_unsigned(why);
-  requests_.refuse_unnumbered(why);
-  answers_.give_up_on_keeper(why);
 }
 
 bool ControlLog::is_voter() const { return replica_.store.council().contains(replica_.seat()); }
@@ -279,10 +216,7 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   replica_.keeper.close();
   for (const RequestId request : reopen_requests_)
     replica_.context.driver.notify(Refused{request, std::string(why), true});
-  requests_.close(why, saw_departure);
-  orders_.close(why, saw_departure);
-  answers_.give_up_on_keeper(why);
-  unsaved_lines_.close();
+  outbox_.close(why, saw_departure);
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
   alarm_.clear();
   publish();
@@ -297,7 +231,7 @@ void ControlLog::settle() {
   }
   role_.check();
   publish();
-  report_unsaved_mutes();
+  if (is_current() && !stopped()) outbox_.waiting_orders().report(view_.silenced_ahead);
 }
 
 void ControlLog::review_isolation() {
@@ -341,8 +275,11 @@ void ControlLog::run_roles() {
   if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
   replica_.keeper.poll(alarm_);
   replica_.poll_store(alarm_);
-  if (is_current()) waiting_orders_.review();
-  report_changes();
+  if (is_current()) outbox_.waiting_orders().review();
+  answer_reopening();
+  reporter_.report_changes(caught_up_, shows_roster());
+  const bool prepared = transfer_prepared();
+  if (std::exchange(was_prepared_, prepared) != prepared) replica_.revision.raise();
 }
 
 void ControlLog::poll_roles() {
@@ -364,8 +301,12 @@ void ControlLog::poll_roles() {
   }
   if (caught_up_) reentry_.tell_neighbours(alarm_);
   write_owed_transfer();
-  offer_requests();
-  if (leader()) store_carried_orders();
+  outbox_.poll(is_current(), alarm_);
+  if (is_current()) {
+    guests_.shun(outbox_.waiting_orders().shunned());
+    keeper_election_.shun(outbox_.waiting_orders().shunned());
+  }
+  if (leader()) outbox_.store_carried_orders(alarm_);
   farewells_.poll(leader());
   if (leader()) knock_at_own_door();
   if (leader()) {
@@ -397,33 +338,6 @@ void ControlLog::poll_elections() {
   if (const auto* verdict = std::get_if<Verdict>(&outcome))
     stop(*verdict == Verdict::kKicked ? Standing::kKicked : Standing::kRefused, explain(*verdict),
          false);
-}
-
-void ControlLog::report_changes() {
-  answer_reopening();
-  if (!may_vote_ && caught_up_) {
-    const Seat* seat = seat_of(replica_.ledger().council(), replica_.id());
-    may_vote_ = !seat || *seat == replica_.seat();
-    if (may_vote_) replica_.context.driver.trace({.kind = TraceKind::kMayVote});
-  }
-  // A successor that died before it told anyone is known only from its entries, and comes first.
-  const auto awaits_earlier_host = [&] {
-    for (Position at = replica_.commit(); at > replica_.ledger().applied(); --at) {
-      const Term term = replica_.store.term_at(at);
-      if (term < replica_.host.term()) return reported_term_ != 0 && term > reported_term_;
-    }
-    return false;
-  };
-  if (reported_term_ != replica_.host.term() && knows_name_of_host() && !awaits_earlier_host())
-    report_host(replica_.host.id(), replica_.host.term());
-  if (shows_roster() &&
-      std::exchange(reported_revision_, replica_.revision.number()) != replica_.revision.number()) {
-    if (caught_up_) report_invite();
-    if (caught_up_) report_moderators();
-    report_meeting();
-  }
-  const bool prepared = transfer_prepared();
-  if (std::exchange(was_prepared_, prepared) != prepared) replica_.revision.raise();
 }
 
 }  // namespace lanternhall

@@ -4,18 +4,15 @@
 #include "core/link/listener.h"
 #include "core/log/council/leave_extension.h"
 #include "core/log/delivery/fetch_server.h"
-#include "core/log/delivery/order_queue.h"
-#include "core/log/delivery/request_queue.h"
-#include "core/log/delivery/right_of_way.h"
-#include "core/log/delivery/unsaved_lines.h"
-#include "core/log/delivery/unsaved_orders.h"
-#include "core/log/delivery/waiting_orders.h"
 #include "core/log/election/election.h"
 #include "core/log/election/keeper_election.h"
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
 #include "core/log/host_role.h"
+#include "core/log/outbox.h"
 #include "core/log/replica/transfer_record.h"
+#include "core/log/replica/unmute_times.h"
+#include "core/log/reporter.h"
 #include "core/log/role.h"
 #include "core/membership/admission/guest_list.h"
 #include "core/membership/admission/joiner.h"
@@ -25,7 +22,11 @@
 namespace lanternhall {
 
 // The call's ordered events, the council that stores them, and the host that the council elects.
-// It notifies the application of those, of the answers to requests, and of the invite.
+//
+// This class joins the log's parts. It hands each input to the part that it is for, and then
+// settle() polls them all in a fixed order: it applies what is committed, lets the present role
+// follow, stand or lead, offers what waits in the Outbox, passes entries on, writes to disk, and
+// has the Reporter tell the application what has changed.
 class ControlLog final : public HostRole, public HostTrouble {
  public:
   ControlLog(Context& context, Transport& transport, const StoredState& stored);
@@ -80,7 +81,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   MemberId host() const { return replica_.host.id(); }
   Term term() const { return replica_.host.term(); }
   // As last reported.
-  const MeetingState& meeting() const { return meeting_; }
+  const MeetingState& meeting() const { return reporter_.meeting(); }
   bool is_voter() const;
   // Nothing while this peer has no log.
   std::optional<CouncilPolicy> council_policy() const;
@@ -116,18 +117,14 @@ class ControlLog final : public HostRole, public HostTrouble {
   std::vector<std::string> reopening_waits_for() const override;
 
  private:
-  struct Unmute {
-    control::Position position = 0;
-    Time at = kLongAgo;  // it had been ordered by then
-  };
-
   Intent intent() const { return replica_.attendance.intent(); }
   bool hosting() const { return replica_.host.is_self(); }
   // The ledger shows the call as it is now, with this member in it.
   bool is_current() const { return caught_up_ || replica_.attendance.is_vouched_for(); }
   bool shows_roster() const;
-  Time unmuted_at() const;
-  Unmute last_unmute(MemberId member) const;
+  // Reads the message if it is of one of these types. False if it is of none.
+  template <class... Bodies>
+  bool receive_any(const Contact& from, Reader& in);
   template <class Body>
   void receive(const Contact& from, Reader& in);
   bool heeds(control::HistoryId history, control::MessageType type);
@@ -175,16 +172,12 @@ class ControlLog final : public HostRole, public HostTrouble {
   void poll_elections();
   void follow_keeper();
   void tell_creator_of(const keeper::View& view);
-  bool has_room_for_chat() const;
   void reopen(const Request& request);
   control::Gathering* gathering();
   void answer_reopening();
   control::Holdup holdup() const;
   bool may_send() const;
   void write_owed_transfer();
-  void on_transfer_applied(const control::Entry& record);
-  bool knows_name_of_host() const;
-  void report_host(MemberId member, Term term);
   void adopt_term(Term term);
   void step_down();
   void stop(Standing standing, std::string_view why, bool saw_departure);
@@ -205,15 +198,9 @@ class ControlLog final : public HostRole, public HostTrouble {
   void leave_now();
   void leave_if_signed_off();
   bool is_signing_off() const;
-  void spread_unsaved();
   bool is_being_kicked() const;
   bool leaves_hosting_to_others();
   std::string_view objection_to(const Request& request) const;
-  void refuse_queued(std::string_view why);
-  bool lines_wait() const;
-  void offer_requests();
-  void offer(const control::Submit& submit, const control::OfferTimer& timer);
-  void store_carried_orders();
   void deliver();
   bool restore(const StoredSnapshot& snapshot);
   control::Position hidden_through();
@@ -222,15 +209,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
   bool mutes_own_microphone(const control::Entry& entry, const control::Outcome& outcome) const;
   void follow_deletion(const control::Entry& order);
-  void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);
-  void date_unmute_for(MemberId member);
-  void report_unsaved_mutes();
-  control::HistoryId history_of_next_event() const;
-  void report_history();
-  void report_invite();
-  void report_moderators();
-  void report_meeting();
-  void report_changes();
 
   control::Replica replica_;
   control::EventPush event_push_{replica_};
@@ -248,35 +226,22 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::Reentry reentry_{replica_, joiner_};
   control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
-  control::Answers answers_{replica_};
-  control::RequestQueue requests_{replica_, answers_};
-  control::UnsavedOrders unsaved_orders_{replica_};
-  control::OrderQueue orders_{replica_, answers_, unsaved_orders_};
-  control::WaitingOrders waiting_orders_{replica_, unsaved_orders_};
-  control::UnsavedLines unsaved_lines_{replica_, waiting_orders_};
-  control::RightOfWay right_of_way_{replica_};
   KickGate may_kick_ = [](MemberId) { return true; };
   control::Role role_{replica_};
+  control::Outbox outbox_{replica_, role_, follower_};
+  control::Reporter reporter_{replica_};
+  control::UnmuteTimes unmutes_{replica_};
 
   CallView view_;
-  std::vector<std::string> moderators_;
-  bool has_stand_in_ = false;
-  MeetingState meeting_;
-  uint64_t reported_revision_ = 0;
   control::LogEnd held_at_start_ = replica_.store.end();
-  std::map<MemberId, Unmute> unmutes_;  // each member's last
-  Unmute dated_unmute_;                 // of this peer, by another
   std::vector<RequestId> reopen_requests_;
   Alarm alarm_;
   Intent seen_intent_ = Intent::kStaying;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
   bool has_shown_events_ = false;
-  bool may_vote_ = false;
   bool told_of_expiry_ = false;
   bool told_of_lone_servers_ = false;
   bool was_prepared_ = false;
-  Term reported_term_ = 0;
-  std::optional<control::HistoryId> reported_history_;
   uint64_t index_before_history_ = 0;  // that this peer has begun
   Time asked_parent_ = kLongAgo;
   std::optional<Time> may_stand_at_;  // while its own kick waits

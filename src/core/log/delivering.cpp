@@ -13,22 +13,7 @@ namespace {
 constexpr Duration kAskParentAfter = 3s;
 constexpr Duration kAskParentEvery = 500ms;
 constexpr Duration kCheckOnEvery = 200ms;
-constexpr Duration kElectedWithin = 1s;
 constexpr uint64_t kMostHops = 16;
-
-// What the host holds goes first: the orders of an earlier run of that member, which its requests
-// would make lapse, and its own kick, if it means to give orders.
-bool must_wait(const Seat& run, const Submit& submit, const UnsavedOrders& unsaved,
-               const WaitingOrders& waiting) {
-  if (unsaved.all().empty()) return false;
-  const std::optional<Entry> first = decode(Reader(submit.requests).blob());
-  if (first && is_order(first->kind) && waiting.kicks(run.member)) return true;
-  return std::ranges::any_of(unsaved.all(), [&](const UnsavedOrders::Held& held) {
-    const Entry order = held.entry();
-    return order.author.member == run.member && order.author != run &&
-           lane_of(order.kind) == OrderLane::kPrompt;
-  });
-}
 
 }  // namespace
 
@@ -78,7 +63,8 @@ bool ControlLog::handle(const Contact& from, const News& news) {
                             news.host_root, news.commit.position);
     }
   }
-  if (replica_.ledger().applied() >= news.commit.position) orders_.on_level_with_neighbour();
+  if (replica_.ledger().applied() >= news.commit.position)
+    outbox_.orders().on_level_with_neighbour();
   if (!news.wants_reply || replica_.commit() < news.commit.position) return true;
   apply_committed();
   if (!stopped()) event_push_.tell(from.id);
@@ -121,12 +107,11 @@ bool ControlLog::handle(const Contact& from, const Submit& submit) {
       (is_order(oldest->kind) ? !replica_.ledger().awaits(*oldest)
                               : oldest->number <= author->last_request))
     event_push_.remind(from.id);
-  return must_wait({from.id, from.boot}, submit, unsaved_orders_, waiting_orders_) ||
-         leader()->on_submit(from, submit);
+  return outbox_.must_wait({from.id, from.boot}, submit) || leader()->on_submit(from, submit);
 }
 
 bool ControlLog::handle(const Contact& from, const Deferral& deferral) {
-  if (from.id == replica_.leader.id()) requests_.on_deferral(deferral.wait);
+  if (from.id == replica_.leader.id()) outbox_.requests().on_deferral(deferral.wait);
   return true;
 }
 
@@ -146,41 +131,26 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
 }
 
 bool ControlLog::handle(const Contact& from, const SignedOrders& orders) {
-  return unsaved_orders_.on_orders(from.id, orders);
+  return outbox_.unsaved_orders().on_orders(from.id, orders);
 }
 
 bool ControlLog::handle(const Contact& from, const OrdersHeld& held) {
-  unsaved_orders_.on_held(from.id, held);
+  outbox_.unsaved_orders().on_held(from.id, held);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const SignedLine& line) {
-  return !is_current() || unsaved_lines_.on_line(from.id, line);
+  return !is_current() || outbox_.unsaved_lines().on_line(from.id, line);
 }
 
 bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
-  unsaved_lines_.on_held(from.id, held);
+  outbox_.unsaved_lines().on_held(from.id, held);
   return true;
-}
-
-// Under a council of members nothing new is spread, but what is held from before must still end.
-void ControlLog::spread_unsaved() {
-  orders_.spread(alarm_);
-  unsaved_orders_.review();
-  if (is_current()) {
-    waiting_orders_.review();
-    guests_.shun(waiting_orders_.shunned());
-    keeper_election_.shun(waiting_orders_.shunned());
-  }
-  unsaved_orders_.hand_on(waiting_orders_.kicked(), alarm_);
-  // A line names the kicks that went before it, so that nobody hands it to their targets.
-  if (is_current() && replica_.store.is_kept())
-    unsaved_lines_.poll(requests_, !orders_.has_unspread_kick(), alarm_);
 }
 
 // Those who hold this peer's kick may be shunning it, and then only another host can store that.
 bool ControlLog::is_being_kicked() const {
-  return waiting_orders_.kicks(replica_.id()) && !unsaved_orders_.all().empty();
+  return outbox_.waiting_orders().kicks(replica_.id()) && !outbox_.unsaved_orders().all().empty();
 }
 
 // As the host, a member whom the others shun would drop them all, and their kick with them. So it
@@ -200,86 +170,6 @@ bool ControlLog::leaves_hosting_to_others() {
   if (replica_.now() >= *may_stand_at_) return false;
   alarm_.no_later_than(*may_stand_at_);
   return true;
-}
-
-// An `end` or a limit on chat would have these lines refused. In an outage more may come, and a
-// waiting kick holds lines up.
-bool ControlLog::lines_wait() const {
-  return is_in_outage(replica_) || unsaved_lines_.any_of_members() ||
-         !waiting_orders_.kicked().empty();
-}
-
-void ControlLog::offer_requests() {
-  // Or the lines that wait would use up the room that is kept for joins and orders.
-  if (!has_room_for_chat()) requests_.refuse_for_want_of_room(unsaved_lines_.own_lines());
-  spread_unsaved();
-  // No request passes its author's earlier order, unless that waits for lines itself. And no line
-  // is saved ahead of a kick that it may have followed, where the kicked could read it.
-  const bool kick_waits = replica_.store.is_kept() && !waiting_orders_.kicked().empty();
-  const bool waits_for_lines = orders_.size() > 0 && lines_wait();
-  requests_.number_more(kick_waits ? 0 : orders_.oldest(!waits_for_lines),
-                        orders_.size() == 0 && !answers_.awaits_keeper());
-  if (const auto room_at =
-          right_of_way_.poll(std::min(requests_.unanswered_since(), orders_.unanswered_since()))) {
-    requests_.timer().repeat_at(*room_at);
-    orders_.timer().repeat_at(*room_at);
-  }
-  std::array<uint8_t, kEntriesBudget> buffer;
-  for (ByteView requests = requests_.poll(buffer, alarm_); !requests.empty();
-       requests = requests_.rest_of_offer(buffer)) {
-    const bool is_pressing = requests_.leave_waits() || orders_.size() > 0;
-    offer({replica_.commit(), requests, is_pressing, requests_.raised_hand()}, requests_.timer());
-  }
-  const ByteView orders = orders_.poll(buffer, waits_for_lines ? 0 : requests_.oldest(), alarm_);
-  if (!orders.empty()) offer({replica_.commit(), orders, true}, orders_.timer());
-}
-
-// The host stores the orders that it holds, a batch at a time and each moderator's in their turn.
-// An `end` is left to its author while that is there, who knows of its own lines.
-void ControlLog::store_carried_orders() {
-  const Ledger& ledger = replica_.ledger();
-  if (unsaved_orders_.all().empty() || !hosting() || !ledger.in_session() || is_in_outage(replica_))
-    return;
-  alarm_.no_later_than(replica_.now() + OfferTimer::kFastestRepeat);
-  if (replica_.any_uncommitted([](const Entry& entry) { return is_order(entry.kind); })) return;
-  const bool may_close =
-      !lines_wait() && std::ranges::none_of(unsaved_orders_.all(), [](auto& each) {
-        return lane_of(each.entry().kind) == OrderLane::kPrompt;
-      });
-  std::set<MemberId> held_up;
-  for (const UnsavedOrders::Held& held : unsaved_orders_.all()) {
-    const Entry order = held.entry();
-    if (lane_of(order.kind) == OrderLane::kAfterChat && !may_close) continue;
-    const bool is_left_to_author = order.kind == EntryKind::kEnd && ledger.present(order.author);
-    if (!is_left_to_author && !held_up.contains(order.author.member) &&
-        leader()->take_carried(order))
-      continue;
-    held_up.insert(order.author.member);
-    if (order.kind == EntryKind::kKick && !order.targets.empty() &&
-        waiting_orders_.kicks(order.targets[0]))
-      held_up.insert(order.targets[0]);
-  }
-}
-
-void ControlLog::offer(const Submit& submit, const OfferTimer& timer) {
-  if (leader()) {
-    if (!must_wait(replica_.seat(), submit, unsaved_orders_, waiting_orders_))
-      leader()->on_submit(replica_.transport.self(), submit);
-    return;
-  }
-  const MemberId parent = replica_.tree.parent();
-  // A new root is most likely being elected, and need not first say so.
-  const MemberId root = replica_.tree.root();
-  if (root != replica_.leader.id() && root != replica_.id() &&
-      replica_.now() - replica_.tree.root_since() < kElectedWithin) {
-    replica_.post.send(root, submit);
-  }
-  const bool detour = !replica_.leader.is_heard() || timer.wants_detour();
-  if (detour && parent != kNobody && parent != replica_.leader.id()) {
-    replica_.post.send_urgently(parent, replica_.errand(submit));
-  } else {
-    replica_.post.send_urgently(replica_.leader.id(), submit);
-  }
 }
 
 void ControlLog::deliver() {

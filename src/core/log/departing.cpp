@@ -50,7 +50,7 @@ void ControlLog::leave() {
   }
   replica_.context.departure.reach(OwnDeparture::Stage::kSigningOff, replica_.now());
   begin_leaving();
-  requests_.submit_leave();
+  outbox_.requests().submit_leave();
   settle();
 }
 
@@ -114,7 +114,7 @@ void ControlLog::poll_departure() {
   }
   if (!replica_.attendance.is_leaving()) return;
   const Time give_up_at = departure.end_of(leave_budget::kQueuedRequests);
-  if (now >= give_up_at) refuse_queued(explain(Verdict::kLeft));
+  if (now >= give_up_at) outbox_.refuse_queued(explain(Verdict::kLeft));
   alarm_.no_later_than(now < give_up_at ? give_up_at
                        : now < leave_by ? leave_by
                                         : leave_extension_.until());

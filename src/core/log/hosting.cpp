@@ -9,7 +9,7 @@ using namespace control;
 void ControlLog::lead(Mandate mandate) {
   mandate.boundary = boundary_.decide(mandate.is_meeting);
   if (guests().reception == Reception::kWaiting) guests_.on_welcomed();  // the door has been opened
-  report_history();
+  reporter_.report_history();
   index_before_history_ = replica_.ledger().last_index();
   role_.become(Role::Leading{std::make_unique<Leader>(replica_, mandate, may_kick_)});
 }
@@ -137,30 +137,6 @@ void ControlLog::write_owed_transfer() {
   if (!leader() || !leader()->replication().established()) return;
   if (const std::optional<Entry> record = transfers_.take_owed())
     leader()->record_transfer(*record);
-}
-
-// The host that wrote it may have failed before it could tell anyone, and have a successor already.
-void ControlLog::on_transfer_applied(const Entry& record) {
-  transfers_.on_applied(record);
-  const Term term = replica_.store.term_at(replica_.ledger().applied());
-  if (record.targets.empty() || reported_term_ == 0 || term <= reported_term_) return;
-  if (const Account* host = replica_.ledger().account(record.targets[0]))
-    replica_.host.on_begun({host->member.id, host->boot}, term);
-  report_host(record.targets[0], term);
-}
-
-// A ledger that is catching up may have a member under a former name. A run has only one.
-bool ControlLog::knows_name_of_host() const {
-  const Succession run = replica_.ledger().succession_of(replica_.host.id(), replica_.host.run());
-  return run == Succession::kPresent ? replica_.attendance.has_joined()
-                                     : run == Succession::kReplaced && caught_up_;
-}
-
-void ControlLog::report_host(MemberId member, Term term) {
-  if (const Member* host = replica_.ledger().roster().find(member)) {
-    reported_term_ = term;
-    replica_.context.driver.notify(HostChanged{host->name, term});
-  }
 }
 
 bool ControlLog::root_declines_to_host() const {

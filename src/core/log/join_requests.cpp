@@ -9,9 +9,9 @@ using namespace control;
 bool ControlLog::handle(const Contact& from, const Knock& knock) {
   guests_.on_knock(from, knock);
   guests_.publish(caught_up_);
-  date_unmute_for(from.id);
-  if (roster().find(from.id)) unsaved_orders_.tell(from.id);
-  if ((caught_up_ || reentry_.may_speak()) && !waiting_orders_.kicks(from.id))
+  unmutes_.tell(from.id);
+  if (roster().find(from.id)) outbox_.unsaved_orders().tell(from.id);
+  if ((caught_up_ || reentry_.may_speak()) && !outbox_.waiting_orders().kicks(from.id))
     reentry_.on_knock(from, view_.silences(from.id) && !roster().silenced(from.id),
                       [this](MemberId member) { return farewells_.has(member); });
   if (!leader()) joiner_.direct(from);
@@ -112,7 +112,7 @@ void ControlLog::on_newer_run(MemberId teller, const TurnedAway& news) {
     return joiner_.on_stale_incarnation(teller, news.incarnation);
   }
   const std::string_view why = explain(Verdict::kStaleIncarnation);
-  if (news.last_request) requests_.refuse_after(*news.last_request, why);
+  if (news.last_request) outbox_.requests().refuse_after(*news.last_request, why);
   stop(Standing::kRefused, why, false);
 }
 
@@ -144,7 +144,7 @@ void ControlLog::on_left_over() {
   const bool has_company = replica_.isolation.has_kept_company();
   rejoin.stayed &= ledger.roster().find(replica_.id()) && ledger.owes_goodbye(replica_.id()) &&
                    (has_company || replica_.isolation.woke_at() == kLongAgo);
-  requests_.give_up_for_next_meeting(rejoin);
+  outbox_.requests().give_up_for_next_meeting(rejoin);
   if (!rejoin.stayed || !has_company) {
     replica_.context.driver.notify(MicrophoneMuted{});
     switched_off_at_ = replica_.now();

@@ -92,10 +92,6 @@ std::vector<std::string> ControlLog::reopening_waits_for() const {
   return std::move(found.absent);
 }
 
-bool ControlLog::has_room_for_chat() const {
-  return leader() ? !leader()->replication().keeper().view().full : follower_.takes_chat();
-}
-
 void ControlLog::reopen(const Request& request) {
   const bool is_forced = request.target == kForce;
   const auto refuse = [&](std::string_view why) {

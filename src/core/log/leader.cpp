@@ -214,7 +214,7 @@ bool Leader::poll(Alarm& alarm) {
 
 // A successor's log must stay as good as this one.
 void Leader::on_stepping_down() {
-  if (!handing_over()) voter_changes_.withdraw_change();
+  if (!handing_over()) voter_changes_.seats().withdraw_change();
   replica_.host.keep_absences(replication_.absences());
 }
 

@@ -18,8 +18,8 @@ void ControlLog::write_view(CallView& view) const {
   view.waits = guests_.waits() && !caught_up_;
   view.own_intent = replica_.attendance.own_intent();
   view.dismissed_until = replica_.attendance.dismissed_until();
-  view.unmuted_at = unmuted_at();
-  view.chat_waits_since = requests_.chat_waits_since();
+  view.unmuted_at = unmutes_.own();
+  view.chat_waits_since = outbox_.requests().chat_waits_since();
   view.transfer_done = transfers_.last_done();
 
   const control::KnownHost& host = replica_.host;
@@ -33,13 +33,14 @@ void ControlLog::write_view(CallView& view) const {
   view.host_root = host.root();
   view.current_at = host.current_at();
   view.minority_since = host.minority_since();
-  view.complete_at = std::max(replica_.currency.complete_at(), unsaved_orders_.complete_at());
+  view.complete_at =
+      std::max(replica_.currency.complete_at(), outbox_.unsaved_orders().complete_at());
 
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();
   view.ledger = &replica_.ledger();
   view.shows_roster = shows_roster();
-  view.silenced_ahead = waiting_orders_.silenced();
+  view.silenced_ahead = outbox_.waiting_orders().silenced();
   event_push_.add_muted_to(view.silenced_ahead);
 }
 

@@ -29,6 +29,9 @@ void Role::check() const {
   LANTERNHALL_REQUIRE(replica_.ledger().applied() <= replica_.commit());
   if (is_stopped()) return;
   LANTERNHALL_REQUIRE(replica_.commit() <= store.last() && store.end().term <= store.term());
+  // A snapshot covers only applied entries, and the disk holds nothing that memory has not.
+  LANTERNHALL_REQUIRE(store.base() <= replica_.ledger().applied() &&
+                      store.durable() <= store.last());
   if (const Leader* leading = leader()) {
     LANTERNHALL_REQUIRE(leading->term() == store.term() && store.end().term == store.term());
   } else {

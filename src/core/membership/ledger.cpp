@@ -240,7 +240,11 @@ Verdict Ledger::judge(const Entry& entry) const {
 
 Outcome Ledger::apply(const Entry& entry) {
   const bool was_in_session = in_session();
+  const uint64_t index_before = last_index_;
   Outcome outcome = apply_undated(entry);
+  // An entry is at most one event, and only a reopening leaves a gap between two indexes.
+  const uint64_t skipped = entry.kind == EntryKind::kCouncil ? entry.skipped_indexes : 0;
+  LANTERNHALL_REQUIRE(last_index_ == index_before + skipped + (outcome.event ? 1 : 0));
   if (!was_in_session && has_text(entry.kind)) meeting_began_ = applied_;
   if (outcome.event) outcome.event->after_meeting = !was_in_session;
   if (outcome.event && entry.time_ms != 0) {

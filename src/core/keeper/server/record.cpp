@@ -41,6 +41,8 @@ void Record::append_row(const Row& row) {
 }
 
 void Record::set_promises(const Promises& promises) {
+  // A promise is never taken back, or two hosts could be elected in one reign.
+  LANTERNHALL_REQUIRE(promises.promised >= head_.promises.promised);
   if (promises.host.reign != head_.promises.host.reign) hosts_draft_.reset();
   head_.promises = promises;
   append_row({id_, promises});

@@ -51,7 +51,6 @@ class CatchUp {
   // The keeper's log lacks only those. But this run has applied them, so only the next can join.
   bool has_applied_lost_leaves() const { return has_applied_lost_leaves_; }
   bool seeks_fork() const { return shared_through_ != 0; }
-  Position shared_through() const { return shared_through_; }
   const OtherBranch& other_branch() const { return other_branch_; }
   // Whom that log has kicked. Nothing until it has been read from its beginning.
   const std::optional<std::set<MemberId>>& kicked_there() const { return kicked_there_; }

@@ -4,13 +4,13 @@
 
 #include "core/log/council/domains.h"
 #include "core/log/council/placement.h"
-#include "core/log/replication/replication.h"
+#include "core/log/council/seat_changes.h"
 
 namespace lanternhall::control {
 
-// The host's care of its council: replaces lost voters, moves toward the planned placement one seat
-// at a time, and ranks the succession. Where the keeper holds the only seat, the same plan names
-// deputies, who watch the host and stand first.
+// The host's judgement of who could replace it. It plans which members should watch it and stand
+// first, and ranks them. Under a council of servers those are its deputies. Under a council of
+// members, SeatChanges gives them the seats.
 class VoterChanges {
  public:
   VoterChanges(Replica& replica, Replication& replication)
@@ -20,6 +20,7 @@ class VoterChanges {
         deputies_(replica.host.succession()) {}
 
   Domains& domains() { return domains_; }
+  SeatChanges& seats() { return seats_; }
   // Gives the member a seat and keeps it there. kNobody for none.
   void require(MemberId member);
   void review_now() { next_review_ = kLongAgo; }
@@ -30,11 +31,7 @@ class VoterChanges {
   // Tells those who leave, the leader among them, whether somebody stays who needs their seats.
   void detain_leavers();
   void poll(Alarm& alarm);
-  // The last thing that a leader does, unless it has handed over.
-  void withdraw_change();
 
-  // The council is committed, and so is an entry of this term.
-  bool may_change() const;
   // It has a seat or is a deputy, and that is committed.
   bool may_succeed(const Progress& member) const;
   MemberList succession() const;
@@ -42,6 +39,10 @@ class VoterChanges {
   bool outclassed_by(MemberId member) const;
   // Answers, stores, and is this run of a member that is staying.
   bool fit(const Progress& member) const;
+  bool stays(const Progress& member) const;
+  static bool lags(const Progress& member) { return member.overdue != 0; }
+  // Every voter should have stored the log this far by now.
+  Position overdue() const { return overdue_; }
   bool may_host(const Progress& member) const;
   // Gets every heartbeat, and no answer is overdue.
   bool prompt(const Progress& member) const;
@@ -54,8 +55,6 @@ class VoterChanges {
 
  private:
   bool is_placed(const Progress& member) const;
-  bool stays(const Progress& member) const;
-  static bool lags(const Progress& member) { return member.overdue != 0; }
   void find_laggards();
   // This host is going for good, and only resting members are left to carry on.
   bool needs_the_resting() const;
@@ -64,31 +63,13 @@ class VoterChanges {
   bool is_wanted(const Progress& member) const;
   Applicant own_application() const;
   Applicant application(const Progress& member) const;
-  bool ready_to_vote(const Progress& member) const;
   void review();
   MemberList plan(std::vector<Applicant> applicants) const;
-  bool seats_members(const MemberList& plan) const;
-  bool step_toward(const MemberList& plan);
-  bool disbands_in_outage() const;
-  void cede_to_keeper();
-  bool take_seats_from_keeper(const MemberList& plan);
-  bool has_lost_companion() const;
-  bool move_one_seat(const MemberList& plan);
-  bool must_go(const Seat& seat) const;
-  bool may_displace_keeper(const Progress& recruit) const;
-  bool holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const;
-  bool responsive(const Seating& seating) const;
-  Position stored_by(const Seating& seating) const;
-  bool departure_is_pending() const;
-  void undo();
-  bool remove(MemberId member);
-  // Of `next`, only the quorums count.
-  bool change_to(const Seating& next);
-  void propose(const Seating& next);
 
   Replica& replica_;
   Replication& replication_;
   Domains domains_;
+  SeatChanges seats_{replica_, replication_, *this};
   MemberList deputies_;
   MemberId required_ = kNobody;
   Time next_review_ = kLongAgo;
@@ -96,7 +77,6 @@ class VoterChanges {
   Position overdue_ = 0;
   Position sampled_ = 0;
   Time sampled_at_ = kLongAgo;
-  std::optional<Position> change_waits_for_;  // the commit when the next change was first wanted
 };
 
 }  // namespace lanternhall::control

@@ -193,6 +193,7 @@ bool Replica::salvage_own_log(Position through) {
 }
 
 Outcome Replica::apply(const Entry& entry) {
+  LANTERNHALL_REQUIRE(ledger_.applied() < commit_);  // only committed entries take effect
   if (!has_text(entry.kind)) revision.raise();
   return ledger_.apply(entry);
 }

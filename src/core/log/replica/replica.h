@@ -58,11 +58,6 @@ class Replica {
     }
     return false;
   }
-  bool will_drop(MemberId member) const {
-    return any_uncommitted([member](const Entry& entry) {
-      return entry.kind == EntryKind::kExpire && entry.author.member == member;
-    });
-  }
   // To any other elector.
   Duration slowest_round_trip() const;
   News news() const;

@@ -187,6 +187,8 @@ void Replication::append(Entry entry) {
     entry.time_ms = replica_.wall_clock() / 1ms;
     entry.date_lag = has_text(entry.kind) ? keeper().view().minutes_behind : 0;
   }
+  // Only the host of the newest term writes, and only after entries of no later term.
+  LANTERNHALL_REQUIRE(store.term() == term_ && store.end().term <= term_);
   store.append(term_, encode(entry));
   store.hurry();
   awaiting_commit_since_ = std::min(awaiting_commit_since_, replica_.now());
@@ -280,6 +282,7 @@ void Replication::advance_commit() {
       reached_by_majority(store.durable(), &Progress::stored, Position{0}, keepers_progress());
   // Copies of an earlier term's entry prove nothing until one of this term follows it.
   if (stored <= replica_.commit() || stored < first_position_) return;
+  LANTERNHALL_REQUIRE(stored <= store.last());  // nobody stores what this host has not written
   replica_.commit_through(stored);
   awaiting_commit_since_ = stored == store.last() ? kNever : replica_.now();
 }

@@ -113,6 +113,8 @@ Bytes LogStore::encode_header() const {
 }
 
 void LogStore::set_vote(Term term, MemberId voted_for) {
+  // Terms never fall, or a replaced host could be followed again.
+  LANTERNHALL_REQUIRE(term >= term_);
   term_ = term;
   voted_for_ = voted_for;
   vote_header_ = ++header_;
@@ -229,6 +231,8 @@ void LogStore::append(Term term, ByteView body) {
 }
 
 void LogStore::truncate(Position keep) {
+  // What a snapshot covers is committed, and so is never replaced.
+  LANTERNHALL_REQUIRE(base() <= keep && keep <= last());
   records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
   if (kept_ > keep) {

@@ -108,7 +108,6 @@ class LogStore {
   void compact(const StoredSnapshot& snapshot);
   // There are entries before oldest(), and the disk is keeping up.
   bool takes_older() const;
-  bool has_unwritten_older() const { return !older_.empty(); }
   // Packed entries that follow `after`, and reach oldest().
   void add_older(Position after, ByteView entries);
 

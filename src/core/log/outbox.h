@@ -1,0 +1,71 @@
+#pragma once
+
+#include "core/log/delivery/order_queue.h"
+#include "core/log/delivery/request_queue.h"
+#include "core/log/delivery/right_of_way.h"
+#include "core/log/delivery/unsaved_lines.h"
+#include "core/log/delivery/unsaved_orders.h"
+#include "core/log/delivery/waiting_orders.h"
+#include "core/log/follower.h"
+#include "core/log/role.h"
+
+namespace lanternhall::control {
+
+// Everything at this peer that is yet to be stored: its own requests and orders, and those of
+// others that it holds while the call has no host. It offers them to the host in an order that
+// keeps these rules:
+//
+// - No request passes its author's earlier order, unless that order itself waits for lines.
+// - An `end` or a limit on chat waits for the lines that members have been shown.
+// - No line is stored ahead of a kick that waits, where the kicked person could read it.
+class Outbox {
+ public:
+  Outbox(Replica& replica, const Role& role, const Follower& follower)
+      : replica_(replica), role_(role), follower_(follower) {}
+
+  // Why the request cannot wait here, or empty.
+  std::string_view objection_to(const Request& request) const;
+  // `serial` is from Answers::open().
+  void submit(const Request& request, uint64_t serial);
+  // Refuses whatever cannot be on its way to a host yet.
+  void refuse_queued(std::string_view why);
+  // Answers every request, since this peer has stopped.
+  void close(std::string_view why, bool saw_departure);
+  // After the application has been told of the entry.
+  void on_applied(const Entry& entry, const Outcome& outcome);
+  // `is_current`: the ledger shows the call as it is now.
+  void poll(bool is_current, Alarm& alarm);
+
+  // These two are for the host.
+  void store_carried_orders(Alarm& alarm);
+  bool must_wait(const Seat& run, const Submit& submit) const;
+
+  Answers& answers() { return answers_; }
+  RequestQueue& requests() { return requests_; }
+  const RequestQueue& requests() const { return requests_; }
+  OrderQueue& orders() { return orders_; }
+  UnsavedOrders& unsaved_orders() { return unsaved_orders_; }
+  const UnsavedOrders& unsaved_orders() const { return unsaved_orders_; }
+  WaitingOrders& waiting_orders() { return waiting_orders_; }
+  const WaitingOrders& waiting_orders() const { return waiting_orders_; }
+  UnsavedLines& unsaved_lines() { return unsaved_lines_; }
+
+ private:
+  bool has_room_for_chat() const;
+  void spread_unsaved(bool is_current, Alarm& alarm);
+  bool lines_wait() const;
+  void offer(const Submit& submit, const OfferTimer& timer);
+
+  Replica& replica_;
+  const Role& role_;
+  const Follower& follower_;
+  Answers answers_{replica_};
+  RequestQueue requests_{replica_, answers_};
+  UnsavedOrders unsaved_orders_{replica_};
+  OrderQueue orders_{replica_, answers_, unsaved_orders_};
+  WaitingOrders waiting_orders_{replica_, unsaved_orders_};
+  UnsavedLines unsaved_lines_{replica_, waiting_orders_};
+  RightOfWay right_of_way_{replica_};
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/log/replica/replica.h"
+
+namespace lanternhall::control {
+
+// Tells the application of what is no event: the history, the host, the invite, the moderators and
+// the meeting's state. It remembers what it last said, so each is told once for each change.
+class Reporter {
+ public:
+  explicit Reporter(Replica& replica) : replica_(replica) {}
+
+  // `caught_up`: this run has applied its own join. Before that the ledger is of the past.
+  void report_changes(bool caught_up, bool shows_roster);
+  // Says which history the next events belong to, unless that has been said.
+  void report_history();
+  bool has_reported_history() const { return history_of_next_event() == reported_history_; }
+  // The host that wrote this record may have failed before it could tell anyone that it hosts.
+  void on_transfer_applied(const Entry& record);
+
+  // As last reported.
+  const MeetingState& meeting() const { return meeting_; }
+
+ private:
+  HistoryId history_of_next_event() const;
+  bool knows_name_of_host(bool caught_up) const;
+  bool awaits_earlier_host() const;
+  void report_host(MemberId member, Term term);
+  void report_invite();
+  void report_moderators();
+  void report_meeting();
+
+  Replica& replica_;
+  std::vector<std::string> moderators_;
+  bool has_stand_in_ = false;
+  bool may_vote_ = false;
+  MeetingState meeting_;
+  uint64_t reported_revision_ = 0;
+  Term reported_term_ = 0;
+  std::optional<HistoryId> reported_history_;
+};
+
+}  // namespace lanternhall::control
