@@ -259,6 +259,16 @@ TEST_P(MeetingInAnOutage, GoesOnThoughItsHostNapsAndReachesTheServersFirst) {
   expect_one_meeting();
 }
 
+TEST_P(MeetingInAnOutage, IsNotEndedByItsLastHostWhoRestartsJustAsTheNetworkReturns) {
+  call.partition({"bo", "cy"}, 40s);
+  call.kill("ada");
+  call.impair({"bo", "cy"}, {.delay_ms = 150}, 45s);
+  call.run_for(40s);
+  call.restart("ada");
+  call.run_for(6s);
+  expect_one_meeting();
+}
+
 INSTANTIATE_TEST_SUITE_P(, MeetingInAnOutage, testing::Values(1U, 3U));
 
 TEST(MeetingGoesOn, ForALatecomerWhoWaitedWithTheOthersForTheVoters) {

@@ -78,6 +78,32 @@ TEST_P(MembersAndKeeper, AServerThatMayHaveMissedAnUnbanTellsNobodyThatTheyAreKi
   if (is_unbanned) EXPECT_EQ(call.state("di"), PeerState::kConnected);
 }
 
+TEST_P(MembersAndKeeper, NorDoesOneThatHasANewHostAndHasYetToBeGivenItsLog) {
+  const bool is_unbanned = GetParam() % 2 == 0;
+  const Names voters{"ada", "bo", "cy"};
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(3s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kKick, "di")), Answer::kAcked);
+  call.run_for(3s);
+  call.set_server_up(0, false);
+  for (int line = 0; line < 150; ++line) say(call, "ada", std::string(400, 'x'));
+  if (is_unbanned)
+    ASSERT_EQ(call.await(call.order("ada", RequestKind::kUnban, "di")), Answer::kAcked);
+  for (const std::string& name : voters) call.kill(name);
+  call.set_server_up(0, true);
+  call.restart("di");
+  call.run_for(10s);
+
+  call.partition({"di"}, kForever, false, true);
+  call.impair(voters, {.up_kbps = 200}, 10s);
+  for (const std::string& name : voters) call.restart(name);
+  call.run_for(30s);
+  ASSERT_EQ(call.is_up("di"), is_unbanned);
+  call.heal();
+  call.run_for(6s);
+  if (is_unbanned) EXPECT_EQ(call.state("di"), PeerState::kConnected);
+}
+
 TEST_P(MembersAndKeeper, OneThatHasAllTheSeatsTellsThemAtOnce) {
   call.join_all({"ada", "bo", "cy"});
   call.run_for(3s);

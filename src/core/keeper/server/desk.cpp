@@ -153,9 +153,13 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   // Its log may show that whoever is behind the ban had been kicked first.
   if (record && report.standing == Standing::kBanned)
     report.kicker = record->access().kicker_of(visitor.holder.member);
-  // Voters may have lifted the ban since the last host.
-  if (record && report.standing == Standing::kBanned)
-    report.host_silence = std::min(record->host_silence(), kMeetingEndsAfter);
+  // Voters may have lifted the ban since the last host, or in entries that a new one has yet to
+  // send. So a host counts as heard only once an entry of its own term is here.
+  if (record && report.standing == Standing::kBanned) {
+    const bool is_behind = record->log().node.end.term < record->certified().term;
+    report.host_silence =
+        is_behind ? kMeetingEndsAfter : std::min(record->host_silence(), kMeetingEndsAfter);
+  }
   if (record && (admitted || report.standing == Standing::kBanned))
     report.is_closed = record->access().additions.is_closed;
   if (record && admitted) report.key = record->access().key_for(visitor.shown);

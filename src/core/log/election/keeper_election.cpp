@@ -344,7 +344,8 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   const bool was_reopened =
       !opens && start_of(standing.reign.history) > start_of(store.seating().history);
   // A member's committed entries may have brought a later term than this one.
-  if (store.term() >= standing.reign.term && standing.reign.term != wanted_term_) {
+  if (store.term() > standing.reign.term ||
+      (store.term() == standing.reign.term && standing.reign.term != wanted_term_)) {
     wait(Obstacle::kNone, kBetweenBallots);
     return {};
   }

@@ -10,6 +10,13 @@ constexpr Duration kMembersReturnWithin = 4500ms;
 constexpr Duration kHostReturnsWithin = 2s;  // it calls again each second while it has no answer
 constexpr Duration kLongestOutage = 1h;      // so that the first to come next week does not wait
 
+// Everyone else on the roster has said goodbye.
+bool is_alone(const Ledger& ledger, MemberId self) {
+  return std::ranges::all_of(ledger.roster().members(), [&](const Member& one) {
+    return one.id == self || ledger.has_said_goodbye(one.id);
+  });
+}
+
 }  // namespace
 
 void MeetingBoundary::review() {
@@ -71,9 +78,7 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   const bool is_lost = client && client->view().standing == keeper::Standing::kForgotten;
   // Anyone who stayed may have ended the meeting during the restart, by an order that was never
   // stored.
-  const bool was_alone = std::ranges::all_of(ledger.roster().members(), [&](const Member& one) {
-    return one.id == replica_.id() || ledger.has_said_goodbye(one.id);
-  });
+  const bool was_alone = is_alone(ledger, replica_.id());
   if (has_restarted_in_time(ledger) && was_alone && !is_lost) return Boundary::kNone;
   const bool all_have_gone =
       was_alone && (!ledger.roster().find(replica_.id()) || ledger.has_said_goodbye(replica_.id()));
@@ -83,12 +88,15 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
 // Servers cannot tell that their own network was down, as it may have been until this run came.
 Time MeetingBoundary::last_host_awaited_until() {
   const keeper::View& view = replica_.keeper.open().view();
-  const bool is_current =
-      replica_.store.last() >= view.end.position || view.host_silence < keeper::kMeetingEndsAfter;
-  const bool is_listed = is_current && replica_.whole_ledger().roster().find(replica_.id());
+  if (view.is_closed || view.host_silence >= kLongestOutage) return kLongAgo;
+  const Ledger& ledger = replica_.whole_ledger();
+  const bool is_vacant = view.host_silence >= keeper::kMeetingEndsAfter;
+  const bool is_current = replica_.store.last() >= view.end.position || !is_vacant;
+  const bool is_listed = is_current && ledger.roster().find(replica_.id());
   const bool was_last_host = view.host.member == replica_.id();
-  if (view.is_closed || view.host_silence >= kLongestOutage || is_listed || was_last_host)
-    return kLongAgo;
+  // Even then it waits if it would end the meeting of others, who may have gone on without it.
+  const bool ends_a_meeting = is_vacant && !has_stayed(ledger) && !is_alone(ledger, replica_.id());
+  if ((is_listed || was_last_host) && !ends_a_meeting) return kLongAgo;
   return std::min(first_answered_at_, replica_.now()) + kHostReturnsWithin;
 }
 
