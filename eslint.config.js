@@ -17,4 +17,13 @@ export default [
         ...["innerHTML", "outerHTML", "insertAdjacentHTML"].map((property) => ({ property }))],
     },
   },
+  {
+    // The page is built on the SDK as any application is.
+    files: ["meet/page/*.js", "meet/page/{program,recording}/*.js"],
+    rules: { "no-restricted-imports": ["error", { patterns: [{ regex: "/(media|peer)/|/client/(?!index\\.js)" }] }] },
+  },
+  {
+    files: ["meet/page/client/*.js"],
+    rules: { "no-restricted-imports": ["error", { patterns: [{ regex: "^\\.\\./(?!media/|peer/)" }] }] },
+  },
 ];

@@ -1,8 +1,8 @@
-# The linters of the page's JavaScript, and the tests' audit of its accessibility.
+# The browser SDK's package, the linters of the page's JavaScript, and the tests' audit of its accessibility.
 
 CHECKS += lint-js
-PROGRAMS += npm-packages
-.PHONY: lint-js npm-packages
+PROGRAMS += npm-packages sdk
+.PHONY: lint-js npm-packages sdk
 
 # Debian's npm would replace a Node.js that came from elsewhere, which has its own.
 # Stages that run side by side take turns, since `npm ci` begins by deleting what is there.
@@ -14,3 +14,6 @@ npm-packages:
 lint-js: npm-packages
 	node_modules/.bin/eslint --max-warnings 0 meet/page src/demo/web/page wasm
 	for project in tsconfig*.json; do node_modules/.bin/tsc --project $$project || exit 1; done
+
+sdk: page npm-packages
+	meet/sdk/pack build-wasm/page $$(sed -n 's/^project(lanternhall VERSION \([0-9.]*\).*/\1/p' CMakeLists.txt) build

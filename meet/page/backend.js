@@ -1,45 +1,31 @@
-// The room in the page's own Worker, which makes this tab a member of the call.
-// lanternhall-meet answers for this file with program/backend.js.
+// The page as a member by itself. lanternhall-meet answers for this file with program/backend.js.
 
-import { Gone, Removed } from "./errors.js";
-import { media } from "./media/media.js";
-import { Peer, whyUnsupported } from "./peer/peer.js";
+import { Call } from "./client/index.js";
 import { askToPersist, keep, recall } from "./storage.js";
 import { closeSwitchNotes, loadSwitchNotes, switchNotes } from "./switch_notes.js";
 
-/** @import { Answer, Backend, SavedFile, View, Visits } from "./types.js" */
+/** @import { Preview, SwitchNotes, View } from "./types.js" */
+
+/**
+ * What differs between the page by itself and the page of lanternhall-meet.
+ * @typedef {object} Backend
+ * @property {boolean} startsMeeting whether joining makes a new one
+ * @property {string} fixedName why the user cannot choose a name here, or empty
+ * @property {"link" | "invite"} invitation what others come in with
+ * @property {(view: View) => string} invitationIn
+ * @property {Record<string, import("./status.js").Ending>} endings
+ * @property {SwitchNotes} switchNotes
+ * @property {() => Promise<Preview>} preview
+ * @property {(view: View) => void} follow
+ * @property {() => { meeting: string, run: string, page: string }} identity of the call, of the room, and of this page in it
+ * @property {(page: string) => number | undefined} takenFrom an earlier page's last request, if the room knows
+ */
 
 const run = String(Math.random()); // the room ends with the page
-/** @type {Peer | null} */
-let peer = null;
-/** @type {Peer | null} which has not joined yet */
-let prepared = null;
-/** @type {{ view?: View, stopped?: string }[]} */
-const news = [];
-let onNews = () => {};
-/** @type {((answer: Answer) => void)[]} the room answers in order */
-const awaitingAnswer = [];
-/** @type {(visits: Visits) => void} */
-let onVisits = () => {};
-/** @type {(files: SavedFile[]) => void} */
-let onKeptMinutes = () => {};
-let removed = "";
+let hasKeptName = false;
 
-/** @param {{ view?: View, stopped?: string }} item */
-function addNews(item) {
-  news.push(item);
-  onNews();
-}
-
-/** @param {string} text */
-function onMessage(text) {
-  const message = JSON.parse(text);
-  if ("answer" in message) awaitingAnswer.shift()?.(message);
-  else if ("visits" in message) onVisits(message.visits);
-  else if ("kept_minutes" in message) onKeptMinutes(message.kept_minutes);
-  else if ("removed" in message) ({ removed } = message);
-  else addNews(message);
-}
+export const call = new Call({ server: location.origin, link: location.hash && location.href, switchNotes });
+call.ended.then(closeSwitchNotes);
 
 /** @param {View} view */
 const linkIn = (view) => new URL(`#${view.invite}`, location.href).href;
@@ -82,62 +68,20 @@ export const backend = {
   switchNotes,
 
   async preview() {
-    const why = whyUnsupported();
-    if (why) throw new Error(why);
-    prepared ??= new Peer(onMessage);
+    const preview = await call.preview();
     await loadSwitchNotes();
-    return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0, quietings: 0 };
+    return { ...preview, name: earlierName() };
   },
 
-  visits() {
-    if (this.startsMeeting) return Promise.resolve({});
-    (prepared ??= new Peer(onMessage)).look(location.href);
-    return new Promise((resolve) => (onVisits = resolve));
-  },
-
-  keptMinutes(number) {
-    prepared?.askForMinutes(number);
-    return new Promise((resolve) => (onKeptMinutes = resolve));
-  },
-
-  async join(name, token, isSomeoneElse) {
-    const link = this.startsMeeting ? "" : location.href;
-    const joining = prepared ?? new Peer(onMessage);
-    prepared = null;
-    removed = "";
-    await joining.join({ name, link, token, isSomeoneElse }, (stopped) => addNews({ stopped })).catch((error) => {
-      throw removed ? new Removed(error.message, { cause: removed }) : error;
-    });
-    peer = joining;
-    media.connect(peer.openMedia());
-    keep("localStorage", "name", name);
-  },
-
-  async nextView() {
-    if (news.length === 0) await new Promise((resolve) => (onNews = () => resolve(null)));
-    const { view, stopped } = news.shift() ?? {};
-    if (!view) throw new Gone(stopped);
+  follow(view) {
+    if (!hasKeptName) keep("localStorage", "name", view.name);
+    hasKeptName = true;
     rememberPlace(view);
     if (view.may.chair) askToPersist(); // her identity is her rights
-    return view;
-  },
-
-  send(message) {
-    return new Promise((resolve) => {
-      if (!peer) throw new Gone();
-      awaitingAnswer.push(resolve);
-      peer.send(message);
-    });
   },
 
   identity: () => ({ meeting: meeting(), run, page: "" }),
   takenFrom: () => undefined,
-
-  close() {
-    closeSwitchNotes();
-    peer?.close();
-    peer = null;
-  },
 };
 
 // A browser does not load a page again for a link that differs only in its fragment.

@@ -2,7 +2,7 @@
 
 import { backend } from "./backend.js";
 import { byId, sentence } from "./elements.js";
-import { isLoss, messageOf } from "./errors.js";
+import { isLoss, messageOf } from "./client/index.js";
 import { withLinks } from "./links.js";
 import { act } from "./requests.js";
 

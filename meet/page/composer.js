@@ -3,7 +3,7 @@
 import { backend } from "./backend.js";
 import { addLine, addUnsent, putWaitingLast, showNewest, showWaiting } from "./chat.js";
 import { byId, find } from "./elements.js";
-import { isLoss } from "./errors.js";
+import { isLoss } from "./client/index.js";
 import { act, noteWaiting } from "./requests.js";
 import { keep, recall } from "./storage.js";
 

@@ -1,6 +1,6 @@
 // What the preview says of this browser's earlier visits to the meeting, and their minutes.
 
-import { backend } from "./backend.js";
+import { call } from "./backend.js";
 import { byId, find, say } from "./elements.js";
 import { downloadAll } from "./saving.js";
 
@@ -23,11 +23,11 @@ function draw({ members = [], moderators_link }) {
 }
 
 export async function showEarlierVisits() {
-  const visits = await backend.visits?.();
+  const visits = await call.visits();
   if (!visits) return;
   if (visits.fault) say(byId("entry-error"), visits.fault);
   nameBox.oninput = () => draw(visits);
   draw(visits);
 }
 
-byId("save-kept").onclick = () => backend.keptMinutes?.(Number(meetings.value)).then(downloadAll);
+byId("save-kept").onclick = () => call.keptMinutes(Number(meetings.value)).then(downloadAll);

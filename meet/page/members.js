@@ -1,9 +1,6 @@
 // What a member's entry in the view means.
 
-/** @import { Member, View } from "./types.js" */
-
-/** @param {View} view */
-export const ownOf = (view) => view.members.find(({ name }) => name === view.name);
+/** @import { Member } from "./types.js" */
 
 /**
  * Why nothing at all comes from it, if that is so.

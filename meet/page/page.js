@@ -1,16 +1,14 @@
 // Takes the user from the preview into the meeting, follows the room's view of it, and joins the page's parts.
 
-import { backend } from "./backend.js";
+import { backend, call } from "./backend.js";
 import { addLine, putUnsentLast, request } from "./chat.js";
+import { Gone, messageOf, Replaced } from "./client/index.js";
 import { closeComposer, followComposer, giveBack, giveBackDoubtful, post, resumeDraft, tellOfDoubtful } from "./composer.js";
-import { Devices } from "./devices.js";
 import { closeDialogs } from "./dialogs.js";
 import { byId, noteFocus, say } from "./elements.js";
-import { Gone, messageOf, Replaced } from "./errors.js";
 import { drawFloor } from "./floor.js";
 import { drawGallery, followGallery } from "./gallery.js";
 import "./keys.js";
-import { media } from "./media/media.js";
 import { drawModerating } from "./moderating.js";
 import { askForAnotherName, askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
 import { drawQuality } from "./quality.js";
@@ -20,28 +18,27 @@ import { forgetUnanswered, takeLeftovers } from "./requests.js";
 import { drawRoster } from "./roster.js";
 import { drawSaving } from "./saving.js";
 import { drawEnding, drawMuted, drawStatus, followLocalNetwork } from "./status.js";
+import { beginSwitches, drawSwitches, enableSwitches, warnOfUntoldSwitches } from "./switches.js";
 
 /** @import { View } from "./types.js" */
 
 const MOST_PINS = 48;
 
-const devices = new Devices(draw);
 /** @type {View | undefined} */
 let view;
 export const currentView = () => view;
 let ended = false;
-let overdue = ""; // what to say while the room does not answer
 /** @type {string[]} They outlast their member's absence. */
 let pins = [];
 let watched = "";
 
 function draw() {
   if (ended) return;
-  devices.draw();
-  if (!view) return drawPreview(document.body.dataset.screen === "preview" ? devices.trackOf("camera") : undefined);
+  drawSwitches();
+  if (!view) return drawPreview(document.body.dataset.screen === "preview" ? call.devices.get("camera").track : undefined);
   const keepFocus = noteFocus(byId("gallery"));
   view.pins = pins;
-  drawStatus(view, overdue);
+  drawStatus(view, call.overdue);
   drawModerating(view);
   drawFloor(view);
   drawQuality(view);
@@ -51,7 +48,7 @@ function draw() {
   drawRoster(view, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);
   say(byId("copy"), `Copy ${backend.invitation}`);
-  byId("sound").hidden = !media.isHeld();
+  byId("sound").hidden = !call.needsClick;
   keepFocus();
 }
 
@@ -69,8 +66,8 @@ async function copyInvitation() {
 }
 
 function leave() {
-  devices.release();
-  request({ do: "leave" });
+  enableSwitches(false);
+  call.leave();
 }
 
 /**
@@ -79,7 +76,6 @@ function leave() {
  */
 function resume(first) {
   pins = first.pins;
-  request({ do: "clock", unix_ms: Date.now(), utc_offset_minutes: -new Date().getTimezoneOffset() });
   resumeDraft(first.name);
   const { leftovers, orders } = takeLeftovers(first.name);
   orders.forEach(tellOfDoubtful);
@@ -90,81 +86,75 @@ function resume(first) {
     else request(body);
   }
   if (backend.startsMeeting) addLine({ kind: "invite", text: `Send this link to whoever should come: ${backend.invitationIn(first)}` });
-  devices.join(first.name);
+  enableSwitches(true);
 }
 
-async function follow() {
-  while (!view?.ended) {
-    const first = !view;
-    const wasOutside = !view?.members.length;
-    view = await backend.nextView((notice) => {
-      overdue = notice;
-      draw();
-    });
-    overdue = "";
-    for (const line of view.lines) {
-      if (line.kind === "unsent") giveBack(line.text ?? "", `Not sent: ${line.why}`, { toBox: !first });
-      else if (line.kind === "doubtful") giveBackDoubtful(line.text ?? "", { toBox: !first });
-      else addLine(line);
-    }
-    devices.follow(view);
-    if (first) resume(view);
-    if (wasOutside && view.members.length > 0) putUnsentLast();
-    followComposer(view);
-    followReactions(view);
-    draw();
+/** @param {View} next */
+function take(next) {
+  const first = !view;
+  const wasOutside = !view?.members.length;
+  view = next;
+  backend.follow(view);
+  if (first) leavePreview();
+  for (const line of view.lines) {
+    if (line.kind === "unsent") giveBack(line.text ?? "", `Not sent: ${line.why}`, { toBox: !first });
+    else if (line.kind === "doubtful") giveBackDoubtful(line.text ?? "", { toBox: !first });
+    else addLine(line);
   }
+  if (first) resume(view);
+  if (wasOutside && view.members.length > 0) putUnsentLast();
+  followComposer(view);
+  followReactions(view);
 }
 
-async function attend() {
+function follow() {
+  if (call.view && call.view !== view) take(call.view);
+  else if (call.state === "ended") return; // end() follows
+  draw();
+}
+
+async function begin() {
   const preview = await backend.preview();
   if (backend.startsMeeting) await welcome();
-  const joined = askToJoin(preview.name);
+  askToJoin(preview.name);
   drawMuted(preview.muted);
-  devices.begin(preview);
-  await joined;
-  leavePreview();
-  media.start(draw, (text) => addLine({ kind: "notice", text }));
-  await follow();
+  beginSwitches(preview);
 }
 
-/** @param {unknown} error */
-function endingFor(error) {
-  if (error instanceof Replaced) return "replaced";
-  if (view?.ended && view.closed) return "closed";
-  if (view?.state === "kicked" || (view?.state === "left" && !view.why)) return view.state;
-  return error instanceof Gone || (error && view) ? "stopped" : "refused";
-}
-
-/** @param {unknown} error */
-function end(error) {
+/** @param {import("./client/index.js").Ending} ending */
+function end({ reason, cause, message }) {
+  if (ended) return;
   ended = true;
+  drawSwitches();
   if (view) {
-    devices.warnOfUntoldSwitches();
+    warnOfUntoldSwitches(view.name);
     closeComposer();
     forgetUnanswered();
   }
   stopRecording();
-  devices.release();
-  media.close();
-  backend.close();
   closeDialogs();
   for (const id of ["gallery", "roster"]) byId(id).replaceChildren();
   for (const button of document.querySelectorAll("button")) button.disabled = !button.closest("#ending, #kept, #question");
   document.body.classList.toggle("never-joined", !view);
   showScreen("meeting");
-  if (error) drawEnding(endingFor(error), messageOf(error));
-  else drawEnding(endingFor(error), view?.why ?? "", view?.notice);
+  drawEnding(reason, cause, message === cause ? undefined : message);
   if (view?.name_refused && !backend.fixedName) askForAnotherName(view);
 }
 
-byId("sound").onclick = media.wake;
+byId("sound").onclick = () => call.wake();
 byId("leave").onclick = leave;
 byId("copy").onclick = copyInvitation;
 byId("again").onclick = () => location.reload();
 followGallery(draw);
 followLocalNetwork(draw);
 document.addEventListener("visibilitychange", draw);
-addEventListener("pagehide", () => devices.release());
+addEventListener("pagehide", () => call.devices.release());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-attend().then(end, end);
+call.on("change", follow);
+call.on("notice", (text) => addLine({ kind: "notice", text }));
+call.ended.then(end);
+begin().catch((error) => {
+  const reason = error instanceof Replaced ? "replaced" : error instanceof Gone ? "stopped" : "refused";
+  end({ reason, cause: messageOf(error), message: messageOf(error) });
+  call.leave();
+});

@@ -1,10 +1,9 @@
 // What the user sees before they join. Nothing of it leaves the page.
 
-import { backend } from "./backend.js";
+import { backend, call } from "./backend.js";
+import { messageOf, Removed } from "./client/index.js";
 import { showEarlierVisits } from "./earlier.js";
 import { buttonById, byId, find, say, sentence } from "./elements.js";
-import { isLoss, messageOf, Removed } from "./errors.js";
-import { media } from "./media/media.js";
 import { keep, recall } from "./storage.js";
 
 const nameBox = find(document, "#name", HTMLInputElement);
@@ -12,9 +11,8 @@ const tokenBox = find(document, "#token", HTMLInputElement);
 const video = find(document, "#mirror video", HTMLVideoElement);
 
 // The server says so long before the user has pressed Join.
-addEventListener("lanternhall", (event) => {
-  if (!backend.startsMeeting || document.body.dataset.screen === "meeting") return;
-  if (JSON.parse(/** @type {CustomEvent<string>} */ (event).detail).event !== "wants_token") return;
+call.on("event", ({ event }) => {
+  if (event !== "wants_token" || !backend.startsMeeting || document.body.dataset.screen === "meeting") return;
   tokenBox.hidden = byId("token-label").hidden = false;
 });
 
@@ -36,11 +34,7 @@ export function welcome() {
   return new Promise((resolve) => (byId("start").onclick = resolve));
 }
 
-/**
- * Resolves once the user has pressed Join, and the room is there.
- * @param {string} name
- * @returns {Promise<void>}
- */
+/** @param {string} name */
 export function askToJoin(name) {
   nameBox.readOnly = Boolean(backend.fixedName);
   say(byId("name-hint"), backend.fixedName);
@@ -52,27 +46,23 @@ export function askToJoin(name) {
   const button = buttonById("join");
   (name && !refusal.notice ? button : nameBox).focus();
   showEarlierVisits();
-  return new Promise((resolve, reject) => {
-    byId("entry").onsubmit = async (event) => {
-      event.preventDefault();
-      if (button.ariaBusy === "true") return;
-      const chosen = nameBox.value.trim();
-      say(byId("entry-error"), chosen ? "" : "Enter the name that the others will see.");
-      if (!chosen) return nameBox.focus();
-      button.ariaBusy = "true";
-      try {
-        media.wake();
-        await backend.join(chosen, tokenBox.value, event.submitter === byId("someone-else"));
-        resolve();
-      } catch (error) {
-        if (isLoss(error)) reject(error);
-        else say(byId("entry-error"), sentence(messageOf(error)));
-        say(byId("someone-else"), error instanceof Removed ? `I am not ${error.cause}, so let me join` : "");
-        showEarlierVisits();
-      }
-      button.ariaBusy = "false";
-    };
-  });
+  byId("entry").onsubmit = async (event) => {
+    event.preventDefault();
+    if (button.ariaBusy === "true") return;
+    const chosen = nameBox.value.trim();
+    say(byId("entry-error"), chosen ? "" : "Enter the name that the others will see.");
+    if (!chosen) return nameBox.focus();
+    button.ariaBusy = "true";
+    try {
+      await call.join({ name: chosen, token: tokenBox.value, isSomeoneElse: event.submitter === byId("someone-else") });
+    } catch (error) {
+      if (call.state !== "new") return; // the ending tells of it
+      say(byId("entry-error"), sentence(messageOf(error)));
+      say(byId("someone-else"), error instanceof Removed ? `I am not ${error.cause}, so let me join` : "");
+      showEarlierVisits();
+    }
+    button.ariaBusy = "false";
+  };
 }
 
 /**

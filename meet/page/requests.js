@@ -1,7 +1,7 @@
 // The page's requests to its room.
 
-import { backend } from "./backend.js";
-import { Gone } from "./errors.js";
+import { backend, call } from "./backend.js";
+import { Gone } from "./client/index.js";
 import { keep, recall } from "./storage.js";
 
 /** @import { RoomRequest } from "./types.js" */
@@ -10,9 +10,6 @@ import { keep, recall } from "./storage.js";
 // Requests that the user would miss are written down until they are answered, for a reload to take up.
 const LASTING = ["chat", "mute", "unmute", "kick", "unban", "promote", "mute_microphone", "mute_all", "door"];
 
-/** @type {Promise<unknown>} */
-let last = Promise.resolve();
-let requests = 0;
 /** @type {string | undefined} */
 let author;
 /** @type {number | undefined} The room can tell from the events after this index whether a message was stored. */
@@ -30,20 +27,14 @@ function writeDown(entries) {
  * @param {RoomRequest} request
  */
 export function act(request) {
-  const number = ++requests;
-  const send = async () => {
-    const answer = await backend.send(JSON.stringify({ number, request }));
-    if (answer.error) throw new Error(answer.error);
-    return answer;
-  };
-  const answered = (last = last.then(send, send));
+  const answered = call.send(request);
   if (LASTING.includes(request.do)) {
-    const entry = { ...backend.identity(), author, number, request, after: lastIndex };
+    const entry = { ...backend.identity(), author, number: answered.number, request, after: lastIndex };
     writeDown([...unanswered, entry]);
     const strikeOut = () => writeDown(unanswered.filter((other) => other !== entry));
-    last.then(strikeOut, (error) => error instanceof Gone || strikeOut());
+    answered.then(strikeOut, (error) => error instanceof Gone || strikeOut());
   }
-  return Object.assign(answered, { number });
+  return answered;
 }
 
 /**

@@ -1,9 +1,7 @@
 // What the page says of the call as a whole, and of what the others get from the user.
 
-import { backend } from "./backend.js";
+import { backend, call } from "./backend.js";
 import { byId, say, sentence } from "./elements.js";
-import { media } from "./media/media.js";
-import { ownOf } from "./members.js";
 
 /** @import { StoppedVideo, View } from "./types.js" */
 /** @typedef {{ title?: string, advice?: string, again?: boolean }} Ending `again` if a reload can bring the user back */
@@ -67,8 +65,7 @@ export const drawMuted = (muted) => say(byId("muted"), muted ? MUTED : "");
  * @param {string} overdue what to say, if the room does not answer
  */
 export function drawStatus(view, overdue) {
-  const cutOff = media.isDown() || ownOf(view)?.away; // the room sends nothing for a page that it has lost
-  const state = overdue ? "unanswered" : view.state === "connected" && cutOff ? "recovering" : view.state;
+  const state = overdue ? "unanswered" : call.state;
   if (!(state in STATES)) return; // the ending follows
   showState(state, STATES[state]);
   const outside = view.state === "waiting";
@@ -82,8 +79,9 @@ export function drawStatus(view, overdue) {
   say(byId("outside-news"), outside ? view.notice : "");
   say(byId("cause"), cause);
   drawMuted(view.muted);
-  say(byId("no-room"), media.failure() || (state === "connected" ? noRoomNotice(view) : ""));
-  say(byId("sharing"), media.sent("screen") && !view.muted ? `You are sharing your screen${media.sharesSound() ? " and its sound" : ""}.` : "");
+  say(byId("no-room"), call.mediaFailure || (state === "connected" ? noRoomNotice(view) : ""));
+  const screen = call.devices.get("screen");
+  say(byId("sharing"), screen.live && !view.muted ? `You are sharing your screen${screen.hasSound ? " and its sound" : ""}.` : "");
 }
 
 /**

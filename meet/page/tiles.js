@@ -1,7 +1,6 @@
 // Who gets a tile, and which are large.
 
-import { media } from "./media/media.js";
-import { pictureOf } from "./media/pictures.js";
+import { call } from "./backend.js";
 import { absenceOf } from "./members.js";
 
 /** @import { Device, Member, View } from "./types.js" */
@@ -41,7 +40,7 @@ function noteOn(member) {
 /** @type {(view: View, large: boolean) => Tile[]} */
 const ownTiles = (view, large) => {
   /** @param {Device} device */
-  const live = (device) => (view.muted ? null : media.sent(device));
+  const live = (device) => (call.devices.get(device).live ? call.devices.get(device).track : null);
   const note = view.muted ? "you, muted by a moderator" : live("microphone") ? "you" : "you, microphone off";
   const camera = { key: "own", name: view.name, note, track: live("camera"), large, warns: view.muted };
   const screen = { key: "own screen", name: view.name, note: "your screen", track: live("screen"), screen: true };
@@ -56,13 +55,13 @@ const isShown = (view, member, screen) =>
 const othersIn = (view) => view.members.filter(({ name }) => name !== view.name);
 
 /** @type {(view: View) => Tile[]} */
-const screenTiles = (view) => othersIn(view).filter((member) => isShown(view, member, true)).map(({ name }) =>
-  ({ key: `screen ${name}`, name, note: "screen", picture: pictureOf(name, "screen"), screen: true, large: true }));
+const screenTiles = (view) => othersIn(view).filter((member) => isShown(view, member, true)).map((member) =>
+  ({ key: `screen ${member.name}`, name: member.name, note: "screen", picture: call.pictureOf(member, "screen"), screen: true, large: true }));
 
 /** @type {(view: View, member: Member, large: boolean) => Tile} */
 const cameraTile = (view, member, large) => ({
   key: `camera ${member.name}`, name: member.name, note: noteOn(member), pinnable: true, warns: member.silent, large,
-  picture: isShown(view, member, false) && member.camera && !member.muted ? pictureOf(member.name, "camera") : null,
+  picture: call.pictureOf(member, "camera"),
 });
 
 /**

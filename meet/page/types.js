@@ -1,4 +1,4 @@
-// The shapes that the page's parts share. src/room/message.h describes the messages.
+// The shapes that the SDK and the page share. src/room/message.h describes the messages.
 
 /** @typedef {"microphone" | "camera" | "screen"} Device */
 
@@ -90,7 +90,7 @@
  */
 
 /** @typedef {{ do: string, text?: string, [field: string]: unknown }} RoomRequest */
-/** @typedef {{ answer: number, error: string, files?: SavedFile[] }} Answer */
+/** @typedef {{ answer: number, error: string, request?: number, files?: SavedFile[] }} Answer */
 
 /**
  * What is known before the user joins.
@@ -114,23 +114,21 @@
  */
 
 /**
- * Where the room runs: in the page's own Worker, or in lanternhall-meet.
- * @typedef {object} Backend
- * @property {boolean} startsMeeting whether joining makes a new one
- * @property {string} fixedName why the user cannot choose a name here, or empty
- * @property {"link" | "invite"} invitation what others come in with
- * @property {(view: View) => string} invitationIn
- * @property {Record<string, import("./status.js").Ending>} endings
- * @property {SwitchNotes} switchNotes
+ * @typedef {object} Visit
+ * @property {string} name
+ * @property {string} [token] the operator's, where a server starts calls only with it
+ * @property {boolean} [isSomeoneElse] than the member of this browser whom a moderator removed
+ */
+
+/**
+ * Where the member runs: in the page's own Worker, or in lanternhall-meet.
+ * @typedef {object} Room
  * @property {() => Promise<Preview>} preview tells the call nothing
  * @property {() => Promise<Visits>} [visits]
  * @property {(number: number) => Promise<SavedFile[]>} [keptMinutes] of one of those visits' meetings
- * @property {(name: string, token: string, isSomeoneElse: boolean) => Promise<void>} join must be called inside the
- *   user's click. It rejects with Removed unless the user has said that they are someone else
+ * @property {(visit: Visit) => Promise<MessagePort | string>} join gives the way to the member for sound and picture
  * @property {(onOverdue: (notice: string) => void) => Promise<View>} nextView
  * @property {(message: string) => Promise<Answer>} send
- * @property {() => { meeting: string, run: string, page: string }} identity of the call, of the room, and of this page in it
- * @property {(page: string) => number | undefined} takenFrom an earlier page's last request, if the room knows
  * @property {() => void} close
  */
 

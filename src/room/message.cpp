@@ -20,7 +20,7 @@ constexpr std::array<std::pair<std::string_view, Action>, 7> kOrders{
      {"admit", Action::kAdmit},
      {"turn_away", Action::kTurnAway}}};
 // Each with the field that holds its argument, if it takes one.
-constexpr std::array<std::tuple<std::string_view, Action, const char*>, 11> kByName{
+constexpr std::array<std::tuple<std::string_view, Action, const char*>, 12> kByName{
     {{"transfer_host", Action::kTransferHost, "target"},
      {"move", Action::kMove, "target"},
      {"unban", Action::kUnban, "target"},
@@ -30,6 +30,7 @@ constexpr std::array<std::tuple<std::string_view, Action, const char*>, 11> kByN
      {"who_may_share", Action::kWhoMayShare, "to"},
      {"raise_hand", Action::kRaiseHand, nullptr},
      {"mute_all", Action::kMuteAll, nullptr},
+     {"replace_invite", Action::kReplaceInvite, nullptr},
      {"end", Action::kEnd, nullptr},
      {"delete_all_chat", Action::kDeleteChat, nullptr}}};
 constexpr int kMinutesADay = 24 * 60;
@@ -99,6 +100,7 @@ std::optional<PageRequest> request_in(Fields& fields) {
   }
   if (verb == "reopen")
     return ByName{Action::kReopen, fields.has("force") && fields.flag("force") ? "force" : ""};
+  if (verb == "post") return ByName{Action::kPost, fields.text("body")};
   if (verb == "chat") return Chat{fields.text("text")};
   if (verb == "doubt") return DoubtedChat{fields.text("text"), fields.number("after")};
   if (verb == "delete_chat") return ByName{Action::kDeleteChat, std::string(kOnlyThisMeeting)};

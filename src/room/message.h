@@ -7,7 +7,8 @@
 
 // What a page may ask of its room. These JSON messages may change in any release. The page sends
 // {"number":7,"request":{"do":"chat","text":"hello"}}, and no number is done twice. The room sends
-// {"answer":7,"error":""}, and {"view":{...}} with the fields that meet/page/types.js lists.
+// {"answer":7,"error":""}, with "request" if the call will answer under that id, and {"view":{...}}
+// with the fields that meet/page/types.js lists.
 namespace lanternhall::room {
 
 struct Chat {

@@ -324,6 +324,7 @@ uint64_t Room::change_page() {
 std::string Room::receive(std::string_view message) {
   const auto [number, request] = parse_message(message);
   std::string error;
+  asked_ = 0;
   if (!request) {
     error = "the page's request was not understood";
   } else if (number > taken_) {
@@ -334,6 +335,7 @@ std::string Room::receive(std::string_view message) {
     }
   }
   json answer{{"answer", number}, {"error", error}};
+  if (asked_ != 0) answer["request"] = asked_;
   const Save* save = request && error.empty() ? std::get_if<Save>(&*request) : nullptr;
   if (save != nullptr) answer["files"] = files(save->what);
   return to_text(answer);
@@ -352,7 +354,8 @@ json Room::files(std::string_view what) const {
 
 std::string Room::perform(const Chat& chat) {
   if (chat_.is_full()) return "too many of your messages are waiting already";
-  chat_.await(participant_.request(Action::kChat, chat.text), chat.text);
+  asked_ = participant_.request(Action::kChat, chat.text);
+  chat_.await(asked_, chat.text);
   return {};
 }
 
@@ -362,15 +365,15 @@ std::string Room::perform(const DoubtedChat& chat) {
 }
 
 std::string Room::perform(const Order& order) {
-  chat_.await_order(participant_.order(order.action, order.target), order.action,
-                    order.target.name);
+  asked_ = participant_.order(order.action, order.target);
+  chat_.await_order(asked_, order.action, order.target.name);
   return {};
 }
 
 std::string Room::perform(const ByName& request) {
   const bool is_own_hand = request.action == Action::kLowerHand && request.target == own_.name;
-  chat_.await_order(participant_.request(request.action, request.target), request.action,
-                    is_own_hand ? "" : request.target);
+  asked_ = participant_.request(request.action, request.target);
+  chat_.await_order(asked_, request.action, is_own_hand ? "" : request.target);
   return {};
 }
 
@@ -398,7 +401,7 @@ std::string Room::perform(const Leave& /*leave*/) {
 std::string Room::perform(const React& react) {
   const std::optional<std::string> body = Reactions::body_of(react.reaction);
   if (!body) return "there is no such reaction";
-  participant_.request(Action::kPost, *body);
+  asked_ = participant_.request(Action::kPost, *body);
   return {};
 }
 

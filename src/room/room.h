@@ -86,6 +86,7 @@ class Room {
   nlohmann::json view_;
   uint64_t version_ = 1;
   uint64_t taken_ = 0;      // the number of the page's last request
+  uint64_t asked_ = 0;      // the id under which the call will answer that, if it will
   uint64_t mutes_ = 0;      // how often one has switched the devices off
   uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;

@@ -44,7 +44,7 @@ class Viewer:
     def wait_to_see(self, sender: str) -> None:
         """Waits for that member's tile to show two different pictures."""
         pixels = f"""(() => {{
-          const shown = [...document.querySelectorAll(".tile :is(canvas, video)")].find(
+          const shown = [...document.querySelectorAll(".tile :is(canvas, video:not(.own))")].find(
             (each) => each.parentNode.querySelector(".name").textContent === {sender!r});
           if (!(shown?.videoWidth ?? shown?.width)) return 0;
           const small = new OffscreenCanvas(32, 18).getContext("2d");

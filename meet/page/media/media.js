@@ -188,8 +188,6 @@ export const media = {
   },
 };
 
-open();
-
 // For whoever debugs or tests the page.
 Object.assign(window, {
   lanternhallStatistics: () => new Promise((resolve) => {

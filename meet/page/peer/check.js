@@ -1,7 +1,7 @@
 // The self-test: two real members meet inside this page, and it says how far they got.
 
 import { buttonById, byId } from "../elements.js";
-import { messageOf } from "../errors.js";
+import { messageOf } from "../client/errors.js";
 import { checkEcho } from "./echo.js";
 import { Peer, whyUnsupported } from "./peer.js";
 

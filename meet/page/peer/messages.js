@@ -19,6 +19,7 @@
 
 /**
  * @typedef {{kind: "start", name: string, link: string, token: string, isSomeoneElse: boolean}
+ *   | {kind: "prepare", server: string}
  *   | {kind: "look", link: string}
  *   | {kind: "kept minutes", number: number}
  *   | {kind: "room", text: string}

@@ -30,10 +30,17 @@ export class Peer {
   /** @type {(why: string) => void} */
   #onFailed = () => {};
   #onMessage;
+  #onEvent;
 
-  /** @param {(message: string) => void} onMessage Gets each of the room's messages. */
-  constructor(onMessage) {
+  /**
+   * @param {(message: string) => void} onMessage Gets each of the room's messages.
+   * @param {string} server The origin of the first server to ask.
+   * @param {(line: string) => void} onEvent Gets each event, as `lanternhall --json` prints it.
+   */
+  constructor(onMessage, server = location.origin, onEvent = () => {}) {
     this.#onMessage = onMessage;
+    this.#onEvent = onEvent;
+    this.#tell({ kind: "prepare", server });
     const { signal } = this.#listening;
     addEventListener("online", () => this.#tell({ kind: "online" }), { signal });
     document.addEventListener("visibilitychange", () => this.#tellDevice(), { signal });
@@ -119,6 +126,7 @@ export class Peer {
       this.#onMessage(data.text);
       if (data.text.startsWith('{"view"')) this.#tell({ kind: "view taken" });
     } else if (data.kind === "event") {
+      this.#onEvent(data.text);
       // For whoever debugs or tests the page.
       dispatchEvent(new CustomEvent("lanternhall", { detail: data.text }));
     } else if (data.kind === "failed") {

@@ -1,10 +1,11 @@
 // The room in lanternhall-meet, which is in the call on the page's behalf.
 
-import { media } from "../media/media.js";
+import { Call } from "../client/index.js";
 import { ask, page, takeOver } from "./http.js";
 import { switchNotes } from "./switch_notes.js";
 
-/** @import { Backend, View } from "../types.js" */
+/** @import { Backend } from "../backend.js" */
+/** @import { Room, View } from "../types.js" */
 
 /**
  * What the program adds to the room's view.
@@ -26,6 +27,30 @@ function attend() {
   if (!attendance || attendance.readyState === EventSource.CLOSED) attendance = new EventSource(`attend?page=${page}`);
 }
 
+/** @type {Room} */
+const room = {
+  preview: async () => JSON.parse(await ask("preview")).view,
+
+  async join() {
+    await takeOver();
+    attend();
+    return new URL(`media?page=${page}`, location.href.replace("http", "ws")).href;
+  },
+
+  async nextView(onOverdue) {
+    const overdue = setTimeout(onOverdue, ANSWER_WITHIN_MS, UNANSWERED);
+    const since = { version: String(view?.version ?? 0), line: String(view?.next_line ?? 0) };
+    const text = await ask("view", since).finally(() => clearTimeout(overdue));
+    attend();
+    return (view = JSON.parse(text).view);
+  },
+
+  send: async (message) => JSON.parse(await ask("do", {}, message)),
+  close: () => attendance?.close(),
+};
+
+export const call = new Call({ room, switchNotes });
+
 /** @type {Backend} */
 export const backend = {
   startsMeeting: false,
@@ -41,25 +66,8 @@ export const backend = {
     stopped: { title: "lanternhall-meet has stopped", advice: AGAIN },
   },
   switchNotes,
-
-  preview: async () => JSON.parse(await ask("preview")).view,
-
-  async join() {
-    await takeOver();
-    attend();
-    media.connect(new URL(`media?page=${page}`, location.href.replace("http", "ws")).href);
-  },
-
-  async nextView(onOverdue) {
-    const overdue = setTimeout(onOverdue, ANSWER_WITHIN_MS, UNANSWERED);
-    const since = { version: String(view?.version ?? 0), line: String(view?.next_line ?? 0) };
-    const text = await ask("view", since).finally(() => clearTimeout(overdue));
-    attend();
-    return (view = JSON.parse(text).view);
-  },
-
-  send: async (message) => JSON.parse(await ask("do", {}, message)),
+  preview: () => call.preview(),
+  follow() {},
   identity: () => ({ meeting: "", run: location.pathname, page }),
   takenFrom: (earlier) => view?.taken_before[earlier],
-  close: () => attendance?.close(),
 };

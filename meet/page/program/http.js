@@ -1,6 +1,6 @@
 // The page's requests to lanternhall-meet.
 
-import { Gone, Replaced } from "../errors.js";
+import { Gone, Replaced } from "../client/index.js";
 
 // The browser drops its connections, even on loopback, whenever a network comes or goes.
 const TRIES = 6;

@@ -1,7 +1,6 @@
 // One recording: everyone's sound and the stage, coded by the browser into one file.
 
-import { media } from "../media/media.js";
-import { contextWithoutDevice } from "../peer/silence.js";
+import { call } from "../backend.js";
 import { shelf } from "./shelf.js";
 import { Stage } from "./stage.js";
 
@@ -22,9 +21,7 @@ export class Recorder {
   isWanted = true;
   /** The browser has deleted its first parts, without which no later one plays. */
   isLost = false;
-  // The page may replace its own AudioContext, and a recording cannot change its tracks. An error of the sound
-  // device suspends a context that plays to it.
-  #mixer = contextWithoutDevice();
+  #sound = call.mixSound();
   #stage;
   #coder;
   #parts = 0;
@@ -36,10 +33,7 @@ export class Recorder {
   /** @param {() => import("../tiles.js").Tile[]} tiles */
   constructor(tiles) {
     this.#stage = new Stage(tiles);
-    this.#mixer.onstatechange = () => this.#mixer.state === "closed" || this.#mixer.resume().catch(() => {});
-    const mix = this.#mixer.createMediaStreamDestination();
-    media.tap((sound) => this.#mixer.createMediaStreamSource(sound).connect(mix));
-    this.#coder = new MediaRecorder(new MediaStream([this.#stage.track, ...mix.stream.getTracks()]), { mimeType, ...RATES });
+    this.#coder = new MediaRecorder(new MediaStream([this.#stage.track, this.#sound.track]), { mimeType, ...RATES });
     this.#coder.ondataavailable = ({ data }) => (this.#storing = this.#storing.then(() => this.#store(data)));
     const stopped = new Promise((resolve) => (this.#coder.onstop = this.#onStop = () => resolve(null)));
     const closed = stopped.then(() => this.#close());
@@ -87,8 +81,7 @@ export class Recorder {
   #close() {
     this.brokeOff = !this.#stopped;
     this.#stopped = true;
-    media.tap(null);
-    this.#mixer.close();
+    this.#sound.close();
     this.#stage.close();
     return this.#storing;
   }

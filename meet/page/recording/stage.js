@@ -1,8 +1,7 @@
 // The picture of a recording: the gallery's large tiles, each with its name.
 
+import { sizeOf, unseenVideo } from "../client/index.js";
 import { fit } from "../gallery.js";
-import { sizeOf } from "../media/pictures.js";
-import { unseenVideo } from "../media/playing.js";
 
 /** @import { Tile } from "../tiles.js" */
 

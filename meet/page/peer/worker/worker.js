@@ -19,6 +19,9 @@ const sockets = [];
 const attempts = [];
 /** @type {MessagePort | undefined} */
 let media;
+let firstServer = ""; // its origin
+/** @type {Promise<void>} */
+let loading;
 
 /** @param {FromWorker} message */
 const tell = (message) => postMessage(message);
@@ -28,7 +31,7 @@ const tell = (message) => postMessage(message);
  * @param {string} url
  */
 async function openSocket(server, url) {
-  const address = `${url || location.origin}/ws`;
+  const address = `${url || firstServer}/ws`;
   const hasFailed = Boolean(attempts[server]);
   const { signal } = (attempts[server] = new AbortController());
   // Firefox puts off a WebSocket for longer with each one that has failed, up to a minute.
@@ -96,13 +99,16 @@ const imports = {
 
 /** The server's list of groups, or undefined if it gave no answer. */
 async function fetchGroups() {
-  const answer = await fetch(`${location.origin}/groups`, { cache: "no-store", signal: AbortSignal.timeout(GROUPS_WITHIN_MS) });
+  const answer = await fetch(`${firstServer}/groups`, { cache: "no-store", signal: AbortSignal.timeout(GROUPS_WITHIN_MS) });
   return answer.ok ? answer.text() : answer.status === 404 ? "" : undefined;
 }
 
-const loading = Promise.all([fetchGroups().catch(() => undefined), module.load(new URL("../core.wasm", import.meta.url), imports)]).then(
-  ([groups]) => input("prepare", location.hostname, groups ?? "", Number(groups !== undefined)),
-);
+/** @param {string} server */
+function prepare(server) {
+  firstServer = server;
+  loading = Promise.all([fetchGroups().catch(() => undefined), module.load(new URL("../core.wasm", import.meta.url), imports)])
+    .then(([groups]) => input("prepare", new URL(server).hostname, groups ?? "", Number(groups !== undefined)));
+}
 
 /** @param {{name: string, link: string, token: string, isSomeoneElse: boolean}} visit */
 async function start({ name, link, token, isSomeoneElse }) {
@@ -117,6 +123,7 @@ async function start({ name, link, token, isSomeoneElse }) {
 
 /** @param {MessageEvent<ToWorker>} event */
 function obey({ data }) {
+  if (data.kind === "prepare") prepare(data.server);
   if (data.kind === "start") start(data);
   if (data.kind === "look") loading.then(() => input("look", data.link));
   if (data.kind === "kept minutes") input("save_kept_minutes", data.number, -new Date().getTimezoneOffset());

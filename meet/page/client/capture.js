@@ -1,11 +1,7 @@
 // The browser's microphones, cameras and screens: which to open, and why one would not.
 
-import { find } from "./elements.js";
-import { keep, recall } from "./storage.js";
+/** @import { Device } from "../types.js" */
 
-/** @import { Device } from "./types.js" */
-
-const KINDS = /** @type {const} */ ([["microphone", "audioinput"], ["camera", "videoinput"]]);
 // A phone codes VP8 in software, and a larger picture would only heat it.
 const PICTURE = { ...(/Mobi|Android/.test(navigator.userAgent) ? { width: 640, height: 360 } : { width: 1280, height: 720 }), frameRate: 30 };
 // The sound of this tab, or of the whole computer, would send the others their own voices.
@@ -21,22 +17,19 @@ const CAUSES = {
   NotReadableError: "another program may be using it",
 };
 
-/** @param {Device} device */
-const listOf = (device) => find(document, `#which-${device}`, HTMLSelectElement);
-
 /** Phones cannot. */
 export const canShare = () => Boolean(navigator.mediaDevices?.getDisplayMedia) && hasEncoders;
 
 /**
  * The one that the user chose if it is plugged in, and otherwise the browser's own choice.
  * @param {Device} device
+ * @param {string} chosen
  */
-async function open(device) {
+async function open(device, chosen) {
   const { mediaDevices } = navigator;
   if (device === "screen") return mediaDevices.getDisplayMedia(SHARE);
   /** @param {MediaTrackConstraints} which */
   const ask = (which) => mediaDevices.getUserMedia(device === "camera" ? { video: { ...PICTURE, ...which } } : { audio: which });
-  const chosen = recall("localStorage", device, "") || listOf(device).value;
   if (!chosen) return ask({});
   return ask({ deviceId: { exact: chosen } }).catch((error) => {
     if (!["OverconstrainedError", "NotFoundError"].includes(error.name)) throw error;
@@ -60,39 +53,15 @@ function whyNot(device, { name, message }) {
 /**
  * A shared tab may bring its `sound`. Rejects with a sentence for the user.
  * @param {Device} device
+ * @param {string} chosen the id of a microphone or camera
  */
-export async function capture(device) {
+export async function capture(device, chosen) {
   if (device === "camera" && !hasEncoders) throw new Error("This browser can neither send nor show pictures, so you have only sound.");
   try {
-    const stream = await open(device);
+    const stream = await open(device, chosen);
     const [track, sound] = [...stream.getVideoTracks(), ...stream.getAudioTracks()];
     return { track, sound };
   } catch (error) {
     throw new Error(whyNot(device, /** @type {Error} */ (error)), { cause: error });
-  }
-}
-
-/**
- * A browser names its devices only once one of the kind has been allowed.
- * @param {(device: Device) => MediaStreamTrack | undefined} trackOf
- */
-export async function listDevices(trackOf) {
-  const all = await navigator.mediaDevices.enumerateDevices();
-  for (const [device, kind] of KINDS) {
-    const list = listOf(device);
-    const current = trackOf(device)?.getSettings().deviceId ?? recall("localStorage", device, list.value);
-    const options = all.filter((each) => each.kind === kind && each.deviceId).map(({ label, deviceId }, index) =>
-      new Option(label || `Number ${index + 1}`, deviceId, false, deviceId === current));
-    list.replaceChildren(...(options.length > 0 ? options : [new Option("The browser's choice", "")]));
-  }
-}
-
-/** @param {(device: Device) => void} onChoice */
-export function followChoices(onChoice) {
-  for (const [device] of KINDS) {
-    listOf(device).onchange = () => {
-      keep("localStorage", device, listOf(device).value);
-      onChoice(device);
-    };
   }
 }

@@ -1,15 +1,20 @@
 // The user's own switches, and why a device is off against their will. Off takes effect here and now, whatever the
 // room is doing. A track goes no further than the preview until join().
 
-import { backend } from "./backend.js";
-import { canShare, capture, followChoices, listDevices } from "./capture.js";
-import { addLine, complain } from "./chat.js";
-import { buttonById, byId, reconcile, say, setButton, setText } from "./elements.js";
+import { media } from "../media/media.js";
+import { capture } from "./capture.js";
 import { isLoss, messageOf } from "./errors.js";
-import { media } from "./media/media.js";
-import { act } from "./requests.js";
 
-/** @import { Device, Preview, View } from "./types.js" */
+/** @import { Device, Preview, RoomRequest, SwitchNotes, View } from "../types.js" */
+
+/**
+ * @typedef {object} DeviceState
+ * @property {boolean} on as the user has asked
+ * @property {boolean} live the track is in the preview or the call
+ * @property {MediaStreamTrack | undefined} track
+ * @property {boolean} hasSound a shared tab's
+ * @property {string} trouble a sentence on why it is off against the user's will, or gives nothing
+ */
 
 /**
  * A device's latest switching, and what has come of it.
@@ -41,7 +46,8 @@ const SILENCED = {
 const QUIETED = "A moderator has switched your microphone off, and you can switch it on again to speak.";
 const NO_SHARING = "Only moderators may share a screen in this meeting.";
 
-const notes = backend.switchNotes;
+/** @type {SwitchNotes} */
+const FORGETFUL = { has: () => false, set() {} };
 
 /** @param {Press} press A fault leaves the user's wish standing, and a moderator's order does not. */
 const isWanted = ({ on, trouble }) => Boolean(on || (trouble && trouble !== QUIETED));
@@ -49,14 +55,14 @@ const isWanted = ({ on, trouble }) => Boolean(on || (trouble && trouble !== QUIE
 /** @param {Press} press */
 const stop = ({ track, sound }) => [track, sound].forEach((each) => each?.stop());
 
-/** @type {(device: Device, press: Press, blocked: boolean) => string} */
-const labelOf = (device, { on, live }, blocked) => {
-  if (device === "screen") return live ? "Stop sharing" : on ? "Choosing…" : "Share screen";
-  return `${device === "camera" ? "Camera" : "Mic"} ${blocked ? "muted" : live ? "on" : on ? "starting…" : "off"}`;
-};
-
 export class Devices {
+  /** The ids of the microphone and the camera to open next, from enumerateDevices(). */
+  preferred = { microphone: "", camera: "", screen: "" };
+  /** @type {Device[]} Those that the user switched off, and the member never learnt of it before it stopped. */
+  untold = [];
+  #send;
   #onChange;
+  #notes;
   /** @type {Record<Device, Press>} */
   #latest = { microphone: {}, camera: {}, screen: {} };
   /** @type {Set<Device>} by this user, and not just left so by the one whose name the preview offered */
@@ -69,67 +75,99 @@ export class Devices {
   #mayShare = true;
   #released = false;
 
-  /** @param {() => void} onChange */
-  constructor(onChange) {
+  /**
+   * @param {(request: RoomRequest) => Promise<unknown>} send
+   * @param {() => void} onChange
+   * @param {SwitchNotes} notes
+   */
+  constructor(send, onChange, notes = FORGETFUL) {
+    this.#send = send;
     this.#onChange = onChange;
+    this.#notes = notes;
+  }
+
+  /** By a moderator. Nothing can be switched on meanwhile. */
+  get muted() {
+    return this.#muted;
   }
 
   /**
-   * As the user left them.
+   * @param {Device} device
+   * @returns {DeviceState}
+   */
+  get(device) {
+    const { on = false, live = false, track, sound, trouble } = this.#latest[device];
+    const silence = track?.muted ? SILENCED[device] : "";
+    return { on, live: on && live, track, hasSound: sound?.readyState === "live", trouble: trouble || silence };
+  }
+
+  /**
+   * Resolves with whether the device is now as asked. If not, get() has the trouble, or a moderator has muted the user.
+   * @param {Device} device
+   * @param {boolean | MediaStreamTrack} on or a track of the application's own, of which a copy is sent
+   */
+  async set(device, on) {
+    if (!DEVICES.includes(device)) throw new TypeError(`There is no device "${device}".`);
+    const own = on instanceof MediaStreamTrack ? on : undefined;
+    if (own && (own.kind === "audio") !== (device === "microphone")) throw new TypeError(`That track is not one for a ${device}.`);
+    this.#chosen.add(device);
+    if (this.#muted || this.#released) return !on;
+    const setting = this.#set(device, Boolean(on), "", own);
+    this.#latest[device].byUser = true;
+    await setting;
+    return this.get(device).live === Boolean(on);
+  }
+
+  /**
+   * Changes to another microphone or camera, without switching it on.
+   * @param {Device} device
+   * @param {string} id
+   */
+  async choose(device, id) {
+    this.preferred[device] = id;
+    if (isWanted(this.#latest[device])) await this.#set(device, true);
+  }
+
+  /**
+   * Switches on what the user of that name left on.
    * @param {Preview} preview
    */
-  begin(preview) {
+  resume(preview) {
     this.#name = preview.name;
     this.#muted = preview.muted;
     this.#mutes = preview.mutes;
     this.#quietings = preview.quietings;
-    for (const device of DEVICES) {
-      byId(device).onclick = () => {
-        this.#chosen.add(device);
-        if (this.#muted) return;
-        this.#set(device, !this.#latest[device].on);
-        this.#latest[device].byUser = true;
-      };
-    }
     for (const device of /** @type {const} */ (["microphone", "camera"])) {
-      const wanted = preview[device] || notes.has(this.#name, device, "wanted");
-      if (wanted && !this.#muted && !notes.has(this.#name, device, "off")) this.#set(device, true);
-      buttonById(device).disabled = false;
+      const wanted = preview[device] || this.#notes.has(this.#name, device, "wanted");
+      if (wanted && !this.#muted && !this.#notes.has(this.#name, device, "off")) this.#set(device, true);
     }
-    byId("screen").hidden = !canShare();
-    followChoices((device) => {
-      if (isWanted(this.#latest[device])) this.#set(device, true);
-    });
-    navigator.mediaDevices.ondevicechange = () => this.#list();
-    this.#list();
     this.#onChange();
   }
 
   /**
-   * From now on the others get whatever is on.
+   * @internal From now on the others get whatever is on.
    * @param {string} name which may not be the one that the preview offered
    */
   join(name) {
     if (this.#released) return;
     this.#joined = true;
     this.#name = name;
-    buttonById("screen").disabled = false;
     for (const device of REMEMBERED) {
       const press = this.#latest[device];
-      if (press.on && !this.#chosen.has(device) && notes.has(name, device, "off")) {
+      if (press.on && !this.#chosen.has(device) && this.#notes.has(name, device, "off")) {
         this.#set(device, false);
         continue;
       }
       press.live = false;
-      notes.set(name, device, isWanted(press) ? "wanted" : "off");
+      this.#notes.set(name, device, isWanted(press) ? "wanted" : "off");
       // The others would see a blank tile for as long as the browser is asking.
-      if (press.on && !press.track) act({ do: device, on: false }).catch(complain);
+      if (press.on && !press.track) this.#send({ do: device, on: false }).catch(() => {});
       else this.#publish(device, press);
     }
   }
 
   /**
-   * A mute switches everything off, so that an unmute makes nothing live.
+   * @internal A mute switches everything off, so that an unmute makes nothing live.
    * @param {View} view
    */
   follow({ muted, mutes, quietings, may }) {
@@ -148,35 +186,25 @@ export class Devices {
     }
   }
 
-  /** @param {Device} device */
-  trackOf(device) {
-    return this.#latest[device].track;
-  }
-
-  #list() {
-    listDevices((device) => this.trackOf(device));
-  }
-
-  /** @type {(device: Device, on: boolean, trouble?: string) => Promise<void>} */
-  #set = async (device, on, trouble = "") => {
+  /** @type {(device: Device, on: boolean, trouble?: string, own?: MediaStreamTrack) => Promise<void>} */
+  #set = async (device, on, trouble = "", own = undefined) => {
     if (on && device === "screen" && !this.#mayShare) return this.#set(device, false, NO_SHARING);
     stop(this.#latest[device]);
     /** @type {Press} */
     const press = (this.#latest[device] = { on, trouble });
     const wanted = isWanted(press);
     // In the preview, the user may yet turn out to be someone else.
-    if (REMEMBERED.includes(device) && (this.#joined || !wanted)) notes.set(this.#name, device, wanted ? "wanted" : "off");
+    if (REMEMBERED.includes(device) && (this.#joined || !wanted)) this.#notes.set(this.#name, device, wanted ? "wanted" : "off");
     this.#onChange();
     if (on) {
       try {
-        ({ track: press.track, sound: press.sound } = await capture(device));
+        ({ track: press.track, sound: press.sound } = own ? { track: own.clone(), sound: undefined } : await capture(device, this.preferred[device]));
       } catch (error) {
         return this.#fail(device, press, messageOf(error));
       }
       if (this.#latest[device] !== press) return stop(press);
       press.track.onended = () => this.#fail(device, press, ENDED[device]);
       press.track.onmute = press.track.onunmute = this.#onChange;
-      this.#list();
     }
     if (this.#joined) return this.#publish(device, press);
     press.live = on;
@@ -201,58 +229,28 @@ export class Devices {
     const on = Boolean(press.on);
     /** @param {unknown} error */
     const fail = (error) => isLoss(error) || this.#fail(device, press, `Your ${device} could not be sent to the others.`);
-    const told = act({ do: device, on, sound: Boolean(press.sound) }).then(() => (press.told = true), fail);
+    const told = this.#send({ do: device, on, sound: Boolean(press.sound) }).then(() => (press.told = true), fail);
     if (on) await told; // or the call would drop the opening keyframe
     if (this.#latest[device] !== press || (on && !press.told)) return;
-    if (on && REMEMBERED.includes(device)) notes.set(this.#name, device, "");
+    if (on && REMEMBERED.includes(device)) this.#notes.set(this.#name, device, "");
     await media.send(device, press.track ?? null, press.sound).catch(fail);
     press.live = on;
     this.#onChange();
   }
 
-  /** For good. The room keeps the switches as they were. */
+  /** @internal For good. The room keeps the switches as they were. */
   release() {
+    if (this.#released) return;
     this.#released = true;
+    this.untold = REMEMBERED.filter((device) => {
+      const { on, told, byUser } = this.#latest[device];
+      return !on && !told && byUser;
+    });
     for (const device of DEVICES) {
       stop(this.#latest[device]);
       this.#latest[device] = {};
       if (device !== "microphone") media.send(device, null).catch(() => {}); // its Worker may hold a copy
-      buttonById(device).disabled = true;
     }
-    this.draw();
-  }
-
-  /** For when the room has gone. */
-  warnOfUntoldSwitches() {
-    for (const device of REMEMBERED) {
-      const { on, told, byUser } = this.#latest[device];
-      if (on || told || !byUser) continue;
-      const who = notes.has(this.#name, device, "off") ? "Only this browser remembers" : "Nothing remembers";
-      addLine({ kind: "notice", text: `${who} that you switched the ${device} off.` });
-    }
-  }
-
-  draw() {
-    for (const device of DEVICES) {
-      const press = this.#latest[device];
-      const button = byId(device);
-      button.ariaPressed = String(Boolean(press.on));
-      button.ariaBusy = String(Boolean(press.on && !press.live));
-      say(button, labelOf(device, press, this.#muted));
-      button.classList.toggle("blocked", this.#muted);
-    }
-    this.#drawTroubles();
-  }
-
-  #drawTroubles() {
-    const troubles = DEVICES.map((key) => {
-      const press = this.#latest[key];
-      return { key, press, text: press.trouble || (press.track?.muted ? SILENCED[key] : "") };
-    });
-    reconcile(byId("troubles"), "trouble", troubles.filter(({ text }) => text), (row, { key, press, text }) => {
-      setText(row, "span", text);
-      setButton(row, "button", { shown: Boolean(press.trouble), label: `Dismiss the notice about your ${key}`,
-        onPress: () => this.#set(key, false) });
-    });
+    this.#onChange();
   }
 }

@@ -1,0 +1,382 @@
+// One member's attendance of one call.
+
+import { media } from "../media/media.js";
+import { pictureOf } from "../media/pictures.js";
+import { unseenVideo } from "../media/playing.js";
+import { contextWithoutDevice } from "../peer/silence.js";
+import { Devices } from "./devices.js";
+import { Gone, messageOf, Refused, Replaced } from "./errors.js";
+import { Requests } from "./requests.js";
+import { WorkerRoom } from "./worker_room.js";
+
+/** @import { Meeting, Member, Room, RoomRequest, SwitchNotes, View, Visit } from "../types.js" */
+
+/**
+ * As `lanternhall --json` prints it. docs/cli.md lists the events.
+ * @typedef {{ event: string, [field: string]: any }} CallEvent
+ */
+
+/**
+ * One of the events that every member gets in the same order.
+ * @typedef {object} Applied
+ * @property {number} index
+ * @property {string} kind such as "join", "leave", "chat", "post", "mute" or "kick"
+ * @property {string} from
+ * @property {string} [target]
+ * @property {string} [text] of a chat line
+ * @property {string} [body] of a post
+ * @property {number} [time_ms]
+ */
+
+/**
+ * @typedef {object} Ending
+ * @property {"left" | "closed" | "kicked" | "refused" | "stopped" | "replaced"} reason
+ * @property {string} message a sentence for the user, or nothing
+ * @property {string} cause the call's own account, for whoever helps the user
+ */
+
+/**
+ * @typedef {object} Listeners
+ * @property {() => void} change of anything that the call's properties show
+ * @property {(event: Applied) => void} applied
+ * @property {(event: CallEvent) => void} event
+ * @property {(sentence: string) => void} notice for the user, of a picture that this browser cannot code
+ */
+
+/**
+ * @typedef {"mute" | "unmute" | "kick" | "promote" | "mute_microphone" | "admit" | "turn_away" | "lower_hand" | "unban"} Order
+ */
+
+/** @type {Call | undefined} A page has one loudspeaker, and one set of devices. */
+let current;
+
+/**
+ * @param {string} link
+ * @param {string} server
+ */
+function placeOf(link, server) {
+  const isUrl = /^https?:/i.test(link.trim());
+  const address = server || (isUrl ? link : "");
+  if (!/^\s*https?:\/\/[^/#?]/i.test(address)) {
+    throw new TypeError("A call needs a meeting's link, or the address of a server, such as https://meet.example.org.");
+  }
+  return new URL(address).origin;
+}
+
+export class Call {
+  /** @type {View | undefined} All that the member knows. Unlike the other properties, its fields may change in any release. */
+  view;
+  /** What to tell the user while the member does not answer this page. */
+  overdue = "";
+  devices;
+  /** @type {Promise<Ending>} Resolves once the member has stopped, and the devices are released. */
+  ended;
+  #server = "";
+  /** @type {Room} */
+  #room;
+  #requests;
+  /** @type {{ [Type in keyof Listeners]: Set<Listeners[Type]> }} */
+  #listeners = { change: new Set(), applied: new Set(), event: new Set(), notice: new Set() };
+  /** @type {"new" | "starting" | "running" | "ended"} */
+  #stage = "new";
+  #isTakingView = false;
+  #ownVideos = { camera: unseenVideo(), screen: unseenVideo() };
+  /** @type {(ending: Ending) => void} */
+  #onEnded = () => {};
+  #onConnected = () => {};
+
+  /**
+   * Loads the member and connects it to the server, so make it well before the user joins. The call learns nothing yet.
+   * @param {object} options
+   * @param {string} [options.link] the meeting's link, or with `server` its invite. With none, joining starts a new call
+   * @param {string} [options.server] the address of a server, if the link does not give it
+   * @param {SwitchNotes} [options.switchNotes] where the devices' switches are remembered
+   * @param {Room} [options.room] only for lanternhall-meet, whose member runs outside the browser
+   */
+  constructor({ link = "", server = "", switchNotes, room }) {
+    if (current) throw new Error("This page is in a call already, so leave that one first.");
+    if (!room) this.#server = placeOf(link, server);
+    this.#room = room ?? new WorkerRoom(this.#server, link, (event) => this.#takeEvent(event));
+    current = this;
+    media.open();
+    this.#requests = new Requests(this.#room);
+    this.devices = new Devices((request) => this.send(request), () => this.#change(), switchNotes);
+    this.ended = new Promise((resolve) => (this.#onEnded = resolve));
+    if (!room) this.preview().catch(() => {}); // join() tells of that
+  }
+
+  /**
+   * @template {keyof Listeners} Type
+   * @param {Type} type
+   * @param {Listeners[Type]} listener
+   * @returns {() => void} removes the listener
+   */
+  on(type, listener) {
+    if (!Object.hasOwn(this.#listeners, type)) throw new TypeError(`A call has no "${type}" to listen for.`);
+    this.#listeners[type].add(listener);
+    return () => void this.#listeners[type].delete(listener);
+  }
+
+  /** @returns {"new" | "joining" | "waiting" | "connected" | "recovering" | "disconnected" | "ended"} */
+  get state() {
+    if (this.#stage !== "running") return this.#stage === "starting" ? "joining" : this.#stage;
+    const state = /** @type {Call["state"] | "left" | "kicked"} */ (this.view?.state ?? "joining");
+    if (state === "left" || state === "kicked") return "ended";
+    // The room sends nothing for a page that it has lost.
+    return state === "connected" && (media.isDown() || this.self?.away) ? "recovering" : state;
+  }
+
+  /** A sentence for the user on why the call is not connected, or nothing. */
+  get notice() {
+    return this.view?.notice ?? "";
+  }
+
+  /** What others come in with. It changes after a kick. */
+  get link() {
+    return this.view?.link || (this.view && this.#server ? `${this.#server}/#${this.view.invite}` : "");
+  }
+
+  /** @returns {Member[]} in the order of their coming, with this one */
+  get members() {
+    return this.#stage === "running" ? this.view?.members ?? [] : [];
+  }
+
+  get self() {
+    return this.members.find(({ name }) => name === this.view?.name);
+  }
+
+  /** @returns {Member[]} who talk now */
+  get speakers() {
+    return this.members.filter(({ name }) => this.view?.speakers.includes(name));
+  }
+
+  /** @returns {Meeting | undefined} */
+  get meeting() {
+    return this.view?.meeting;
+  }
+
+  /** The browser waits for a click before it plays sound. Call wake() in one. */
+  get needsClick() {
+    return media.isHeld();
+  }
+
+  /** A sentence for the user while sound or picture cannot play, or nothing. */
+  get mediaFailure() {
+    return media.failure();
+  }
+
+  wake() {
+    if (this.#stage !== "ended") media.wake();
+  }
+
+  /** What is known before the user joins. Rejects with a sentence if this browser cannot take part. */
+  preview() {
+    return this.#room.preview();
+  }
+
+  /** What this browser keeps of its earlier visits to the call. */
+  async visits() {
+    return this.#room.visits?.();
+  }
+
+  /** @param {number} number of one of those visits' meetings */
+  async keptMinutes(number) {
+    return await this.#room.keptMinutes?.(number) ?? [];
+  }
+
+  /**
+   * Call this inside the user's click. It resolves once the member is connected, which in a lobby can take long, and
+   * otherwise rejects with a sentence. If the state is then still "new", it can be called again.
+   * @param {Visit} visit
+   * @returns {Promise<void>}
+   */
+  async join(visit) {
+    if (this.#stage !== "new") throw new Error("A call is joined once, so make a new one to join again.");
+    if (typeof visit?.name !== "string") throw new TypeError("Joining takes a name, as in join({ name }).");
+    this.#stage = "starting";
+    const failed = this.ended.then(({ message }) => Promise.reject(new Refused(message || "The call ended before it was joined.")));
+    failed.catch(() => {});
+    media.wake();
+    try {
+      media.connect(await Promise.race([this.#room.join(visit), failed]));
+    } catch (error) {
+      if (this.#stage === "starting") this.#stage = "new";
+      if (error instanceof Gone || error instanceof Replaced) this.#end(error);
+      throw error;
+    }
+    this.#stage = "running";
+    media.start(() => this.#change(), (text) => this.#tell("notice", text));
+    this.#follow().then(() => this.#end(), (error) => this.#end(error));
+    return Promise.race([new Promise((resolve) => (this.#onConnected = () => resolve(undefined))), failed]);
+  }
+
+  /** Hands this member's duties over, and leaves. */
+  leave() {
+    this.devices.release();
+    if (this.#stage === "running") this.send({ do: "leave" }).catch(() => {});
+    else this.#end(undefined, "left");
+    return this.ended;
+  }
+
+  /**
+   * The element that shows a member's picture while that is arriving, for the application to place. Sound plays by itself.
+   * @param {Member} member
+   * @param {"camera" | "screen"} which
+   * @returns {HTMLVideoElement | HTMLCanvasElement | null}
+   */
+  pictureOf({ id }, which = "camera") {
+    if (which !== "camera" && which !== "screen") throw new TypeError(`A picture is of a camera or a screen, and not of "${which}".`);
+    const member = this.members.find((each) => each.id === id);
+    if (!member) return null;
+    if (member.name === this.view?.name) return this.#ownPicture(which);
+    const screen = which === "screen";
+    const isShown = this.view?.showing.some((one) => one.name === member.name && one.screen === screen);
+    const isSent = !member.silent && !member.away && (screen || (member.camera && !member.muted));
+    return isShown && isSent ? pictureOf(member.name, which) : null;
+  }
+
+  /** @param {"camera" | "screen"} which */
+  #ownPicture(which) {
+    const { live, track } = this.devices.get(which);
+    if (!live || !track) return null;
+    const video = this.#ownVideos[which];
+    if (/** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0] !== track) video.srcObject = new MediaStream([track]);
+    video.onpause = () => video.isConnected && video.play().catch(() => {}); // as by being moved
+    if (video.paused) video.play().catch(() => {});
+    return video;
+  }
+
+  /**
+   * All that is played and sent, as one track that outlasts any change of loudspeaker. There is one at a time.
+   * @returns {{ track: MediaStreamTrack, close(): void }}
+   */
+  mixSound() {
+    // An error of the sound device suspends a context that plays to it.
+    const mixer = contextWithoutDevice();
+    mixer.onstatechange = () => mixer.state === "closed" || mixer.resume().catch(() => {});
+    const mix = mixer.createMediaStreamDestination();
+    media.tap((sound) => mixer.createMediaStreamSource(sound).connect(mix));
+    return {
+      track: mix.stream.getTracks()[0],
+      close() {
+        media.tap(null);
+        mixer.close();
+      },
+    };
+  }
+
+  /**
+   * Which cameras to receive. Without this, the nine who talked last.
+   * @param {object} wishes
+   * @param {number} [wishes.tiles] how many, up to 49. 0 is none at all
+   * @param {Member[]} [wishes.best] who come at their best size, as the talker does
+   * @param {Member[]} [wishes.only] if any are given, only they and `best` come
+   */
+  async watch({ tiles = 9, best = [], only = [] }) {
+    await this.send({ do: "watch", tiles, best: best.map(({ name }) => name), page: only.map(({ name }) => name), pins: [] });
+  }
+
+  /** @param {string} text up to 900 bytes */
+  chat(text) {
+    return this.request({ do: "chat", text });
+  }
+
+  /** @param {string} body the application's own event, of up to 900 bytes */
+  post(body) {
+    return this.request({ do: "post", body });
+  }
+
+  /**
+   * A moderator's order for that very member. It is refused if someone else has taken the name since.
+   * @param {Order} order
+   * @param {{ name: string, id?: string }} member
+   */
+  order(order, { name, id }) {
+    return this.request({ do: order, target: name, id });
+  }
+
+  /**
+   * Resolves once the call has stored it, and rejects with Refused or Unknown.
+   * @param {RoomRequest} request docs/sdk.md lists them
+   */
+  request(request) {
+    return this.#stage === "running" ? this.#requests.decide(request) : Promise.reject(new Refused("This member is not in the call."));
+  }
+
+  /**
+   * Like request(), but resolves as soon as the member has taken it. `view` then tells how it goes on.
+   * @param {RoomRequest} request
+   */
+  send(request) {
+    return this.#requests.send(request);
+  }
+
+  async #follow() {
+    while (!this.view?.ended) {
+      const view = await this.#room.nextView((notice) => {
+        this.overdue = notice;
+        this.#change();
+      });
+      const isFirst = !this.view;
+      this.view = view;
+      this.overdue = "";
+      this.#isTakingView = true;
+      this.devices.follow(view);
+      if (isFirst) {
+        this.send({ do: "clock", unix_ms: Date.now(), utc_offset_minutes: -new Date().getTimezoneOffset() }).catch(() => {});
+        this.devices.join(view.name);
+      }
+      this.#isTakingView = false;
+      this.#change();
+      if (view.state === "connected") this.#onConnected();
+    }
+  }
+
+  /** @param {CallEvent} event */
+  #takeEvent(event) {
+    this.#requests.follow(event);
+    this.#tell("event", event);
+    if (event.event === "applied") this.#tell("applied", event);
+  }
+
+  #change() {
+    if (!this.#isTakingView && this.#stage !== "ended") this.#tell("change");
+  }
+
+  /** @type {(type: keyof Listeners, what?: any) => void} One listener's fault stops neither the call nor the others. */
+  #tell = (type, what) => {
+    for (const listener of [...this.#listeners[type]]) {
+      try {
+        listener(what);
+      } catch (error) {
+        reportError(error);
+      }
+    }
+  };
+
+  /**
+   * @param {unknown} error
+   * @returns {Ending["reason"]}
+   */
+  #reasonFor(error) {
+    const { view } = this;
+    if (error instanceof Replaced) return "replaced";
+    if (view?.ended && view.closed) return "closed";
+    if (view?.state === "kicked" || (view?.state === "left" && !view.why)) return view.state;
+    return error instanceof Gone || (error && view) ? "stopped" : "refused";
+  }
+
+  /** @param {unknown} [error] */
+  #end(error, reason = this.#reasonFor(error)) {
+    if (this.#stage === "ended") return;
+    this.#stage = "ended";
+    current = undefined;
+    this.devices.release();
+    media.close();
+    this.#room.close();
+    this.#requests.close();
+    const cause = error ? messageOf(error) : this.view?.why ?? "";
+    this.#onEnded({ reason, cause, message: error ? cause : this.notice });
+    this.#tell("change");
+  }
+}
