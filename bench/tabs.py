@@ -56,6 +56,7 @@ def tabs_row(phase: str, seconds: list[Second]) -> list[object]:
     return [phase, *(sum(load[-1][name] for load in loads)
                      for name in ("tabs", "connected", "sockets")),
             count("connections"), count("connections_failed"), count("messages_up"),
+            count("joins_failed"),
             times("join"), times("write"), times("recovery"),
             spread([second["lag_ms"] for second in all_seconds]),
             f"{sum(rate(load, 'cpu_s') for load in loads):.2f}"]
@@ -102,7 +103,8 @@ def report(seconds: list[Second]) -> bool:
               if (chosen := [second for second in seconds if second["phase"] == phase])}
     print("Times are the median, p99 and longest, in ms, as tabs see them.")
     print_table(["phase", "tabs", "connected", "sockets", "connections made", "failed",
-                 "messages sent", "join", "write", "recovery", "the load's lag", "its cores"],
+                 "messages sent", "failed joins", "join", "write", "recovery", "the load's lag",
+                 "its cores"],
                 [tabs_row(*each) for each in phases.items()])
     print_table(["phase", "part", "calls", "sockets", "messages/s", "signals/s",
                  "CPU ms/s, with the proxy", "in the busiest second", "of its machine",

@@ -88,7 +88,8 @@ class Plan:
         return f"{self.folder}/{place}.socket"
 
     def server_command(self, place: int) -> list[object]:
-        ip, options = self.ips[place], self.options
+        options = self.options
+        ip = self.ips[place] if self.ips[place].startswith("127.") else "0.0.0.0"
         ways_in: dict[str, list[object]] = {
             "gateway": ["--https", f"{ip}:{HTTPS_PORT}", "--certificate", self.certificate],
             "caddy-by-tcp": []}
@@ -130,14 +131,16 @@ class Plan:
     def load_command(self, number: int, ip: str | None) -> list[object]:
         """The page's name leads to the first group, as in the manual."""
         options = self.options
-        homes = [ip] if ip else [f"127.{3 + number}.0.1", "--homes", "60000"]
+        homes = ["--first-home", f"127.{3 + number}.0.1", "--homes", "60000"]
+        if ip:  # a machine has one address
+            homes = ["--first-home", ip] if ip.startswith("127.") else []
         return [options.load, PAGE_URL, "--page-dir", options.page,
                 "--page-addresses", *(f"{ip}:{HTTPS_PORT}" for ip in self.ips[:SERVERS]),
                 "--calls", len(range(number, options.calls, options.processes)),
                 "--waiting", options.waiting // options.processes,
                 "--earlier-s", options.earlier_s,
                 "--arrive-s", options.arrive_s, "--seconds", len(self.phases),
-                "--seed", options.seed + number, "--first-home", *homes,
+                "--seed", options.seed + number, *homes,
                 # Through a proxy a browser uses HTTP/2, and so one connection.
                 *(["--page-connections", 6] if options.front == "gateway" else []),
                 *options.load_options.split()]

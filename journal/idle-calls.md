@@ -77,4 +77,5 @@ failed on 23% of 120 seeds and now on about 40%, which is not explained. Both fa
 
 - A host that is still heard but has lost the servers is replaced up to 0.85 s later than before. If it keeps one of three and nothing is being written, that may be another 1.55 s. The replacement of a dead host does not change.
 - A confirmation can be 1.85 s old, against 1 s, so a deputy's needless ballot takes a shorter burst of loss. The host objects to it.
+- An ordinary member asks its parent about the host after 3.85 s without news, where it waited 3 s.
 - A host that needs a fresh confirmation, to refuse a join or drop a member, asks for one.

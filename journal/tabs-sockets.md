@@ -61,7 +61,11 @@ A browser hides the WebSocket's pings, so a tab with one idle socket would never
 had gone. The tab therefore pings, every 30 s, in place of the server. It also pings after three unanswered
 datagrams, where it used to reconnect. A server that sheds datagrams under load thus keeps its sockets.
 
-## What is left
+## Signals take one server
 
-An idle call still sends each server about 1.8 requests a second, of which the host's heartbeat is 1. The
-anchors' refresh every 3.2 s is not needed over a WebSocket, whose loss tells of a restart.
+With [idle calls quiet](idle-calls.md), signals were 83% of a server's messages while tabs arrived: 62 for each join, at each
+of the three servers. A tab sent each through every open socket, though all members stand by at the same server.
+
+A signal now goes only there. It goes through all once its receiver has left it unanswered for 200 ms, has written by
+another way, or is a program, and while any socket is failing. Gathering a call of 15 went from 1,125 signals to 377. If that one
+server is cut off unnoticed, a connection takes 250 ms longer.

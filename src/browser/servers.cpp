@@ -20,6 +20,10 @@ namespace {
 
 // Longer than the pauses of an anchor or a deputy, so that theirs stay open.
 constexpr Duration kKeepUnusedFor = 40s;
+// A ticket is first repeated after 250 ms, and then at least every 2 s.
+constexpr Duration kAnsweredWithin = 200ms;
+constexpr Duration kRepeatedWithin = 3s;
+constexpr size_t kMostMembers = 1024;  // since anyone can send a signal
 // An open socket is given a new password sooner, without asking.
 constexpr Duration kFetchTurnAfter = (gateway::kRenewTurnEvery + gateway::kTurnPasswordLasts) / 2;
 
@@ -135,7 +139,28 @@ bool Servers::send(Time now, const Address& to, ByteView datagram) {
   return true;
 }
 
+bool Servers::is_overdue(Time now, const Address& receiver) {
+  std::erase_if(unanswered_,
+                [now](const auto& one) { return now - one.second.last > kRepeatedWithin; });
+  Unanswered& signals = unanswered_.try_emplace(receiver, Unanswered{now}).first->second;
+  signals.last = now;
+  return now - signals.first >= kAnsweredWithin;
+}
+
+// One that came another way shows that its sender may not be at the usual server.
+void Servers::note_signal(Time now, size_t server, const Address& sender) {
+  if (server == standby_order().front()) {
+    unanswered_.erase(sender);
+  } else if (unanswered_.size() < kMostMembers) {
+    unanswered_[sender] = {now - kAnsweredWithin, now};
+  }
+}
+
 void Servers::send(Time now, const gateway::Signal& signal) {
+  GatewayClient& usual = clients_[standby_order().front()];
+  if (gateway::is_page(signal.other) && !is_overdue(now, signal.other) && usual.is_up() &&
+      std::ranges::none_of(clients_, &GatewayClient::is_failing))
+    return usual.send(now, signal);
   for (GatewayClient& client : clients_) client.send(now, signal);
 }
 
@@ -150,6 +175,8 @@ void Servers::on_closed(Time now, size_t server) {
 
 std::optional<gateway::Message> Servers::on_message(Time now, size_t server, ByteView bytes) {
   const std::optional<gateway::Message> message = clients_.at(server).on_message(now, bytes);
+  if (const auto* signal = message ? std::get_if<gateway::Signal>(&*message) : nullptr)
+    note_signal(now, server, signal->other);
   const auto* welcome = message ? std::get_if<gateway::Welcome>(&*message) : nullptr;
   if (welcome != nullptr && welcome->version == gateway::kVersion) {
     if (listed_.empty() || welcome->servers.size() > size()) meet_others(*welcome);

@@ -48,7 +48,9 @@ class Servers {
 
   // False if it is no server's address.
   bool send(Time now, const Address& to, ByteView datagram);
-  // Through each socket that is open, since the receiver may be connected to any of those servers.
+  // Signals are most of what a join costs the servers. So one for a page goes only to the server
+  // where the call's members stand by, while all is well and the receiver answers. Any other goes
+  // through each socket that is open.
   void send(Time now, const gateway::Signal& signal);
 
   // As in GatewayClient.
@@ -76,6 +78,14 @@ class Servers {
     size_t server = 0;
   };
 
+  // The signals to one page since its last.
+  struct Unanswered {
+    Time first;
+    Time last;
+  };
+
+  bool is_overdue(Time now, const Address& receiver);
+  void note_signal(Time now, size_t server, const Address& sender);
   void meet_others(const gateway::Welcome& welcome);
   std::vector<size_t> standby_order() const;
   void review(Time now);
@@ -91,6 +101,7 @@ class Servers {
   bool is_in_trouble_ = false;
   Time review_at_ = kLongAgo;
   std::vector<Listed> listed_;  // in the operator's order
+  std::map<Address, Unanswered> unanswered_;
   bool wants_token_ = false;
   bool has_grown_ = false;
   std::map<size_t, Turn> turns_;  // by the server that offers it, and may die with it

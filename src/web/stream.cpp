@@ -48,7 +48,10 @@ Stream::Outcome Stream::try_read(asio::mutable_buffer buffer) {
   }
   Outcome outcome;
   if (tls_) {
+    // A page's messages come one at a time, so asking again at once would nearly always be in vain.
+    if (std::exchange(is_drained_, false)) return {.wait = Wait::kReadable};
     outcome = outcome_of_tls(SSL_read(tls_.get(), buffer.data(), static_cast<int>(buffer.size())));
+    is_drained_ = outcome.bytes > 0 && SSL_has_pending(tls_.get()) == 0;
   } else {
     outcome.bytes = socket_.read_some(buffer, outcome.error);
     if (outcome.error == asio::error::would_block) return {.wait = Wait::kReadable};

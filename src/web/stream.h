@@ -106,6 +106,7 @@ class Stream {
 
   Socket socket_;
   TlsSession tls_;
+  bool is_drained_ = false;  // the last read left nothing in the session
   RateLimit allowance_;
   Duration byte_cost_{};
   Duration burst_{};

@@ -282,6 +282,7 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
   } else if (std::holds_alternative<gateway::Ping>(*message)) {
     pass(from.place, from.greeted_as, *message);
   } else if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
+    ++signals;
     pass(from.place, signal->other, gateway::Signal{from.greeted_as, signal->bytes});
   }
 }

@@ -128,6 +128,7 @@ class FakeSite {
   std::vector<std::string> turn_urls{"turn:example.org"};
   std::vector<std::pair<Time, size_t>> dialled;          // each attempt at a socket, with its place
   std::array<size_t, gateway::kMostServers> messages{};  // that each server has had from tabs
+  size_t signals = 0;                                    // of all those
   FakeInternet internet;
   std::string transcript;  // every tab's events
 

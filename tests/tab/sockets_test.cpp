@@ -60,6 +60,21 @@ TEST_F(TabsSockets, OfAnIdleCallBringAServerAMessageEveryOtherSecondAtMost) {
   RecordProperty("messages", site.messages[0] + site.messages[1] + site.messages[2]);
 }
 
+TEST_F(TabsSockets, CarryEachSignalOfAJoinThroughOneServer) {
+  gather(15);
+  RecordProperty("signals", site.signals);
+  EXPECT_LT(site.signals, 15 * 40);
+}
+
+TEST_F(TabsSockets, LetANewcomerInWhileTheUsualServerIsCutOffUnnoticed) {
+  Tabs tabs = gather_and_settle(8);
+  const size_t usual = *common_servers(tabs).begin();
+  site.set_up(false, usual);
+  site.serves_page = (usual + 1) % 3;
+  tabs.push_back(&join("late"));
+  EXPECT_TRUE(all_chat(tabs, 2s));
+}
+
 TEST_F(TabsSockets, OpenInTimeWhenEveryoneWhoHadThreeDies) {
   const Tabs all = gather_and_settle(9);
   const Tabs ordinary = with_one_socket(all);

@@ -9,8 +9,8 @@ using namespace control;
 
 namespace {
 
-// The host's own word comes every 2 s.
-constexpr Duration kAskParentAfter = 3s;
+// The host's own word comes within 1.9 s, and tells of a time that may be as long ago.
+constexpr Duration kAskParentAfter = keeper::kConfirmedWithin + 2s;
 constexpr Duration kAskParentEvery = 500ms;
 constexpr Duration kCheckOnEvery = 200ms;
 constexpr uint64_t kMostHops = 16;

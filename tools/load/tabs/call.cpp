@@ -57,6 +57,11 @@ size_t Call::connected() const {
 }
 
 void Call::on_event(Visitor& member, const nlohmann::json& event) {
+  // Whoever is told to reload the page does so.
+  if (event["event"] == "not_started") {
+    remove(&member);
+    return is_reading_back_ ? send_reader() : add_member();
+  }
   if (event["event"] == "host") host_ = event["name"];
   if (event["event"] == "applied") on_applied(member, event);
   if (member.is_connected() && founders_storage_.empty()) on_founded(member);
@@ -155,12 +160,16 @@ void Call::suffer_outage() {
   if (outage_at_ != kNever) ++world_.tally.counts["outages"];
 }
 
-void Call::read_back() {
+void Call::read_back(Duration within) {
   is_reading_back_ = true;
   members_.clear();
   active_.clear();
   resting_.clear();
   if (founders_storage_.empty()) return;
+  after(world_.agenda, world_.random.between(0s, within), [this] { send_reader(); });
+}
+
+void Call::send_reader() {
   members_.push_back(crowd_.send(
       world_, {.name = name_of(0), .link = link_, .is_timed = false, .stored = founders_storage_},
       std::bind_front(&Call::on_event, this)));

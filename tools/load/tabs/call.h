@@ -43,7 +43,8 @@ class Call : public Mortal<Call> {
   void suffer_outage();
   // Nobody speaks, comes or goes any more.
   void fall_quiet() { is_quiet_ = true; }
-  void read_back();
+  // The founder returns at any moment within that time.
+  void read_back(Duration within);
 
   size_t tabs() const { return members_.size(); }
   size_t connected() const;
@@ -65,6 +66,7 @@ class Call : public Mortal<Call> {
   void add_member();
   void remove(const Visitor* member);
   void on_event(Visitor& member, const nlohmann::json& event);
+  void send_reader();
   void make_room(Visitor& member);
   void on_founded(Visitor& founder);
   void on_applied(const Visitor& member, const nlohmann::json& event);

@@ -80,7 +80,8 @@ class Load {
     run_until("ending", kLastLinesWithin, [this] { return sum(&Call::unanswered) == 0; });
     const size_t unanswered = sum(&Call::unanswered);
     waiting_.clear();
-    for_each(&Call::read_back);
+    // A crowd that came all at once would only be turned away.
+    for (const auto& call : calls_) call->read_back(options_.arrive_s * 100ms);
     run_until("reading", options_.patience_s * 1s, [this] { return sum(&Call::missing) == 0; });
     print({{"acknowledged", sum(&Call::acknowledged)},
            {"lost", sum(&Call::missing)},

@@ -106,6 +106,8 @@ void Visitor::on_started(std::string_view failure) {
   if (failure.empty()) return;
   ++world_.tally.counts["joins_failed"];
   std::fprintf(stderr, "%s\n", std::string(failure).c_str());
+  if (plan_.is_timed) world_.tally.add_time("join", world_.agenda.now() - pressed_join_at_);
+  after(world_.agenda, kReloadAfter, [this] { on_event_(*this, {{"event", "not_started"}}); });
 }
 
 // Only the first view comes, since none is ever taken. It tells a founder its meeting's link.
