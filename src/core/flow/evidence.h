@@ -24,6 +24,7 @@ struct Evidence {
   float return_loss = 0;            // trouble on the air or along the way mostly shows both ways
   float excused_loss = 0;           // that has another likely cause
   std::optional<double> call_kbps;  // roughly what all members together send
+  bool surges = false;              // a receiver has seen the queue grow, and not at its own end
   bool others_crowded = false;      // a contact sees a queue both ways to all of its own
 };
 

@@ -11,6 +11,8 @@ constexpr Duration kCloseTogether = 300ms;
 constexpr Duration kStallAftermath = 500ms;
 // A gap in the numbers after this silence is an outage, not loss.
 constexpr Duration kOutage = 500ms;
+// Four times what the sender's pacer lets its video queue.
+constexpr Duration kSurge = 80ms;
 constexpr float kGapWeight = 1.F / 8;
 
 constexpr Duration kReceiptSpacing = 90ms;
@@ -46,6 +48,7 @@ Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlin
   last_arrival_ = now;
   const Duration lateness = delay_.add(now, arrival.sent);
   if (arrival.through_downlink_from != kNobody) {
+    if (arrival.advance > 0) note_lateness(now, lateness, downlink);
     downlink.gauge.on_datagram(now, arrival.through_downlink_from, arrival.wire_bytes, lost,
                                delay_.latest());
   }
@@ -71,7 +74,17 @@ void Inflow::note_stall(Time now, Stamp sent) {
   stall_ended_ = delay_.standing_queue() < 2 * kStandingQueue ? now : kLongAgo;
 }
 
+// An uplink that fades fills its modem's queue in a tenth of a second, long before any queue could
+// be seen to stand. So the sender hears at once of one that grows and is not at this end.
+void Inflow::note_lateness(Time now, Duration lateness, Downlink& downlink) {
+  lag_.note(now, lateness);
+  if (lateness < Lag::kLate) downlink.punctual_at = now;
+  const bool surges = lateness >= kSurge && downlink.punctual_at > lag_.since();
+  if (!std::exchange(surges_, surges) && surges) hurry_receipt();
+}
+
 std::optional<Duration> Inflow::queue(Time now) const {
+  if (surges_) return delay_.latest();
   const Duration standing = delay_.standing_queue();
   if (standing >= kStandingQueue / 2 && now - stall_ended_ < kStallAftermath) return std::nullopt;
   return standing;
@@ -86,6 +99,7 @@ bool Inflow::has_news(Time now, const Downlink& downlink) const {
 bool Inflow::owes_receipt(Time now, const Downlink& downlink) const {
   if (!has_news(now, downlink)) return false;
   const bool restated = told_edition_ != downlink.gauge.edition();
+  if (surges_) return true;
   // A sender whose video waits for word sends little meanwhile.
   if (bytes_ - bytes_at_receipt_ < kBytesWorthAReceipt) return restated && told_to_yield_;
   return restated || downlink.gauge.limited() || told_of_queue_ || queue(now) >= kStandingQueue ||
@@ -110,6 +124,7 @@ Receipt Inflow::write_receipt(Time now, const Downlink& downlink) {
                   .queue = standing ? Receipt::units(*standing) : Receipt::kUnknown,
                   .downlink = Receipt::units(downlink.queue),
                   .largest = std::max(largest_, earlier_largest_),
+                  .surge = surges_,
                   .crowded = downlink.crowded};
   receipt.state(statement);
   return receipt;

@@ -2,6 +2,7 @@
 
 #include "core/flow/delay_meter.h"
 #include "core/flow/downlink_gauge.h"
+#include "core/flow/lag.h"
 #include "core/flow/loss_model.h"
 #include "core/flow/rate_meter.h"
 #include "core/flow/receipt.h"
@@ -15,6 +16,7 @@ struct Downlink {
   LossModel loss;
   Duration queue{};
   bool crowded = false;
+  Time punctual_at = kLongAgo;  // when a datagram last came through it without delay
   DownlinkGauge gauge;
   RateMeter beside_feed;
 };
@@ -36,7 +38,10 @@ class Inflow {
   Duration on_datagram(Time now, const Arrival& arrival, Downlink& downlink);
 
   // The route has changed.
-  void forget_delay() { delay_ = {}; }
+  void forget_delay() {
+    delay_ = {};
+    surges_ = false;
+  }
   // The last datagram has ended a round trip of this length.
   void on_round_trip(Duration round_trip);
 
@@ -47,7 +52,8 @@ class Inflow {
   bool after_gap() const { return after_gap_; }
   // The same for the last few datagrams, as a share.
   float gap_share() const { return gap_share_; }
-  // Unknown after a stall, whose backlog says nothing about the link's rate.
+  // That stands, or that surges. Unknown after a stall, whose backlog says nothing about the link's
+  // rate.
   std::optional<Duration> queue(Time now) const;
   Duration rise() const { return delay_.rise(); }
 
@@ -59,8 +65,10 @@ class Inflow {
 
  private:
   void note_stall(Time now, Stamp sent);
+  void note_lateness(Time now, Duration lateness, Downlink& downlink);
 
   DelayMeter delay_;
+  Lag lag_;
   LossModel loss_;
   RateMeter beside_feed_;
   Time last_arrival_ = kLongAgo;
@@ -74,6 +82,7 @@ class Inflow {
   uint16_t earlier_largest_ = 0;
   float gap_share_ = 0;
   bool after_gap_ = false;
+  bool surges_ = false;
   bool told_of_queue_ = false;
   bool told_to_yield_ = false;
   uint8_t told_edition_ = 0;

@@ -33,7 +33,9 @@ Duration Outflow::on_receipt(Time now, const Receipt& receipt, Stamp written) {
   newest_ = receipt;
   newest_written_ = written;
   last_receipt_ = now;
-  return stamp_difference(stamp_of(now), receipt.echo);
+  const Duration round_trip = stamp_difference(stamp_of(now), receipt.echo);
+  echoed_at_ = now - round_trip;
+  return round_trip;
 }
 
 // Stamps wrap, so one that seems far ahead may be far behind.

@@ -31,9 +31,12 @@ class Outflow {
   bool is_newest(Stamp written) const;
 
   Time last_receipt() const { return last_receipt_; }
+  // When the newest datagram that it tells of was sent, or a little later.
+  Time echoed_at() const { return echoed_at_; }
   std::optional<Duration> queue() const;
   // The part of that which stands on the receiver's own link.
   Duration queue_at_receiver() const { return newest_.downlink * Receipt::kQueueUnit; }
+  bool surges() const { return newest_.surge != 0; }
   bool crowded() const { return newest_.crowded != 0; }
   // Over the last quarter of a second or so.
   double delivered_kbps() const { return delivered_kbps_; }
@@ -54,6 +57,7 @@ class Outflow {
   Outcomes outcomes_;
   DatagramTotals totals_;
   Time last_receipt_ = kLongAgo;
+  Time echoed_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::flow

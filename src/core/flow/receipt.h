@@ -28,7 +28,8 @@ struct Receipt {
   uint16_t bytes = 0;
   uint8_t queue = kUnknown;   // standing on the way here
   uint8_t downlink = 0;       // how much of that the receiver sees from every sender
-  uint16_t largest : 15 = 0;  // IP packet of the last half second
+  uint16_t largest : 14 = 0;  // IP packet of the last half second
+  uint16_t surge : 1 = 0;     // the queue is new, and others' datagrams do not wait in it
   uint16_t crowded : 1 = 0;   // the receiver sees a queue both ways to all its contacts
   uint8_t rate = UINT8_MAX;   // this and the next two are the receiver's Statement
   uint8_t pace = UINT8_MAX;

@@ -56,7 +56,9 @@ uint32_t bounded(double kbps) {
 }  // namespace
 
 Time Throttle::Trial::drained() const {
-  return began + scaled(std::min(queue, kLongestDrain), slowness);
+  // A surge went on growing while word of it was on the way.
+  const Duration unseen = surged ? round_trip : Duration{};
+  return began + scaled(std::min(queue + unseen, kLongestDrain), slowness);
 }
 
 Time Throttle::Trial::shows() const { return drained() + round_trip + kReceiptLag; }
@@ -78,6 +80,7 @@ bool Throttle::Trial::drowned_audio() const {
 // With audio and control going on, such a queue would stay, and pass for someone else's. Audio is
 // late behind it anyway.
 bool Throttle::Trial::needs_audio_held() const {
+  if (surged) return true;  // receipts have yet to show how little gets through
   return slowness >= 2 && queue >= kQueueThatSpoilsAudio &&
          sent_kbps > std::max<double>(kLeastPaceKbps, carried_kbps() * kBeyondCarried);
 }
@@ -177,6 +180,7 @@ bool Throttle::queue_needs_trial(Time now, const Evidence& evidence) const {
 // A link seldom falls that far, and a trial costs pictures. What a stall has held, a new speaker's
 // first keyframe and an upload beside it all look like a queue behind a tiny rate.
 bool Throttle::has_filled_queue(Time now, const Evidence& evidence) const {
+  if (evidence.surges) return true;
   const bool stood = queue_.stood_for(now) >= kLongerThanAStall;
   const bool excess = sent_.kbps() - evidence.delivered_kbps >=
                       std::max<double>(kLeastPaceKbps, evidence.delivered_kbps * kPlainExcess);
@@ -245,7 +249,8 @@ void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, 
                            .sent_kbps = sent_.kbps(),
                            .least_delivered_kbps = evidence.delivered_kbps * kMostCorrection,
                            .slowness = thin ? 1 / std::max(draining, kLeastDrainingShare) : 1,
-                           .random_loss = random_loss});
+                           .random_loss = random_loss,
+                           .surged = evidence.surges});
   pacer_.hold_until(trial.drained());
   apply_pace(now);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/flow/crowd.h"
+#include "core/flow/delay_meter.h"
 #include "core/flow/loss_watch.h"
 #include "core/flow/pacer.h"
 #include "core/flow/queue_watch.h"
@@ -38,6 +39,7 @@ class Throttle {
   void charge(Time now, size_t wire_bytes, Priority priority) {
     if (priority == Priority::kTrain) return;
     pacer_.charge(now, wire_bytes, priority);
+    if (!trial_ && pacer_.backlog(now) > kStandingQueue + kOverflowDelay) queued_at_ = now;
     if (thin_.backlog(now) < kLongestDrain) thin_.charge(now, wire_bytes, priority);
     sent_.add(wire_bytes);
     if (priority <= Priority::kAudio) essential_.add(wire_bytes);
@@ -60,6 +62,9 @@ class Throttle {
   const QueueWatch& queue() const { return queue_; }
   bool nearly_full() const;
   bool on_trial() const { return trial_.has_value(); }
+  // When it last knowingly let control or audio build a queue.
+  Time queued_at() const { return queued_at_; }
+  bool drains() const { return trial_ && trial_->surged; }
   bool sharing() const { return share_kbps_ != kNoLimit; }
   // The contacts send through the same queue.
   bool in_a_crowd() const { return queue_.both_ways() && queue_.certain(); }
@@ -97,6 +102,7 @@ class Throttle {
     double least_delivered_kbps = 0;  // that later receipts may correct it to
     double slowness = 1;              // with which the queue drains, since audio and control go on
     float random_loss = 0;
+    bool surged = false;      // as in Evidence
     bool overflowed = false;  // by more than a flow that backs off on loss would cause
 
     Time drained() const;
@@ -134,6 +140,7 @@ class Throttle {
   uint8_t patience_;
 
   Time reviewed_ = kLongAgo;
+  Time queued_at_ = kLongAgo;
   Time saturated_since_ = kNever;
   double saturated_kbps_ = 0;  // the most that was delivered meanwhile
 

@@ -15,6 +15,8 @@ constexpr Duration kHousematesEvery = 1s;
 constexpr Duration kLanRoundTrip = 8ms;
 constexpr Duration kWorthASecondWitness = 20ms;
 constexpr Duration kWitnessCalledEvery = 200ms;
+// A receipt tells of the least delay over about this long.
+constexpr Duration kReceiptsApart = 100ms;
 constexpr Duration kPathForgottenAfter = 20s;
 // Without receipts, the rate in a member's profile holds.
 constexpr Duration kStatementLasts = 2s;
@@ -37,14 +39,21 @@ Congestion::Congestion(Context& context, const Identity& identity, Directory& di
       identity_(identity),
       directory_(directory),
       sender_(sender),
+      reviewed_at_(context.now - flow::Throttle::kReviewInterval),
       review_due_(context.now),
       housemates_due_(context.now) {
   revise_budget();
 }
 
+// Rates need some time between two reviews to be measured over.
+void Congestion::on_surge() {
+  if (!sender_.uplink().throttle.on_trial())
+    review_due_ = reviewed_at_ + flow::Throttle::kReviewInterval / 4;
+}
+
 void Congestion::review() {
   const Time now = context_.now;
-  const Duration span = now - review_due_ + flow::Throttle::kReviewInterval;
+  const Duration span = now - std::exchange(reviewed_at_, now);
   other_.add(sender_.take_other_bytes());
   other_.sample(span, kOtherTrafficMemory);
   sender_.downlink().beside_feed.sample(span, flow::Downlink::kMemory);
@@ -58,6 +67,11 @@ void Congestion::review() {
   if (const Duration deep = deep_queue(); deep >= flow::kQueueThatLosesAudio) {
     own.up = std::max(own.up.value_or(deep), deep);
     own.up_delay = std::max(own.up_delay, deep);
+  }
+  if (const Duration queue = surge(); queue > Duration{}) {
+    own.up = std::max(own.up.value_or(queue), queue);
+    own.up_delay = std::max(own.up_delay, queue);
+    own.surges = true;
   }
   sender_.downlink().queue = own.down;
   const flow::Throttle& uplink = sender_.uplink().throttle;
@@ -191,6 +205,25 @@ Duration Congestion::deep_queue() const {
   return std::min(seen, shortest_trip);
 }
 
+// Its witness has ruled out its own end. If it is the path's alone, a receipt from another contact
+// for a later datagram shows no queue.
+Duration Congestion::surge() const {
+  const Witness* longest = nullptr;
+  for (const Witness& one : witnesses_) {
+    if (!one.beyond_uplink || !one.link->outflow.surges() || one.back >= flow::Lag::kLate) continue;
+    if (longest == nullptr || one.there > longest->there) longest = &one;
+  }
+  if (longest == nullptr ||
+      sender_.uplink().throttle.queued_at() > longest->link->outflow.echoed_at() - kReceiptsApart) {
+    return {};
+  }
+  const auto refutes = [&](const Witness& one) {
+    return one.beyond_uplink && one.there && *one.there < flow::kOverflowDelay &&
+           one.link->outflow.echoed_at() > longest->link->outflow.echoed_at() + kReceiptsApart;
+  };
+  return std::ranges::any_of(witnesses_, refutes) ? Duration{} : longest->there.value_or(0us);
+}
+
 // One path alone cannot show at which end its queue stands.
 void Congestion::call_second_witness() {
   const Time now = context_.now;
@@ -231,7 +264,7 @@ flow::Evidence Congestion::path_evidence(const Witness& witness, const OwnQueues
 
 // Loss on a path that has a queue of its own is that path's, unless most of the traffic's have.
 flow::Evidence Congestion::uplink_evidence(const OwnQueues& own) {
-  flow::Evidence all{.queue = own.up, .delay = own.up_delay};
+  flow::Evidence all{.queue = own.up, .delay = own.up_delay, .surges = own.surges};
   flow::Outcomes elsewhere;
   double elsewhere_kbps = 0;
   double streamed_kbps = 0;
@@ -319,8 +352,10 @@ void Congestion::revise_budget() {
   budget_ = {.kbps = uplink.kbps() / sharers_,
              .room_kbps = sender_.uplink().room_kbps() / sharers_,
              .other_kbps = static_cast<uint32_t>(other_.kbps()),
+             .loss = uplink.loss().random(),
              .nearly_full = uplink.nearly_full(),
              .congested = uplink.congested(),
+             .drains = uplink.drains(),
              .crowded = uplink.crowded(),
              .wary = uplink.wary(),
              .deaf = downlink_health_.deaf() && !uplink.crowded(),

@@ -19,6 +19,8 @@ class Congestion {
     review();
     return true;
   }
+  // A contact has begun to tell of a surge.
+  void on_surge();
   const Budget& budget() const { return budget_; }
   uint32_t sharers() const { return sharers_; }
   Duration lag() const { return lag_.lag(); }
@@ -37,6 +39,7 @@ class Congestion {
     std::optional<Duration> up;
     Duration up_delay{};  // with what shows both ways
     Duration down{};
+    bool surges = false;
   };
 
   void review();
@@ -44,6 +47,7 @@ class Congestion {
   void gather_witnesses();
   OwnQueues locate_queues();
   Duration deep_queue() const;
+  Duration surge() const;
   void call_second_witness();
   flow::Evidence path_evidence(const Witness& witness, const OwnQueues& own);
   flow::Evidence uplink_evidence(const OwnQueues& own);
@@ -67,6 +71,7 @@ class Congestion {
   uint32_t sharers_ = 1;      // of the uplink, this peer included
   MemberId second_witness_ = kNobody;
   Time second_witness_called_ = kLongAgo;
+  Time reviewed_at_;
   Time review_due_;
   Time housemates_due_;
 };

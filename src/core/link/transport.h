@@ -128,8 +128,10 @@ struct Budget {
   uint32_t room_kbps =
       0;  // to plan children by: only what can be relied on, but a crowd takes none
   uint32_t other_kbps = 0;  // of that, what control and forwarding have lately taken
+  float loss = 0;           // at random, on the way to most contacts
   bool nearly_full = false;
   bool congested = false;  // so redundancy would do harm
+  bool drains = false;     // a queue that has surged, so even audio is rationed
   bool crowded = false;    // the call has lately overfilled a link that its members share
   bool wary = false;       // or did so not long ago, and may be close to doing it again
   bool deaf = false;  // its downlink brings too little, or too late, to be the root or the host

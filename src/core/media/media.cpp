@@ -24,8 +24,8 @@ constexpr uint32_t kAmpleFeeds = 14;
 // What an upload takes beyond the light repair that any room allows for. Under heavy loss a
 // speaker's audio also goes several times to each of two roots, and plain video cannot shrink.
 uint32_t with_repair(uint32_t kbps, double loss, bool layered) {
-  constexpr double kLightLoss = 0.03;
-  constexpr double kRepairPerLoss = 6;
+  using media::kLightLoss;
+  using media::kRepairPerLoss;
   constexpr uint32_t kMoreThanAudioKbps = 200;
   constexpr double kAudioCopiesKbps = 500;
   constexpr double kLossThatTakesAllCopies = 0.05;
@@ -350,6 +350,12 @@ Room Media::room() const {
   Room room = room_in(kbps - std::min(kbps, upload_kbps));
   room.comfortable = std::min(room_in(kbps).comfortable, room.most);
   if (transport_.self().profile.lag_ms > 0) room.comfortable = 0;
+  // Layered pictures can be thinned for as long as it takes orphans to move on.
+  if (layered()) {
+    const uint32_t thinnest =
+        (media_kbps - std::min(media_kbps, upload_kbps)) / media::kThinnestFeedKbps;
+    room.audio_only = std::max(room.audio_only, std::min(thinnest, context_.config.max_children));
+  }
   // Several speakers' audio can cost more than room_for() allows a child without video.
   const uint32_t heard = media_kbps / std::max(audio_kbps(), 1U);
   room.audio_only = std::min(room.audio_only, std::max({heard, room.most, 1U}));

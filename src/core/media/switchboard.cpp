@@ -180,6 +180,7 @@ void Switchboard::replan() {
   Allowance uplink =
       uplink_headroom_.update(context_.now, outlet_.media_kbps(), guaranteed_kbps(),
                               edges_.empty() ? LinkUse::kOwnUpload : LinkUse::kRelaying);
+  uplink = uplink.less_repair(outlet_.budget().loss);
   const bool unsettled = context_.place.in_transfer || context_.now < settled_;
   if (unsettled && !edges_.empty() && outlet_.media_kbps() < kUplinkWithRoomForChangeKbps) {
     const uint32_t idle_kbps = std::min({kChangeKbps, uplink.grow / 2, uplink.keep});

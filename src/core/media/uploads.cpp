@@ -128,7 +128,7 @@ void Uploads::retarget() {
   // On so thin an uplink, a queue drains twice as fast without the backup's copy.
   const bool choked = outlet_.budget().congested && outlet_.budget().kbps < kThinUplinkKbps &&
                       !outlet_.budget().crowded && transport_.self().profile.lag_ms > 0;
-  if (choked && !context_.place.in_transfer) wanted[1] = kNobody;
+  if ((choked || outlet_.budget().drains) && !context_.place.in_transfer) wanted[1] = kNobody;
   // A relayed path to the backup may run through the very root whose death it is for.
   const Contact* backup = transport_.find(wanted[1]);
   const bool by_standby = backup != nullptr && backup->path != Path::kDirect &&

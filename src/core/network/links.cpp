@@ -210,6 +210,7 @@ void Links::measure(Link& link, const Route& route, const flow::Trailer& trailer
   contact.loss = link.inflow.loss(sender_.downlink());
   contact.missed = link.inflow.lost();
   if (!trailer.receipt || (arrival.advance == 0 && !link.outflow.is_newest(trailer.sent))) return;
+  if (trailer.receipt->surge != 0 && !link.outflow.surges()) congestion_.on_surge();
   const Duration round_trip = link.outflow.on_receipt(now, *trailer.receipt, trailer.sent);
   link.inflow.on_round_trip(round_trip);
   contact.queued_there = link.outflow.queue() >= flow::kStandingQueue;

@@ -241,6 +241,19 @@ struct Proclaim {
   }
 };
 
+// From the root of this epoch to its successor, which should now open links to these members.
+struct Summons {
+  Epoch epoch;
+  ShortList<MemberId, 16> members;
+  static void fields(auto& self, auto& codec) { codec(self.epoch, self.members); }
+};
+
+// The successor has all of those links that can be had.
+struct Linked {
+  Epoch epoch;
+  static void fields(auto& self, auto& codec) { codec(self.epoch); }
+};
+
 // From the root of this epoch to its successor: take over now.
 struct Crown {
   Epoch epoch;
@@ -426,7 +439,7 @@ using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
                  MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
                  Pulse, Proclaim, Crown, Stranded, Accuse, Booking, CrownRefusal, MapChanges,
-                 Referral, SeatAsk>;
+                 Referral, SeatAsk, Summons, Linked>;
 
 ByteView probe_padding();
 

@@ -19,6 +19,8 @@ static_assert(kTimeForMoves + kYieldFor < kLongestOverlap);
 constexpr double kShareForTelling = 0.1;
 constexpr size_t kMapBytes = 100;
 constexpr size_t kMapBytesForAMember = 8;
+// Those who talk come first. The other cameras link to the successor during the transfer.
+constexpr size_t kSpeakersLinkedFirst = 3;
 constexpr size_t kMostProclaimedTo = 40;  // in one round, in a large call
 
 }  // namespace
@@ -117,6 +119,20 @@ void Role::on(MemberId from, const HailReply& reply) {
     root_failure_.on_answer(calling->roll, from);
   // Only a higher epoch is ahead of a root.
   if (has_lost() && reply.ahead) upstream_.confirm_rival(around_.now());
+}
+
+void Role::on(MemberId from, const Summons& summons) {
+  if (from != upstream_.root() || summons.epoch != upstream_.epoch()) return;
+  // Each question opens a link, so all are asked.
+  const auto is_connecting = [this](MemberId member) { return around_.is_connecting_to(member); };
+  if (std::ranges::count_if(summons.members, is_connecting) == 0)
+    around_.send(from, Linked{summons.epoch});
+}
+
+void Role::on(MemberId from, const Linked& linked) {
+  auto* transfer = std::get_if<HandingOver>(&state_);
+  if (transfer && transfer->successor == from && linked.epoch == upstream_.epoch())
+    transfer->linked = true;
 }
 
 void Role::on(MemberId from, const Crown& crown) {
@@ -369,12 +385,31 @@ void Role::prepare(HandingOver& transfer) {
   // The plan is made on the map, which does not show a move until it is over.
   const bool late = now >= transfer.ends;
   const bool seated = !around_.call.hosting || around_.host_role.transfer_prepared();
+  const bool linked = has_its_links(transfer);
   if (hurried() ||
-      (seated && (late || (!advisor_.moves_under_way() && clears_the_way(transfer))))) {
+      (seated && (late || (linked && !advisor_.moves_under_way() && clears_the_way(transfer))))) {
     become(phase(transfer.successor, TransferPhase::kProbe));
   } else if (late) {
     become(Reigning{});
   }
+}
+
+// A page opens a link only when it needs one, which takes a second or more. Until then a talker's
+// audio would go up one tree and down the other, and be too late.
+bool Role::has_its_links(HandingOver& transfer) {
+  const auto is_page = [](const Contact& contact) { return contact.profile.page; };
+  if (transfer.linked || std::ranges::none_of(around_.transport.contacts(), is_page)) return true;
+  if (around_.now() < transfer.summon_at) return false;
+  transfer.summon_at = around_.now() + 2 * kHeartbeatInterval;
+  std::vector<MemberId> members = around_.media.uploaders();
+  members.resize(std::min(members.size(), kSpeakersLinkedFirst));
+  std::ranges::copy(around_.context.place.children, std::back_inserter(members));
+  Summons summons{upstream_.epoch()};
+  for (const MemberId member : members) {
+    if (!summons.members.full()) summons.members.push_back(member);
+  }
+  around_.send(transfer.successor, summons);
+  return false;
 }
 
 // Once the successor reigns, its children cannot come back to the old tree to make room.

@@ -43,6 +43,8 @@ class Role {
   void on(MemberId from, const Hail& hail);
   void on(MemberId from, const HailReply& reply);
   void on(MemberId from, const Proclaim& proclaim);
+  void on(MemberId from, const Summons& summons);
+  void on(MemberId from, const Linked& linked);
   void on(MemberId from, const Crown& crown);
   void on(MemberId from, const CrownRefusal& refusal);
   void on(MemberId from, const Stranded& stranded);
@@ -79,6 +81,8 @@ class Role {
     Time ends;
     bool crowned;  // this run of the successor, or an earlier one
     Time repeat_at = kLongAgo;
+    Time summon_at = kLongAgo;
+    bool linked = false;  // the successor has said so
   };
   // The successor reigns, and this root's children cross to its tree.
   struct Draining {
@@ -114,6 +118,7 @@ class Role {
   void step(const Yielding& yielding);
 
   void prepare(HandingOver& transfer);
+  bool has_its_links(HandingOver& transfer);
   bool clears_the_way(HandingOver& transfer);
   void tell_of(HandingOver& transfer);
   bool loses_meeting();

@@ -1,8 +1,7 @@
 #include "core/tree/standby.h"
 
 #include <algorithm>
-
-#include "core/tree/planning/planner.h"
+#include <climits>
 
 namespace lanternhall::tree {
 namespace {
@@ -26,7 +25,7 @@ bool Standby::is_ahead() const {
 bool Standby::outpaces_parent() const {
   if (member() == kNobody || pulsed_at_ <= upstream_.lag().since()) return false;
   const Contact* standby = around_.transport.find(member());
-  return standby != nullptr && standby->lateness < Lag::kLate &&
+  return standby != nullptr && standby->lateness < flow::Lag::kLate &&
          lease_->position.leads(upstream_.position(), kRescueLead);
 }
 
@@ -88,6 +87,18 @@ void Standby::drop(AbortReason reason) {
   }
 }
 
+// A full parent only thins layered pictures, until a planned move mends that. A seat that is too
+// deep costs all sound for the second or two that the climb back takes.
+int Standby::merit_for_sound(const TreeMap& map, const Candidate& seat) const {
+  constexpr int kInTime = 100;
+  const TreeMap::Node& self = map[map.index_of(around_.self())];
+  const int latest = std::max(self.trip + kMapNoise / 2,
+                              map.longest_playable_trip() - self.reach - 3 * kMapNoise / 2);
+  const int excess = seat.trip.value_or(INT16_MAX) - latest;
+  if (excess <= 0) return kInTime + (seat.has_room ? 1 : 0);
+  return std::max(kInTime - 1 - excess / kMapNoise, 2);
+}
+
 // Siblings seat each other on the same map in the same order, so they spread out without a word.
 MemberId Standby::choose() {
   awaited_ = kNobody;
@@ -110,16 +121,14 @@ MemberId Standby::choose() {
         std::ranges::count(shunned_, candidate.id, &Shunned::member) > 0) {
       return 0;
     }
+    const bool is_backup = parent == upstream_.root() && candidate.id == root;
+    const bool has_own_feed =
+        parent == upstream_.root() || !map.within(map.index_of(candidate.id), map.index_of(parent));
+    if (!has_own_feed) return 1;
+    if (map.layered()) return is_backup ? INT_MAX : merit_for_sound(map, candidate);
     // The backup has audio first, but a relay does not give up its subtree's video for that.
-    if (parent == upstream_.root()) {
-      if (candidate.id == root) return candidate.has_room || slots_.active_count() == 0 ? 4 : 2;
-      const int farthest = *candidate.trip + map[map.index_of(around_.self())].reach;
-      const bool in_time =
-          !map.layered() || farthest + 3 * kMapNoise / 2 <= map.longest_playable_trip();
-      return candidate.has_room && in_time ? 3 : 1;
-    }
-    return candidate.has_room && !map.within(map.index_of(candidate.id), map.index_of(parent)) ? 2
-                                                                                               : 1;
+    if (is_backup) return candidate.has_room || slots_.active_count() == 0 ? 4 : 2;
+    return candidate.has_room ? 3 : 1;
   };
   const std::vector<Candidate> ranked = rank_new_parents(map, around_.self(), {&parent, 1}, root);
   const auto pick = [&] {

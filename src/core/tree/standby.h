@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/tree/planning/planner.h"
 #include "core/tree/survey.h"
 
 namespace lanternhall::tree {
@@ -57,6 +58,7 @@ class Standby {
     Time until;
   };
 
+  int merit_for_sound(const TreeMap& map, const Candidate& seat) const;
   MemberId choose();
   void open(MemberId member);
   void renew();

@@ -188,8 +188,13 @@ void Survey::name_backup() {
   for (int node = 0; node < tree.size(); ++node) {
     const MemberId id = tree[node].id;
     if (!fit(id)) continue;
+    // It misses the root that much later than a child would, and everyone's gap grows by as much.
+    // Among plain feeds the planner soon brings it up, but thinned pictures make that too dear.
+    const int detour = tree.layered() && tree.attached(node)
+                           ? tree[node].trip - tree.trip_under(tree.root(), node)
+                           : 0;
     const int cost =
-        tree.relay_cost(node) + tree.remoteness(node) +
+        tree.relay_cost(node) + tree.remoteness(node) + std::max(detour, 0) +
         kMapNoise *
             std::max(children - tree[node].most + (id != backup_ ? tree[node].load / 2 : 0), 0) +
         (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/tree/lag.h"
+#include "core/flow/lag.h"
 #include "core/tree/lapses.h"
 #include "core/tree/silence.h"
 #include "core/tree/surroundings.h"
@@ -43,8 +43,8 @@ class Upstream {
   bool pinned() const { return around_.now() < pinned_until_; }
   bool rescued() const { return rescued_; }
   Time attached_at() const { return attached_at_; }
-  const Lag& lag() const { return lag_; }      // of the parent's datagrams
-  Time heard_at() const { return heard_at_; }  // the parent's last datagram
+  const flow::Lag& lag() const { return lag_; }  // of the parent's datagrams
+  Time heard_at() const { return heard_at_; }    // the parent's last datagram
   // How long a member that sends at each heartbeat may be silent before it is suspected.
   Duration silence_limit() const { return silence_limit_ + idle_slack(); }
   // When the parent will be, if it stays silent. That is sooner on a brisk or steady feed.
@@ -172,7 +172,7 @@ class Upstream {
   Time pinned_until_ = kLongAgo;
   Time pulsed_at_ = kLongAgo;  // by the standby
   Time heard_at_ = kLongAgo;
-  Lag lag_;
+  flow::Lag lag_;
   Time fed_at_ = kLongAgo;
   Time heard_above_at_ = kLongAgo;
   Duration age_{};

@@ -5,7 +5,7 @@
 namespace lanternhall::media {
 namespace {
 
-// The rest is for repair.
+// The rest is for light repair.
 constexpr double kKeepShare = 0.85;
 // A cap on the rate is an average, and has no queue behind it.
 constexpr double kCapKeepShare = 0.95;
@@ -128,6 +128,16 @@ Allowance Allowance::capped(uint32_t max_kbps, uint32_t audio_kbps) {
   return {.essential = less(max_kbps, audio_kbps),
           .keep = less(max_kbps * kCapKeepShare, audio_kbps),
           .grow = less(max_kbps * kCapGrowShare, audio_kbps)};
+}
+
+// A frame has time for one resend on its whole way, so parity must cover several times the mean
+// loss. Pictures that leave it no room are all late, however large.
+Allowance Allowance::less_repair(double loss) const {
+  const double with_repair = 1 + kRepairPerLoss * std::max(loss - kLightLoss, 0.);
+  Allowance left = *this;
+  left.keep = static_cast<uint32_t>(keep / with_repair);
+  left.grow = static_cast<uint32_t>(grow / with_repair);
+  return left;
 }
 
 Allowance Headroom::update(Time now, uint32_t link_kbps, uint32_t audio_kbps, LinkUse use) {

@@ -19,6 +19,8 @@ struct Allowance {
 
   // Under a listener's own cap, if it is not 0.
   static Allowance capped(uint32_t max_kbps, uint32_t audio_kbps);
+  // What is left beside the resends and parity that this share of loss calls for.
+  Allowance less_repair(double loss) const;
   Allowance within(const Allowance& other) const {
     return {std::min(essential, other.essential), std::min(keep, other.keep),
             std::min(grow, other.grow)};

@@ -24,6 +24,11 @@ inline constexpr size_t kLinkOverheadBytes = 58;
 inline constexpr size_t kPacketOverheadBytes = kLinkOverheadBytes + 34;
 // What is set aside for a child that gets no video.
 inline constexpr uint32_t kAudioFeedKbps = 160;
+// The same with a talker's layered picture at its lowest.
+inline constexpr uint32_t kThinnestFeedKbps = 260;
+// Any room allows for this much loss. Each further share of it takes so many of repair.
+inline constexpr double kLightLoss = 0.03;
+inline constexpr double kRepairPerLoss = 6;
 
 Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children);
 // Where video can be thinned, a child that gets only `modest_kbps` of it still has a seat. A

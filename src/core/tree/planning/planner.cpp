@@ -233,8 +233,8 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
                        map.cost(node, self) + (struck ? kStruckDomainCost : 0), node);
   }
   std::ranges::sort(order);
-  // Pictures can be thinned to make room, so a relay is better off at a full parent than too deep.
-  if (map.layered() && map[self].load > 0) {
+  // Pictures can be thinned to make room, so a full parent is better than a seat that is too deep.
+  if (map.layered()) {
     std::stable_partition(order.begin(), order.end(), [&](const auto& seat) {
       const int node = std::get<3>(seat);
       return map.attached(node) && map.has_slot(node) && map.keeps_time(node, self);

@@ -4,14 +4,14 @@
 
 #include "core/base/time.h"
 
-namespace lanternhall::tree {
+namespace lanternhall::flow {
 
-// Tells from the lateness of a parent's datagrams that it sends more than its link now carries.
+// Tells from the lateness of a contact's datagrams that it sends more than its link now carries.
 // Such a queue grows from one datagram to the next. A longer route comes in one step, and the
 // datagrams that a stall has held are ever less late.
 class Lag {
  public:
-  // A parent's own pacer lets video queue for half as long.
+  // A sender's own pacer lets video queue for half as long.
   static constexpr Duration kLate = 40ms;
 
   void note(Time now, Duration lateness) {
@@ -41,4 +41,4 @@ class Lag {
   Time since_ = kNever;
 };
 
-}  // namespace lanternhall::tree
+}  // namespace lanternhall::flow

@@ -1,0 +1,77 @@
+# Sound first, when the tree changes among phones
+
+[The table of phases](where-a-death-goes.md) showed that the last listeners were last for four different reasons, and that none of them was the wait for a takeover. This file has the change for each. All figures are simulated on `real-calls` with TURN in five regions, as the median, p90 and p99 in ms. Each change was a switch in one program, so the two sides of a row are the same calls of seed 7301. A p99 of 50 calls is one or two calls, so read the p90 first.
+
+## Orphans went where there was room for video
+
+On mobile links three levels just fit into 400 ms. An orphan took the standby that had a slot with video, which was often two levels further down. Its whole subtree then heard everything too late, for the one or two seconds that it takes to notice that and climb back.
+
+Layered pictures can be thinned, and a planned move mends that without a gap. So where video is layered, sound now chooses the seat.
+
+| change, in 48 calls of mobile phones | host dies | relay dies |
+| --- | --- | --- |
+| Before | 274 / 454 / 1,425 | 145 / 301 / 926 |
+| A child of the root always stands by at the backup, and any other where it stays in time | 283 / 409 / 1,688 | 133 / 246 / 1,720 |
+| And the root prefers a backup that is its own child | 250 / 396 / 1,606 | 152 / 271 / 582 |
+
+Half of all backups had been two levels down, so they missed the root one hop later than its children did. A new root also refused orphans, because it counted slots without video only after it had given every other child a full view. It now offers a slot for each 260 kbit/s, and an orphan without a standby ranks seats in time first. Those two together took the p90 from 350 to 324 in 72 calls.
+
+With plain video the choice of backup gained nothing in 40 calls of `host-loss-wired`, where the planner brings the backup up anyway. So it applies only to layered video.
+
+## A successor had no link to the talker
+
+A page opens a link only when it needs one, which takes a phone more than a second. A transfer crowned its successor after 400 ms. The talker's audio then went up the old tree and down the new one, and was late until the link opened.
+
+The root now names the talkers and its own children to the successor, and goes on when that has those links, or when the preparation's time is up. In 72 mobile calls the transfer went from 100 / 235 / 893 to 95 / 169 / 315.
+
+Naming the successor as the backup would have opened the same links with no new message. But the call would then have no backup if both roots died.
+
+## A fading talker filled its own modem
+
+At 400 kbit/s a talker's video fills a queue of 400 ms in a seventh of a second. The controller began its trial after 0.8 to 2.5 s. It takes the least delay of 180 ms, distrusts a jump as a stall, needs two witnesses, and counts a stale receipt as proof that there is no queue. Each of those is right for a queue that stands.
+
+A receiver sees every datagram, so it can tell much sooner. If one sender's datagrams come ever later while another's come on time, the queue is new and is not at its own end. It then sends a receipt at once, with a bit that says so, and the sender begins a trial on that word alone.
+
+These are 80 small calls in which the talker's uplink always fades, as the root's too if it talks.
+
+| change | gap |
+| --- | --- |
+| Before | 483 / 1,267 / 2,556 |
+| Receipts tell the newest delay, and stale witnesses do not count | 451 / 1,073 / 2,228 |
+| In its place, the receiver rules out its own end, and one witness is enough | 459 / 1,003 / 1,556 |
+| And the trial allows for the queue's growth during the round trip, and rations audio from its start | 426 / 870 / 1,229 |
+| And the backup gets no copy meanwhile | 410 / 965 / 1,163 |
+
+The third row began the trial after 0.28 s and gained little, which was a surprise. The reported queue was a third of the real one by then, so video came back before it had drained.
+
+Two stories then failed. The pacer lets a burst of control build a queue on purpose, and that passed for a fade. A surge is now ignored if the sender's own model explains it.
+
+Letting children tell the talker as they leave was not built. A talker that is a leaf has no children, and the receipt comes as soon.
+
+## Video under loss had no room for repair
+
+Seven of the eight worst calls for pictures had 10% loss, and their freezes had nothing to do with the death. Pictures filled 85% of each relay's uplink. Parity then made the uplink full, a full uplink forbids parity, and a resend on each hop is too late.
+
+A peer now divides what it allots to pictures by 1 + k × (loss − 3%). These are 32 calls with 10% loss.
+
+| k | the picture's gap at a death | talker seen | its kbit/s | tiles seen | sound's gap |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 729 / 2,396 / 3,703 | 0.79 | 493 | 0.90 | 156 / 268 / 877 |
+| 5 | 422 / 1,138 / 1,966 | 0.93 | 460 | 0.92 | 145 / 222 / 557 |
+| 10 | 369 / 872 / 2,458 | 0.95 | 392 | 0.88 | 145 / 250 / 1,032 |
+
+It is 6, which the room for children already assumed of an upload.
+
+## What was tried and not kept: an earlier takeover
+
+The median gap is the backup's wait of 125 ms and one trip to its new children. The backup could take over one trip sooner, since children swap only if the root is still silent when its audio reaches them.
+
+| 200 calls | host dies | roots an hour in the first minute of `wifi-scans` |
+| --- | --- | --- |
+| As it is | 172 / 264 | 48 |
+| Always one trip sooner | 145 / 251 | 99 |
+| Only until the call's feeds have first paused | 154 / 258 | 56 |
+
+Either meets the target for the median, or nearly. But a pause of 100 ms then changes the root twice, and `HostLoss.ABriefStallChangesNothing` promises that it changes nothing. The milder form would also help only in a call's first 30 s, which is when this scenario kills the host and real hosts seldom die. It is commit ed4f1538.
+
+The backup cannot send its audio ahead without taking an epoch either. It would be forwarding from a second source while it has a parent.

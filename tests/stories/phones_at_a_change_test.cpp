@@ -1,0 +1,112 @@
+#include "check/meters/reception.h"
+#include "support/story.h"
+
+// On mobile links a hop takes a quarter of the time that audio has, and an uplink has no room to
+// spare. So every level, every link that has yet to open and every resend counts.
+namespace lanternhall::story {
+namespace {
+
+const std::vector<double> kLayers{140, 450, 1400};
+const LinkKind kMobile{
+    .name = "mobile", .up_kbps = 3e3, .down_kbps = 15e3, .queue_ms = 400, .delay_ms = 30};
+
+Names members(int count) {
+  Names names;
+  for (int number = 0; number < count; ++number) names.push_back("m" + std::to_string(number));
+  return names;
+}
+
+size_t pictures_in_time(const Story& call, const std::string& of, Time since) {
+  std::array<check::Reception, kMaxLayers> receptions;
+  std::vector<check::Picture> pictures;
+  for (const auto& [at, stamp] : call.diary(of).arrivals) {
+    if (stamp.kind == MediaKind::kVideo && stamp.floor == 0)
+      receptions[stamp.layer].add_video(at, stamp, 0, pictures);
+  }
+  return std::ranges::count_if(pictures, [&](const auto& one) { return one.captured > since; });
+}
+
+TEST(ATalkerWhoseUplinkFades, IsSoonHeardAgain) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Story call({.seed = seed, .layers_kbps = kLayers, .cameras = 4});
+    call.join_all({"ada", "bo", "cy"}, {.link = kFibre});
+    call.join("di", {.link = kMobile, .max_children = 0});
+    call.give_floor("di");
+    call.run_for(8s);
+    call.mark();
+    call.impair({"di"}, {.up_kbps = 400});
+    call.run_for(4s);
+    EXPECT_LT(call.gap("cy"), 800ms) << seed;
+  }
+}
+
+TEST(AQueueThatSurgesOnAListenersDownlink, CostsItsSiblingsNoPicture) {
+  LinkKind deep_queue = kCable;
+  deep_queue.down_kbps = 2500;
+  deep_queue.queue_ms = 400;
+  Story call({.video_kbps = 900, .keyframe_ratio = 15});
+  call.join("ada", {.link = kFibre});
+  call.join_all({"bo", "cy"});
+  call.join("di", {.link = deep_queue, .max_children = 0});
+  call.run_for(5s);
+  const Time since = call.now();
+  call.run_for(10s);
+  EXPECT_GE(pictures_in_time(call, "bo", since), 297U);
+}
+
+TEST(AFullRelayUnderLoss, LeavesRoomForRepair) {
+  LinkKind line = kMobile;
+  line.up_kbps = 7500;
+  Story call({.layers_kbps = kLayers, .cameras = 6, .rtt_same_region_ms = 40});
+  call.join("ada", {.link = line});
+  call.join_all(members(5), {.link = kMobile, .max_children = 0});
+  call.give_floor("m0");
+  call.run_for(5s);
+  call.impair({"ada"}, {.loss = {.share = 0.1}});
+  call.run_for(8s);
+  const Time since = call.now();
+  call.run_for(10s);
+  for (const char* name : {"m1", "m2", "m3", "m4"})
+    EXPECT_GE(pictures_in_time(call, name, since), 250U) << name;
+}
+
+TEST(TheChildrenOfADeadRoot, AllGoToItsBackupThoughItsPicturesMustBeThinned) {
+  LinkKind thin = kMobile;
+  thin.up_kbps = 2200;
+  Story call({.layers_kbps = kLayers, .cameras = 8});
+  call.join("ada", {.link = kFibre});
+  call.join_all(members(7), {.link = thin});
+  call.give_floor("m0");
+  call.run_for(15s);
+  for (const std::string& name : members(7)) ASSERT_EQ(call.parent(name), "ada") << call.tree();
+  call.mark();
+  call.kill("ada");
+  call.run_for(450ms);
+  const std::vector<Step> takeovers = call.steps("", TraceKind::kRootBegan);
+  ASSERT_EQ(takeovers.size(), 1U);
+  for (const std::string& name : members(7))
+    EXPECT_EQ(call.parent(name), name != takeovers[0].who ? takeovers[0].who : "") << call.tree();
+}
+
+TEST(ASuccessorAmongPages, HasALinkToTheTalkerBeforeThatSendsItAudio) {
+  Story call({.video_kbps = 0, .has_pages = true});
+  call.join("ada", {.link = kFibre, .client = Client::kTab});
+  LinkKind link = kCable;
+  link.delay_ms = 35;
+  call.join_all(members(24), {.link = link, .client = Client::kPhone});
+  call.run_for(25s);
+  call.give_floor("m20");
+  call.run_for(2s);
+  const auto has_link = [&](const std::string& name) {
+    return std::ranges::any_of(call.peer(name).paths(),
+                               [](const auto& path) { return path.name == "m20" && path.direct; });
+  };
+  const Names others = members(20);
+  const auto stranger = std::ranges::find_if_not(others, has_link);
+  ASSERT_NE(stranger, others.end());
+  call.when("ada", TransferPhase::kProbe, [&] { EXPECT_TRUE(has_link(*stranger)); });
+  EXPECT_EQ(call.await(call.transfer_host("ada", *stranger)), Answer::kAcked);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
