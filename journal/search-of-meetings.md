@@ -25,6 +25,10 @@ Under the rules of 0.6, four are planted. Of 100 calls, silence that lifts order
 Seeds 88231 and 550917, with 1,800 calls, had no leak and no lifted order. One call of the first showed a mistake of the checker, which did not count the goodbye of a member who had been kicked and let back.
 In 7 of the second's 1,200, a member went over 6 s without a host or media, against 7 of 2,000 on another seed under 0.5.1. The two traces that were read are of a newcomer who arrives as all the sleepers wake.
 
+Later, seeds 6650101 and 6650102 were run once, with 2,000 and 8,000 calls and no pages. They had no leak, lifted order or lost event.
+In 30 calls a member went over 6 s without a host or media. In two (3624 and 7224 of the second), [the last host ended a live meeting](bugs/last-host-ends-a-meeting-that-went-on.md).
+In three, a leaver was answered `unknown` under a working host. Only call 502 of the first was traced: its time to leave ran out 0.4 s after an election, so the answer was true.
+
 The rest is of 0.5.1. Seeds 901 to 908, with 500 calls each, were run once, after the fixes. They had no leak and no wrong order. Eight calls had a member without a host or audio for over 6 s. One meeting was split by a sleeper who woke as the
 server returned (903, call 498). One failure is the script's own: the timer of an earlier nap woke its sleeper (902, call 113). That timer is mended, and call 498 no longer fails, though its cause was never traced. Of 4,000 later calls, one [ended a meeting twice](bugs/woken-voters-end-two-meetings.md).
 

@@ -11,10 +11,7 @@ Each of these looks, to those who must decide, like a case that needs the opposi
 - With every server down, one who moves is lost to members who are all behind NATs: `MembersBehindNatsCannotTellItFromADeath`.
 - A still screen that changed out of reach waits for a keyframe if there is no host and a member has vanished: `ASlideFromAnOutageStaysPrivate*`.
 - A visitor whose page has gone stays in the lobby for 28 s, as in `OneWhoIsCutOffWhileItWaitsSaysSoAndKeepsItsPlace`.
-- An outsider whose clock is 30 s fast ends a meeting if it is first after a power cut of the servers and all members: `ServersCannotTellAnOutsidersFastClockFromTheirOwnSlowOnes`.
-- A machine that runs the server and all remaining members, if those are two or more, keeps their meeting through a sleep of up to 15 minutes: `ALeapOfEveryClockEndsNoMeetingAndChangesNoHost`.
-- If a moderator vanishes in an outage, a line that only nappers hold may have been deleted, so whoever lacks it gets no more chat until the servers return: `ANapperHandsOnALineOnceEveryModeratorHasShownThatItStands`.
-- A member who heard nobody until an outage began hands on chat that an absent moderator came and deleted meanwhile: `OneWhoHeardNobodyCannotTellWhetherAModeratorCameAndWent`.
+- While a moderator is away in an outage, a stored line may have been deleted, so whoever lacks it gets no more chat until the servers return: `HandOnAMissedLineInAnOutageOnlyWhileTheyHearEveryModerator`.
 - Under `members`, a kicked person who calls after everyone vanished does not exit until there is a host, since the kick may have been undone: `TellsNoGuestOfAKickThatMembersHaveUndone`.
 - A member who restarts in an outage only listens while a guest is missing, who may have stood in and muted it: `AGuestsDeathCannotBeToldFromItsStandingInBeyondASplit`.
 - A kicked person hears a member who is cut off with them: `TwoWhoAreCutOffCannotTellAKickFromAnOutage`.

@@ -5,7 +5,7 @@ while its servers are down, and then nobody has a host's word. So "wait for a ho
 
 ## Decision
 
-`Currency` owns the question. It took over the host's word from `GuestList`, and the time of waking from `Reentry`.
+`Freshness` owns the question. It took over the host's word from `GuestList`, and the time of waking from `Reentry`.
 
 - **Doubt** begins after 5 s asleep, or 5 s with no host and nobody heard. A fresh word of a host ends it. So does 1.5 s in company, if the keeper is silent or has nothing new. If the keeper has more, or the
   meeting may have ended, it lasts up to 5 s, and for as long as a keeper that answers has no host. A member in doubt sends no media of its own and hands on no chat.

@@ -50,6 +50,11 @@
 #else
 #define WAITING_FOR_THE_ABSENT 1
 #endif
+#ifdef WITHOUT_WAITING_FOR_FORMER_MEMBERS
+#define WAITING_FOR_FORMER_MEMBERS 0
+#else
+#define WAITING_FOR_FORMER_MEMBERS 1
+#endif
 #ifdef WITHOUT_SKIPPING_INDEXES
 #define SKIPPED 0
 #else
@@ -65,9 +70,8 @@
 typedef Entry { byte parent, position, term, tag, ancestors /* a set, with itself */, gone /* a set */ };
 Entry entry[ENTRIES + 1];
 byte written;
-byte log[MEMBERS], settled[MEMBERS], stored, acknowledged /* a set */, left /* a set */;
+byte log[MEMBERS], settled[MEMBERS], stored, acknowledged /* a set */;
 byte host = NOBODY, last_host = NOBODY, term, tag;
-bit has_rejoined; /* someone who had left has begun a later meeting */
 bit has_lost, is_in_doubt, has_forked_unseen;
 
 #define holds(last, e) ((e) == 0 || has(entry[last].ancestors, e))
@@ -134,13 +138,16 @@ inline reopen(reopener, present) {
   assert((entry[(THE_TAIL_IN_THE_NEW_HISTORY -> confirmed : newest)].ancestors & ~acknowledged) == 0)
 }
 
-#define is_awaited(present) ((7 & ~(present) & ~entry[newest].gone) != 0)
+/* Only a reopener who heard the server until it failed knows that nobody who left has come back. */
+#define saw_it_fail(reopener) (last_host == reopener || !WAITING_FOR_FORMER_MEMBERS)
+#define is_awaited(reopener, present) \
+    ((7 & ~(present) & (saw_it_fail(reopener) -> ~entry[newest].gone : 7)) != 0)
 #define loses_events (!has_forked_unseen && (acknowledged & ~entry[newest].ancestors) != 0)
 
 inline ask_to_reopen(reopener, present) {
   reopen(reopener, present);
-  /* 4. Unless it is forced, it loses only later meetings of which nobody present knows. */
-  assert(WAITING_FOR_THE_ABSENT && is_awaited(present) || has_rejoined || !loses_events);
+  /* 4. Unless it is forced, it loses nothing. */
+  assert(WAITING_FOR_THE_ABSENT && is_awaited(reopener, present) || !loses_events);
   /* 6. Even if it is forced, new events take no index that was acknowledged. */
   for (m : 1 .. ENTRIES) {
     assert(!has(acknowledged, m) || entry[m].position <= entry[newest].position + SKIPPED)
@@ -150,10 +157,9 @@ inline ask_to_reopen(reopener, present) {
 
 #define STEPS_OF(one) \
   :: d_step { !is_in_doubt && host != one && written < ENTRIES && holds(stored, settled[one]) -> \
-              has_rejoined = has_rejoined || has(left, one); \
               host = one; last_host = one; term++; tag++; log[one] = stored; write() } \
   :: d_step { host != NOBODY && host != one && written < ENTRIES && !has(entry[log[host]].gone, one) -> \
-              write(); entry[written].gone = entry[written].gone | 1 << one; left = left | 1 << one } \
+              write(); entry[written].gone = entry[written].gone | 1 << one } \
   :: d_step { host != NOBODY && stored && entry[stored].tag == tag -> \
               compare(one, stored); \
               if \
@@ -164,7 +170,7 @@ inline ask_to_reopen(reopener, present) {
   :: d_step { is_in_doubt -> ask_to_reopen(one, 1 << one) } \
   :: d_step { is_in_doubt -> ask_to_reopen(one, 1 << one | 1 << (one + 1) % MEMBERS) } \
   :: d_step { is_in_doubt -> reopen(one, 7); salvage_untagged((one + 1) % MEMBERS) } \
-  /* Unasked, with only those present whom its own log lists. It skips no index. */ \
+  /* Unasked, with only those present whom its own log lists. */ \
   :: d_step { is_in_doubt && log[one] && (last_host == one || !HEARING_THE_SERVER) -> \
               reopen(one, 7 & ~entry[log[one]].gone); \
               /* 7. That loses nothing at all. */ \

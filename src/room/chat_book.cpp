@@ -128,7 +128,7 @@ void ChatBook::on_fate(const CallEvent& line) {
   unsaved_.erase(line.index);
   if (line.type == Type::kSaved || line.target == "forgotten") return;
   const char* words = line.type == Type::kMaybeSaved ? "wrote this, which may not have been saved:"
-                      : line.target == "refused"     ? "was not allowed to write this:"
+                      : line.target == "refused"     ? "wrote this, which was refused:"
                                                      : "went before this was saved:";
   add("never_saved", {{"from", line.name}, {"words", words}, {"text", line.text}});
 }

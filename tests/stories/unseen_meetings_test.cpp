@@ -34,6 +34,23 @@ void miss_a_visit(Story& call, const std::function<void()>& act) {
   call.heal();
 }
 
+TEST(AReopeningThatWaits, DoesNotAskForOneToJoinWhoseKickKeepsHimFromAnswering) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "pest"});
+  call.run_for(3s);
+  call.set_server_up(0, false, DiskFate::kEmpty);
+  const Ticket kick = call.order("ada", kKick, "pest");
+  call.run_for(20s);
+  call.set_server_up(0, true);
+  call.run_for(5s);
+  call.submit("ada", {.kind = kReopen});
+  call.run_for(5s);
+  EXPECT_THAT(call.diary("ada").all<StateChanged>().back().why,
+              HasSubstr("pest cannot answer while a kick waits"));
+  call.submit("ada", forced_reopening());
+  EXPECT_EQ(call.await(kick, 15s), Answer::kAcked);
+}
+
 TEST(AnUnaskedReopening, UsesNoIndexOfAnEventThatItNeverSaw) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "bo", "pest"});

@@ -117,7 +117,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   election_.on_leader_heard();
   follower_.on_append({from.id, from.boot}, append);
   const Duration age = append.majority_age + from.round_trip + from.lateness;
-  if (append.begun) replica_.currency.on_host_word(append.commit, replica_.now() - age);
+  if (append.begun) replica_.freshness.on_host_word(append.commit, replica_.now() - age);
   if (follower_.take_divergence()) {
     if (!keeper_election_.forks().appeal(Verdict::kForked))
       stop(Standing::kRefused, explain(Verdict::kForked), false);
@@ -255,7 +255,7 @@ void ControlLog::run_roles() {
   if (role_.is_starting()) start();
   if (alarm_.due() < replica_.now() - kOverslept) {
     joiner_.on_woken();
-    replica_.currency.on_woken();
+    replica_.freshness.on_woken();
     keeper_election_.on_woken();
     boundary_.on_woken();
   }
@@ -269,7 +269,7 @@ void ControlLog::run_roles() {
   apply_committed();
   if (stopped()) return;
   poll_roles();
-  if (!stopped()) replica_.currency.review(replica_.isolation.has_kept_company(), alarm_);
+  if (!stopped()) replica_.freshness.review(replica_.isolation.has_kept_company(), alarm_);
   if (!stopped()) deliver();
   if (stopped()) return;
   if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
@@ -321,14 +321,14 @@ void ControlLog::poll_roles() {
 void ControlLog::poll_elections() {
   boundary_.review();
   if (std::optional<Mandate> mandate =
-          election_.poll(alarm_, keeper_election_.lets_folders_vote())) {
+          election_.poll(alarm_, keeper_election_.members().lets_folders_vote())) {
     keeper_election_.on_elected_by_members();
     return lead(*mandate);
   }
-  keeper_election_.want_vote_for(election_.wants_keeper_for());
+  keeper_election_.members().want_vote_for(election_.wants_keeper_for());
   if (fetcher_.stuck() && replica_.attendance.has_attended())
     keeper_election_.catch_up(fetcher_.has_asked_everyone());
-  if (replica_.currency.is_in_doubt() && replica_.currency.is_behind_keeper() &&
+  if (replica_.freshness.is_in_doubt() && replica_.freshness.is_behind_keeper() &&
       !replica_.leader.is_heard())
     keeper_election_.catch_up();
   const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);

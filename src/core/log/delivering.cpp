@@ -74,7 +74,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
 bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
   if (fetch.purpose == Fetch::Purpose::kCatchUp) event_push_.leave_to_fetches(from.id);
   // A mute must not wait behind a line that is withheld.
-  if (replica_.currency.may_have_missed_deletion(from.id) && roster().find(from.id))
+  if (replica_.freshness.may_have_missed_deletion(from.id) && roster().find(from.id))
     event_push_.tell_muted(from.id);
   fetch_server_.on_fetch(from, fetch);
   return true;

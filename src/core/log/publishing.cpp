@@ -14,7 +14,7 @@ void ControlLog::write_view(CallView& view) const {
   view.incarnation = replica_.attendance.incarnation();
   view.run_number = replica_.attendance.run_number(replica_.seat().boot);
   view.generations_after = replica_.attendance.generations_after();
-  view.may_send = may_send() && !replica_.currency.is_in_doubt();
+  view.may_send = may_send() && !replica_.freshness.is_in_doubt();
   view.waits = guests_.waits() && !caught_up_;
   view.own_intent = replica_.attendance.own_intent();
   view.dismissed_until = replica_.attendance.dismissed_until();
@@ -34,7 +34,7 @@ void ControlLog::write_view(CallView& view) const {
   view.current_at = host.current_at();
   view.minority_since = host.minority_since();
   view.complete_at =
-      std::max(replica_.currency.complete_at(), outbox_.unsaved_orders().complete_at());
+      std::max(replica_.freshness.complete_at(), outbox_.unsaved_orders().complete_at());
 
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();

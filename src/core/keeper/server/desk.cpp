@@ -12,7 +12,7 @@ void Desk::examine_receipt(const Visitor& visitor) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   Journal& journal = context_.journal;
   if (!context_.is_lone() || !receipt || journal.covers({receipt->run, receipt->row})) return;
-  // A loss from before the present era has cost the records their seats already.
+  // If the receipt shows a loss from before the present era, the calls were suspended for it then.
   const Run outlived = std::max(journal.meta().outlived, context_.era());
   if (context_.era() >= journal.run()) {
     if (receipt->era > outlived) journal.commit_meta().outlived = receipt->era;
@@ -47,13 +47,14 @@ bool Desk::has_receipt_for_kick(const Visitor& visitor, const Record& record) co
   const bool was_reopened = receipt->era != founding.era;
   if (was_reopened ? founding.by == member : access.role_of(member) != Role::kBanned) return false;
   if (context_.is_lone() && context_.journal.covers({receipt->run, receipt->row})) return false;
-  // An old disk went on to there without what the receipt names, so that tip outranks nothing.
+  // After a rollback, the log may have grown without the receipt's entry. It is then a fork, and
+  // does not outrank the receipt however long it is.
   const auto has_bypassed = [&](const Tip& tip) {
     return context_.is_lone() && tip.reign.history == receipt->tip.reign.history &&
            record.holds(tip.link) && !record.holds(receipt->tip.link);
   };
   if (!was_reopened) return access.has_moderator_in(receipt->bans) && has_bypassed(record.tip());
-  // With neither title nor proof, it may have been anyone who has the link.
+  // If the reopener showed neither a title nor a receipt, it may have been anyone with the link.
   if (!founding.title && !founding.proof && !access.reads_after(member)) return true;
   return receipt->bans.may_hold(founding.by) &&
          (receipt->tip > founding.proof || has_bypassed(founding.proof.value_or(Tip{})));
@@ -150,7 +151,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   } else if (record) {
     ++context_.counters.denied;
   }
-  // Its log may show that whoever is behind the ban had been kicked first.
+  // A banned visitor is told who banned it, since its log may show that person was kicked first.
   if (record && report.standing == Standing::kBanned)
     report.kicker = record->access().kicker_of(visitor.holder.member);
   // Voters may have lifted the ban since the last host, or in entries that a new one has yet to

@@ -14,7 +14,8 @@ constexpr Duration kOpenerIsGoneAfter = 3s;
 // At 20% loss each way, all of those that have time to be answered fail once in 400 times.
 constexpr int kProbes = 12;
 
-// So that nobody can use the numbers up. A call that is brought here may begin at large ones.
+// Terms and histories rise in bounded steps, so that nobody can use the numbers up. A call that is
+// brought here may begin at large ones.
 constexpr uint64_t kMostSkipped = 1 << 16;
 constexpr uint64_t kHighestFirstTerm = uint64_t{1} << 40;
 constexpr uint64_t kHighestFirstHistory = uint64_t{1} << 54;
@@ -65,8 +66,8 @@ bool Elections::may_open(const Visitor& visitor, const Record* record) const {
   const bool is_owned = has_owner(visitor.shown.record);
   if (is_owned && !visitor.title) return false;
   if (has_log && desk_.may_take_back(visitor, *record)) return true;
-  // A list that has forgotten nothing knows better than an old promotion. Of a call with no owner,
-  // an empty server knows nothing at all.
+  // A signed promotion counts only if this server may have lost it, since the access list may hold
+  // a later kick. If a call has no owner and no log here, anyone may open it.
   const bool has_forgotten = !has_log || record->log().summary.founding.era != context_.era();
   const bool is_believed = is_owned ? has_forgotten && visitor.title->is_moderator() : !has_log;
   if (!is_believed && !moderates(visitor, record)) return false;
@@ -84,8 +85,8 @@ bool Elections::may_open(const Visitor& visitor, const Record* record) const {
   });
 }
 
-// A long log takes seconds to store, and two who kept trying would each undo the other's opening.
-// But nobody may hold up a member who knows of their kick, nor anyone unproven a moderator.
+// A long log takes seconds to store, so a second reopener waits, or each would undo the other. It
+// does not wait for an opener whom it has kicked, and a moderator does not wait for a guest.
 bool Elections::awaits_opening(const Visitor& visitor, const Record& record) const {
   const Promises::Host& host = record.promises().host;
   if (!host.opens || host.reign != record.promises().promised || record.tip().reign >= host.reign ||
@@ -156,7 +157,8 @@ Verdict Elections::on_ballot(Visitor& visitor, const Ballot& ballot) {
   if (ballot.purpose == Purpose::kElect && record &&
       record->promises().promised > record->certified())
     bid.defers_to = record->promises().promised;
-  // Or whoever has had this server's vote would be the first to ask again, and split the next too.
+  // A candidate's refused ballot is dropped when it stands again. Otherwise the one who had this
+  // server's vote would always be first in line, and would split the next vote too.
   std::erase_if(bids, [&](const Bid& other) {
     return other.holder == bid.holder && other.refusal == Refusal::kTermTaken && !other.waits &&
            other.ballot.reign < ballot.reign;
@@ -269,8 +271,8 @@ void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
   ++context_.counters.votes;
 }
 
-// The order of arrival may have split the last vote. This one is the same at every server, and
-// one that votes later follows the first.
+// The order of arrival may have split the last vote. So rivals are sorted in an order that is the
+// same at every server, and a server that votes late prefers whoever already has a vote.
 void Elections::rank_rivals(Contest& contest) const {
   const std::optional<Probing>& probing = contest.probing;
   const bool awaits_host = probing && (probing->until == kLongAgo || probing->until > context_.now);
@@ -295,7 +297,8 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
     }
     if (Visitor* visitor = connections_.find(bid.connection)) {
       const Record* record = context_.records.find(id, context_.now);
-      // It is no word against the new host, whom a crowd may keep from answering in time.
+      // This ballot was cast before the new host was elected, so it is no reason to replace that
+      // host.
       if (record && bid.defers_to && record->certified() >= *bid.defers_to &&
           bid.refusal == Refusal::kNone)
         bid.refusal = Refusal::kTermTaken;

@@ -64,7 +64,16 @@ class CatchUp {
   // False if the keeper's log contradicts what this peer knows to be committed.
   bool take_reading();
 
+  // The keeper's log is not read again until it has changed.
+  void note_keepers_log_examined() { examined_ = keepers_end(); }
+  void examine_keepers_log_again() { examined_ = {}; }
+  bool has_examined_keepers_log() const { return examined_ == keepers_end(); }
+
  private:
+  std::pair<HistoryId, keeper::LogEnd> keepers_end() const {
+    const keeper::View& view = replica_.keeper.open().view();
+    return {view.history, view.end};
+  }
   struct Read {
     Time progressed_at;
     bool may_skip = false;
@@ -83,6 +92,7 @@ class CatchUp {
   Replica& replica_;
   Read read_;
   Time next_read_ = kLongAgo;
+  std::pair<HistoryId, keeper::LogEnd> examined_;
   std::optional<PublicKey> vouched_keeper_;
   bool has_met_other_keeper_ = false;
   bool reads_whole_log_ = false;

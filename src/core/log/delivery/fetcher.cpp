@@ -197,7 +197,7 @@ std::optional<Fetch> Fetcher::next_question() const {
         restarted && !doubts_tail_ ? std::min(store.last(), goal_ - 1) : replica_.commit();
     using enum Fetch::Purpose;
     const bool is_stranded =
-        restarted && (replica_.currency.lacks_keeper() ||
+        restarted && (replica_.freshness.lacks_keeper() ||
                       (replica_.attendance.has_attended() && !replica_.attendance.has_joined()));
     return Fetch{.purpose = is_stranded ? kReentry
                             : prompted_ ? kOrder

@@ -128,7 +128,7 @@ void UnsavedOrders::note_who_is_heard() {
 }
 
 void UnsavedOrders::hand_on(std::span<const MemberId> kicked, Alarm& alarm) {
-  if (is_in_outage(replica_) && !replica_.currency.keeper_hears_host() &&
+  if (is_in_outage(replica_) && !replica_.freshness.keeper_hears_host() &&
       replica_.context.place.source != kNobody) {
     note_who_is_heard();
   }

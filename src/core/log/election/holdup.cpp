@@ -85,8 +85,11 @@ std::string explain(const Holdup& holdup) {
              ". A moderator can `reopen` it without them, by forcing that";
     case Obstacle::kReopeningWaits:
       return "the reopening waits for " + listed(holdup.absent) +
-             ", who may hold events that it would lack. Ask any who are absent to join, or force "
-             "`reopen` to go on without those events";
+             ", who may hold events that it would lack. " +
+             (holdup.being_kicked.empty()
+                  ? "Ask any who are absent to join, or force"
+                  : listed(holdup.being_kicked) + " cannot answer while a kick waits, so force") +
+             " `reopen` to go on without those events";
   }
   return "";
 }

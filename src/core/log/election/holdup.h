@@ -33,6 +33,7 @@ enum class Obstacle : uint8_t {
 struct Holdup {
   Obstacle obstacle = Obstacle::kNone;
   std::vector<std::string> absent;
+  std::vector<std::string> being_kicked;  // those of them who cannot answer, since their kicks wait
 };
 
 // Why no quorum of the call's own keeper answers.

@@ -53,7 +53,7 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
     refusals_ = 0;
     next_try_ = kLongAgo;
     obstacle_ = Obstacle::kNone;
-    keepers_ledger_.reset();
+    members_.end_waiting_as_stranger();
   }
   if (const keeper::Client* client = replica_.keeper.client();
       client && client->view().standing == keeper::Standing::kRemoved)
@@ -81,14 +81,15 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
   if (keeper::Client* client = replica_.keeper.client();
       client && client->office() != Office::kNone)
     client->resign();
-  if (replica_.store.seats_members()) return wait_beside_members(alarm);
+  if (replica_.store.seats_members()) return carry_out(members_.look(now >= next_try_, alarm));
   if (!creates() && reopening_.begins_unasked(alarm)) {
     obstacle_ = Obstacle::kKeeperForgot;
     state_ = Preparing{};
     alarm.no_later_than(now);
     return {};
   }
-  // A moderator's receipt is its right to reopen the call, and its view says when it must.
+  // A moderator stays connected: it needs a fresh receipt to reopen the call, and must see any
+  // loss.
   if (replica_.store.is_kept() &&
       (replica_.leader.is_close() || moderates(replica_.id(), replica_.ledger()))) {
     replica_.keeper.open().stay_connected(true);
@@ -110,6 +111,46 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
     return look_before_standing(alarm);
   }
   return {};
+}
+
+KeeperElection::Outcome KeeperElection::carry_out(MembersCouncil::Move move) {
+  using enum MembersCouncil::Move;
+  if (move == kStopAsKicked) return Verdict::kKicked;
+  if (move == kStopAsForked) return Verdict::kForked;
+  if (move == kAskForVote) stand(Purpose::kElect, kLongAgo);
+  if (move == kImport) stand(Purpose::kCreate, kNever);
+  if (move == kCatchUp) catch_up();
+  if (move == kReadAtOtherKeeper) read_at_other_keeper();
+  if (move == kHoldOut) obstacle_ = Obstacle::kForked;
+  return {};
+}
+
+bool KeeperElection::is_about_to_win() const { return std::holds_alternative<Claiming>(state_); }
+
+KeeperElection::Outcome KeeperElection::step(const Claiming& claiming, Alarm& alarm) {
+  const keeper::Client& client = replica_.keeper.open();
+  const Term term = replica_.store.term();
+  const bool stands = claiming.is_counted ? term == claiming.term && members_.wanted_term() == 0
+                                          : term <= claiming.term;
+  if (!stands || client.office() != keeper::Office::kHosting || replica_.leader.is_heard() ||
+      replica_.now() >= claiming.ends) {
+    wait(Obstacle::kNone, {});
+  } else if (claiming.is_counted || client.unsaved_bytes() > 0) {
+    alarm.no_later_than(claiming.ends);
+    return {};
+  }
+  alarm.no_later_than(replica_.now());
+  if (!std::holds_alternative<Claiming>(state_)) return {};
+  state_ = Claiming{claiming.term, claiming.began, replica_.now() + kIdlePatience, true};
+  return KeepersVote{claiming.term, claiming.began};
+}
+
+void KeeperElection::on_elected_by_members() {
+  const auto* claiming = std::get_if<Claiming>(&state_);
+  if (!claiming || claiming->term != replica_.store.term()) replica_.keeper.open().resign();
+  state_ = Waiting{};
+  obstacle_ = Obstacle::kNone;
+  members_.want_vote_for(0);
 }
 
 // A peer that has yet to join may only be slow to find the host, and would read the log in vain.
@@ -135,7 +176,8 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     return {};
   }
   if (view.standing == keeper::Standing::kBanned) return Verdict::kKicked;
-  // A lone host gives way to a second device, which must not end it only to be refused.
+  // If this identity hosts alone on another device under another name, this run would be refused.
+  // So it must not depose that host first.
   const Account* own = has_log && view.host.member == replica_.id()
                            ? replica_.whole_ledger().present({view.host.member, view.host.boot})
                            : nullptr;
@@ -148,7 +190,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     return {};
   }
   if (view.standing == keeper::Standing::kAdmitted &&
-      (has_log || read_through_ != std::pair(view.history, view.end)) &&
+      (has_log || !catch_up_.has_examined_keepers_log()) &&
       (view.host_silence >= Turns::kUnableFor || view.host.member == replica_.id() ||
        is_locked_out)) {
     if (!awaits_last_host(alarm)) stand(Purpose::kElect, kLongAgo);
@@ -175,7 +217,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
 }
 
 void KeeperElection::stand_now() {
-  if (!is_reopening() && !std::holds_alternative<Standing>(state_))
+  if (!is_reopening() && !std::holds_alternative<Candidacy>(state_))
     stand(Purpose::kElect, replica_.now() + 2 * kPatience);
 }
 
@@ -186,8 +228,8 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   const bool knows = view.standing >= keeper::Standing::kForgotten;
   keeper::Reign reign{knows ? view.history : store.history(),
                       std::max(view.newest.term, store.term()) + 1};
-  if (purpose == Purpose::kElect && wanted_term_ != 0)
-    reign.term = std::max(view.newest.term + 1, wanted_term_);
+  if (purpose == Purpose::kElect && members_.wanted_term() != 0)
+    reign.term = std::max(view.newest.term + 1, members_.wanted_term());
   if (purpose == Purpose::kReopen || (purpose == Purpose::kCreate && store.imported())) {
     const Context& context = replica_.context;
     const Duration clock = context.config.wall_clock + (context.now - replica_.started);
@@ -215,40 +257,40 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   if (purpose != Purpose::kReopen) reopening_.end();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   stood_at_ = replica_.now();
-  state_ = Standing{purpose, reign, out_of_turn_until};
+  state_ = Candidacy{purpose, reign, out_of_turn_until};
 }
 
-KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& alarm) {
+KeeperElection::Outcome KeeperElection::step(const Candidacy& candidacy, Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
   const Time now = replica_.now();
   Outcome outcome;
   if (client.office() == Office::kElected) {
-    outcome = take_office(standing);
+    outcome = take_office(candidacy);
     // It may be waiting for its disk.
     if (std::holds_alternative<std::monostate>(outcome) &&
-        std::holds_alternative<Standing>(state_) &&
+        std::holds_alternative<Candidacy>(state_) &&
         replica_.keeper.open().office() == Office::kElected) {
       alarm.no_later_than(now + kDiskTurn);
       return {};
     }
   } else if (client.office() != Office::kStanding) {
-    outcome = on_refusal(standing);
-  } else if (now >= standing.out_of_turn_until &&
-             ((now < turn() && !client.in_touch()) || standing.purpose == Purpose::kReopen)) {
+    outcome = on_refusal(candidacy);
+  } else if (now >= candidacy.out_of_turn_until &&
+             ((now < turn() && !client.in_touch()) || candidacy.purpose == Purpose::kReopen)) {
     // A ballot that the keeper has is seen through. Votes that nobody uses would stop the host.
-    if (standing.purpose == Purpose::kReopen) reopening_.give_up("the rendezvous does not answer");
+    if (candidacy.purpose == Purpose::kReopen) reopening_.give_up("the rendezvous does not answer");
     wait(obstacle_, {});
   } else {
     const keeper::View& view = client.view();
     if (hears_only_others(view)) obstacle_ = Obstacle::kOtherKeeper;
-    if (now < standing.out_of_turn_until) alarm.no_later_than(standing.out_of_turn_until);
+    if (now < candidacy.out_of_turn_until) alarm.no_later_than(candidacy.out_of_turn_until);
     return {};
   }
   alarm.no_later_than(now);
   return outcome;
 }
 
-KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
+KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::Standing told = client.view().standing;
   const Refusal refusal = client.office() == Office::kRefused ? client.refusal() : Refusal::kNone;
@@ -257,29 +299,29 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   const int refusals = ++refusals_;
   if (told == keeper::Standing::kBanned) return Verdict::kKicked;
   if (refusal == Refusal::kNeedsToken && creates()) return Verdict::kNeedsToken;
-  if (refusal == Refusal::kTermTaken && standing.purpose == Purpose::kElect &&
+  if (refusal == Refusal::kTermTaken && candidacy.purpose == Purpose::kElect &&
       client.view().newest > client.view().certified) {
     let_rival_finish();
     return {};
   }
   if (const auto next =
-          standing.purpose == Purpose::kReopen ? reopening_.on_refusal() : std::nullopt) {
+          candidacy.purpose == Purpose::kReopen ? reopening_.on_refusal() : std::nullopt) {
     state_ = Preparing{};
     if (next == Reopening::Step::kGiveUp) wait(Obstacle::kNone, {});
     return {};
   }
-  if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
-    stand(standing.purpose, standing.out_of_turn_until);
+  if (guessed_wrong && (refusals == 1 || candidacy.purpose == Purpose::kReopen)) {
+    stand(candidacy.purpose, candidacy.out_of_turn_until);
     return {};
   }
-  if (standing.purpose == Purpose::kReopen) {
+  if (candidacy.purpose == Purpose::kReopen) {
     reopening_.give_up(refusal == Refusal::kHostObjects ? "another member is reopening it"
                                                         : keeper::explain(refusal));
     wait(obstacle_, {});
   } else if (refusal == Refusal::kExists) {
     call_exists_ = true;
     wait(Obstacle::kNone, {});
-  } else if (refusal == Refusal::kHostObjects && standing.purpose == Purpose::kElect &&
+  } else if (refusal == Refusal::kHostObjects && candidacy.purpose == Purpose::kElect &&
              std::ranges::count(shunned_, client.view().host.member) > 0 &&
              moderates(replica_.id(), replica_.ledger())) {
     stand(Purpose::kOverrule, replica_.now() + 2 * kPatience);
@@ -294,7 +336,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   } else if (refusal == Refusal::kNeedsToken) {
     wait(Obstacle::kNeedsToken, kBetweenVainTries);
   } else if (refusal == Refusal::kMustReopen ||
-             (has_lost_call(told) && standing.purpose != Purpose::kCreate)) {
+             (has_lost_call(told) && candidacy.purpose != Purpose::kCreate)) {
     wait(Obstacle::kKeeperForgot, kBetweenVainTries);
   } else if (is_at_door(told)) {
     wait(Obstacle::kDoor, kBetweenVainTries);
@@ -326,7 +368,7 @@ void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
     if (obstacle == Obstacle::kKeeperForgot && client->view().may_take_back)
       obstacle = Obstacle::kForked;
   }
-  // It may have been let loose from the call's own keeper.
+  // This server may have been separated from the call's own keeper, which may still serve the call.
   if (reopening_.has_failed()) replica_.keeper.close();
   state_ = Waiting{};
   reopening_.end();
@@ -335,37 +377,41 @@ void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
   next_try_ = replica_.now() + before_next_try;
 }
 
-KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
+KeeperElection::Outcome KeeperElection::take_office(const Candidacy& candidacy) {
   LogStore& store = replica_.store;
   keeper::Client& client = replica_.keeper.open();
   LogEnd base{client.base().term, client.base().position};
   const bool was_empty = store.last() == 0;
-  const bool opens = keeper::opens(standing.purpose);
+  const bool opens = keeper::opens(candidacy.purpose);
   const bool was_reopened =
-      !opens && start_of(standing.reign.history) > start_of(store.seating().history);
+      !opens && start_of(candidacy.reign.history) > start_of(store.seating().history);
   // A member's committed entries may have brought a later term than this one.
-  if (store.term() > standing.reign.term ||
-      (store.term() == standing.reign.term && standing.reign.term != wanted_term_)) {
+  if (store.term() > candidacy.reign.term ||
+      (store.term() == candidacy.reign.term && candidacy.reign.term != members_.wanted_term())) {
     wait(Obstacle::kNone, kBetweenBallots);
     return {};
   }
   if (catch_up_.drop_late_snapshot()) {
-    stand(standing.purpose, replica_.now() + 2 * kPatience);
+    stand(candidacy.purpose, replica_.now() + 2 * kPatience);
     return {};
   }
   if (!opens && catch_up_.drop_withheld_reading()) {
     wait(Obstacle::kUnreadable, kBetweenVainTries);
     return {};
   }
-  if (waits_as_stranger() || (!opens && lets_members_go_first())) return {};
-  const bool loses_events = would_lose_events();
+  if (members_.begins_to_wait_as_stranger()) {
+    wait(Obstacle::kNone, MembersCouncil::kSlowestLook);
+    return {};
+  }
+  if (!opens && lets_members_go_first()) return {};
+  const bool loses_events = members_.would_lose_events();
   const bool takes_back = opens && (client.view().may_take_back || obstacle_ == Obstacle::kForked);
   const bool is_outdated = opens && is_outdated_backup(client.view().history, base, replica_);
   if (!takes_back && !loses_events && !catch_up_.skip_what_the_keeper_lacks()) return {};
   const bool fits = !loses_events && catch_up_.take_reading();
   const bool is_fork = !fits || (base.position < replica_.settled() && !store.holds(base));
   if (is_fork && !takes_back && !is_outdated && forks_.begins_to_seek_fork()) {
-    stand(standing.purpose, replica_.now() + kReopenWithin);
+    stand(candidacy.purpose, replica_.now() + kReopenWithin);
     return {};
   }
   if ((takes_back || is_outdated || (opens && is_fork && forks_.is_usurped())) &&
@@ -380,29 +426,30 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   if (!store.holds(base) ||
       (base.position < replica_.settled() && !opens && store.seating_at(base.position).is_kept())) {
     const Obstacle obstacle = store.holds(base) ? Obstacle::kKeeperForgot : Obstacle::kUnreadable;
-    if (standing.purpose == Purpose::kReopen) reopening_.give_up(explain(Holdup{obstacle}));
+    if (candidacy.purpose == Purpose::kReopen) reopening_.give_up(explain(Holdup{obstacle}));
     wait(obstacle, kBetweenVainTries);
     return {};
   }
   // Members may have committed more than the keeper has, unless it was their whole council.
   if (!opens && store.seating_at(base.position).is_kept()) store.truncate(base.position);
   if (!opens && !store.is_kept()) {
-    if (wanted_term_ == 0) {
+    if (members_.wanted_term() == 0) {
       wait(Obstacle::kNone, {});
     } else {
       client.claim();
-      state_ = Claiming{standing.reign.term, replica_.now(), replica_.now() + kIdlePatience};
+      state_ = Claiming{candidacy.reign.term, replica_.now(), replica_.now() + kIdlePatience};
     }
     return {};
   }
-  return begin_reign(standing, base, was_empty);
+  return begin_reign(candidacy, base, was_empty);
 }
 
-Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base, bool was_empty) {
+Mandate KeeperElection::begin_reign(const Candidacy& candidacy, const LogEnd& base,
+                                    bool was_empty) {
   LogStore& store = replica_.store;
   const keeper::Client& client = replica_.keeper.open();
-  const bool opens = keeper::opens(standing.purpose);
-  store.set_vote(standing.reign.term, replica_.id());
+  const bool opens = keeper::opens(candidacy.purpose);
+  store.set_vote(candidacy.reign.term, replica_.id());
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
   if (was_empty)
@@ -415,14 +462,14 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
                                    Position{1}});
   Mandate mandate{
       .seating = {.council = with({}, kKeepersSeat),
-                  .history = opens ? standing.reign.history : store.seating().history,
+                  .history = opens ? candidacy.reign.history : store.seating().history,
                   .keeper = client.view().keeper.value_or(kAnyKeeper),
                   .policy = replica_.whole_ledger().policy(),
-                  .history_follows = standing.purpose == Purpose::kReopen ? confirmed : 0,
+                  .history_follows = candidacy.purpose == Purpose::kReopen ? confirmed : 0,
                   .permit = opens ? replica_.keeper.permit() : store.seating().permit},
-      .by_keeper = standing.purpose,
-      .skipped_indexes = standing.purpose == Purpose::kReopen
-                             ? (standing.reign.term - store.end().term) * kIndexesSkippedPerTerm
+      .by_keeper = candidacy.purpose,
+      .skipped_indexes = candidacy.purpose == Purpose::kReopen
+                             ? (candidacy.reign.term - store.end().term) * kIndexesSkippedPerTerm
                              : 0,
       .is_meeting = gathering && std::ranges::any_of(gathering->answers(), is_meeting),
       .silence = std::min(silence, client.view().uptime)};
@@ -434,12 +481,20 @@ Mandate KeeperElection::begin_reign(const Standing& standing, const LogEnd& base
 }
 
 Holdup KeeperElection::holdup() const {
-  if (!reopening_.absent().empty()) return {Obstacle::kReopeningWaits, reopening_.absent()};
+  if (!reopening_.absent().empty()) {
+    Holdup holdup{Obstacle::kReopeningWaits, reopening_.absent()};
+    for (const MemberId member : shunned_) {
+      const Account* account = replica_.whole_ledger().account(member);
+      if (account && std::ranges::count(holdup.absent, account->member.name) > 0)
+        holdup.being_kicked.push_back(account->member.name);
+    }
+    return holdup;
+  }
   if (holds_out() && forks_.is_run_by_the_kicked()) return {Obstacle::kUsurped};
   if (std::vector<std::string> names = forks_.lost_kicks(); holds_out() && !names.empty())
     return {Obstacle::kLostKick, std::move(names)};
   if (obstacle_ != Obstacle::kNone) return {obstacle_};
-  if (replica_.store.seats_members() || keepers_ledger_) return why_members_wait();
+  if (members_.applies()) return members_.holdup();
   const keeper::Client* client = replica_.keeper.client();
   if (!client || !replica_.store.is_kept()) return {};
   keeper::View view = client->view();

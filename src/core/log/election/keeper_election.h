@@ -2,7 +2,7 @@
 
 #include "core/log/election/election.h"
 #include "core/log/election/holdup.h"
-#include "core/log/election/turns.h"
+#include "core/log/election/members_council.h"
 #include "core/log/recovery/reopening.h"
 
 namespace lanternhall::control {
@@ -16,7 +16,7 @@ struct KeepersVote {
 // Elections where the keeper is the council. Any member may stand, in turn: the root, then the
 // host's deputies, then the rest. There is no pre-vote, since the keeper asks the host before it
 // votes. The winner takes the keeper's log as it is, and so needs none of its own.
-// Where members hold seats, it reads what they lack, and gets the keeper's vote for their Election.
+// Where members hold seats, it does at the keeper what MembersCouncil asks.
 //
 // It has one connection to the keeper, so it also decides when CatchUp and Reopening may use that.
 class KeeperElection {
@@ -29,6 +29,7 @@ class KeeperElection {
 
   Turns& turns() { return turns_; }
   ForkCheck& forks() { return forks_; }
+  MembersCouncil& members() { return members_; }
   Reopening& reopening() { return reopening_; }
 
   // Their kicks wait, so a moderator overrules one of them that hosts.
@@ -58,9 +59,6 @@ class KeeperElection {
     if (std::holds_alternative<Reading>(state_)) state_ = Waiting{};
   }
 
-  // These three are for a log whose council seats members. See Election::wants_keeper_for().
-  void want_vote_for(Term term) { wanted_term_ = term; }
-  bool lets_folders_vote() const;
   void on_elected_by_members();
 
   // For a peer that does not lead.
@@ -79,7 +77,7 @@ class KeeperElection {
   static constexpr Duration kBetweenBallots = 400ms;
 
   struct Waiting {};
-  struct Standing {
+  struct Candidacy {
     keeper::Purpose purpose;
     keeper::Reign reign;
     Time out_of_turn_until;
@@ -95,7 +93,7 @@ class KeeperElection {
   };
 
   Outcome step(const Waiting& waiting, Alarm& alarm);
-  Outcome step(const Standing& standing, Alarm& alarm);
+  Outcome step(const Candidacy& candidacy, Alarm& alarm);
   Outcome step(const Preparing& preparing, Alarm& alarm);
   Outcome step(const Reading& reading, Alarm& alarm);
   Outcome step(const Claiming& claiming, Alarm& alarm);
@@ -104,21 +102,14 @@ class KeeperElection {
   void read_at_other_keeper();
   Outcome take_log();
 
-  // In members_council.cpp.
-  bool has_news() const;
-  Outcome wait_beside_members(Alarm& alarm);
-  Outcome take_news(bool may_skip);
-  bool would_lose_events() const;
-  bool waits_as_stranger();
-  Holdup why_members_wait() const;
-
   bool creates() const;
   Time turn() const { return creates() ? kLongAgo : turns_.own_turn(); }
+  Outcome carry_out(MembersCouncil::Move move);
   Outcome look_before_standing(Alarm& alarm);
   void stand(keeper::Purpose purpose, Time out_of_turn_until);
-  Outcome on_refusal(const Standing& standing);
-  Outcome take_office(const Standing& standing);
-  Mandate begin_reign(const Standing& standing, const LogEnd& base, bool was_empty);
+  Outcome on_refusal(const Candidacy& candidacy);
+  Outcome take_office(const Candidacy& candidacy);
+  Mandate begin_reign(const Candidacy& candidacy, const LogEnd& base, bool was_empty);
   bool awaits_last_host(Alarm& alarm);
   bool lets_members_go_first();
   void wait(Obstacle obstacle, Duration before_next_try);
@@ -128,9 +119,10 @@ class KeeperElection {
   Turns turns_{replica_};
   CatchUp catch_up_{replica_};
   ForkCheck forks_{replica_, catch_up_};
+  MembersCouncil members_{replica_, turns_, catch_up_};
   std::vector<MemberId> shunned_;
   Reopening reopening_{replica_, catch_up_, forks_, shunned_};
-  std::variant<Waiting, Standing, Preparing, Reading, Claiming> state_;
+  std::variant<Waiting, Candidacy, Preparing, Reading, Claiming> state_;
   Obstacle obstacle_ = Obstacle::kNone;
   keeper::Reign sought_reign_;  // whose host this peer looks for, until it has joined
   Time sought_since_ = replica_.started;
@@ -139,11 +131,6 @@ class KeeperElection {
   Time woke_at_ = kLongAgo;
   int refusals_ = 0;  // since it last had a host
   bool call_exists_ = false;
-  Term wanted_term_ = 0;
-  Time next_look_ = kLongAgo;
-  std::pair<HistoryId, keeper::LogEnd>
-      read_through_;                        // the keeper's log, when it was last of no use
-  std::unique_ptr<Ledger> keepers_ledger_;  // while this peer waits as a stranger
 };
 
 }  // namespace lanternhall::control

@@ -67,7 +67,7 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   const bool goes_on = is_vouched_for_by_backer || has_stayed(ledger);
   if (!goes_on && is_dormant_) return Boundary::kOrders;
   if (!ledger.in_session()) return Boundary::kMeeting;
-  // The company that it has kept is that of an earlier meeting.
+  // If this run is left over from an earlier meeting, its companions say nothing about this one.
   if (goes_on) return ledger.is_left_over(replica_.seat()) ? Boundary::kBacklog : Boundary::kNone;
   // Voters elect without the keeper, and none of them has had a host for 30 s.
   const bool voters_were_away = !replica_.store.is_kept() && replica_.attendance.has_joined();
@@ -85,7 +85,8 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   return is_lost || all_have_gone ? Boundary::kMeeting : Boundary::kBacklog;
 }
 
-// Servers cannot tell that their own network was down, as it may have been until this run came.
+// Servers cannot tell that their own network was down until just now. So a run that was not in the
+// meeting gives those who were a moment to reach them first.
 Time MeetingBoundary::last_host_awaited_until() {
   const keeper::View& view = replica_.keeper.open().view();
   if (view.is_closed || view.host_silence >= kLongestOutage) return kLongAgo;
@@ -94,7 +95,7 @@ Time MeetingBoundary::last_host_awaited_until() {
   const bool is_current = replica_.store.last() >= view.end.position || !is_vacant;
   const bool is_listed = is_current && ledger.roster().find(replica_.id());
   const bool was_last_host = view.host.member == replica_.id();
-  // Even then it waits if it would end the meeting of others, who may have gone on without it.
+  // So does a former member that would end the meeting of others, who may have gone on without it.
   const bool ends_a_meeting = is_vacant && !has_stayed(ledger) && !is_alone(ledger, replica_.id());
   if ((is_listed || was_last_host) && !ends_a_meeting) return kLongAgo;
   return std::min(first_answered_at_, replica_.now()) + kHostReturnsWithin;

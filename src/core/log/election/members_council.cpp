@@ -1,13 +1,11 @@
-// The part of KeeperElection that serves a council in which members hold seats.
+#include "core/log/election/members_council.h"
 
-#include "core/log/election/keeper_election.h"
 #include "core/log/replica/quorum.h"
 
 namespace lanternhall::control {
 namespace {
 
 constexpr Duration kQuickestLook = 100ms;
-constexpr Duration kSlowestLook = 1s;
 
 // The only voter of an earlier release, whose folder shows that it has not gone on elsewhere.
 bool resumes_alone(const Replica& replica) {
@@ -30,7 +28,7 @@ bool was_replaced_by_successor(const LogStore& store, Position shared, const kee
 }  // namespace
 
 // A keeper has an imported log only together with the entries of whoever imported it.
-bool KeeperElection::has_news() const {
+bool MembersCouncil::has_news() const {
   const LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.client()->view();
   return view.standing == keeper::Standing::kAdmitted &&
@@ -39,7 +37,7 @@ bool KeeperElection::has_news() const {
 }
 
 // A moderator may have reopened the call since. An imported one may also have been forked.
-bool KeeperElection::lets_folders_vote() const {
+bool MembersCouncil::lets_folders_vote() const {
   const keeper::Client* client = replica_.keeper.client();
   if (!client) return false;
   const keeper::Standing standing = client->view().standing;
@@ -49,15 +47,7 @@ bool KeeperElection::lets_folders_vote() const {
   return !has_news();
 }
 
-void KeeperElection::on_elected_by_members() {
-  const auto* claiming = std::get_if<Claiming>(&state_);
-  if (!claiming || claiming->term != replica_.store.term()) replica_.keeper.open().resign();
-  state_ = Waiting{};
-  obstacle_ = Obstacle::kNone;
-  wanted_term_ = 0;
-}
-
-KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
+MembersCouncil::Move MembersCouncil::look(bool may_stand, Alarm& alarm) {
   const Time now = replica_.now();
   const KnownLeader& leader = replica_.leader;
   const bool has_joined = replica_.attendance.has_joined();
@@ -73,7 +63,7 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
       replica_.keeper.close();
     }
     alarm.no_later_than(look_at);
-    return {};
+    return Move::kNone;
   }
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
@@ -92,49 +82,26 @@ KeeperElection::Outcome KeeperElection::wait_beside_members(Alarm& alarm) {
       view.host_silence < std::min(now - look_at - 2 * kSlowestLook, kHostIsGoneAfter);
   if (view.standing == keeper::Standing::kBanned && (view.is_closed || is_fresh) &&
       now >= std::max(look_at, turns_.leader_named_at()) + Turns::kLookAfter)
-    return Verdict::kKicked;
+    return Move::kStopAsKicked;
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
   const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
-  if (is_admitted && wanted_term_ != 0 && now >= next_try_) {
-    stand(keeper::Purpose::kElect, kLongAgo);
-  } else if (has_news() && read_through_ != std::pair(view.history, view.end)) {
+  if (is_admitted && wanted_term_ != 0 && may_stand) return Move::kAskForVote;
+  if (has_news() && !catch_up_.has_examined_keepers_log()) {
     // Members who name a host bring the same entries, unless they are of another history.
-    if (now >= turns_.leader_named_at() + Turns::kLookAfter ||
-        start_of(view.history) != start_of(replica_.store.history()))
-      catch_up();
-  } else if (hears_only_others(view) && !leader.is_heard() &&
-             now >=
-                 std::max({catch_up_.next_read(), look_at, replica_.started}) + kOwnKeeperWithin) {
-    read_at_other_keeper();
-  } else if (is_new && resumes_alone(replica_) && now >= next_try_ &&
-             !replica_.attendance.is_leaving()) {
-    stand(keeper::Purpose::kCreate, kNever);
+    const bool is_due = now >= turns_.leader_named_at() + Turns::kLookAfter ||
+                        start_of(view.history) != start_of(replica_.store.history());
+    return is_due ? Move::kCatchUp : Move::kNone;
   }
-  return {};
-}
-
-bool KeeperElection::is_about_to_win() const { return std::holds_alternative<Claiming>(state_); }
-
-KeeperElection::Outcome KeeperElection::step(const Claiming& claiming, Alarm& alarm) {
-  const keeper::Client& client = replica_.keeper.open();
-  const Term term = replica_.store.term();
-  const bool stands =
-      claiming.is_counted ? term == claiming.term && wanted_term_ == 0 : term <= claiming.term;
-  if (!stands || client.office() != keeper::Office::kHosting || replica_.leader.is_heard() ||
-      replica_.now() >= claiming.ends) {
-    wait(Obstacle::kNone, {});
-  } else if (claiming.is_counted || client.unsaved_bytes() > 0) {
-    alarm.no_later_than(claiming.ends);
-    return {};
-  }
-  alarm.no_later_than(replica_.now());
-  if (!std::holds_alternative<Claiming>(state_)) return {};
-  state_ = Claiming{claiming.term, claiming.began, replica_.now() + kIdlePatience, true};
-  return KeepersVote{claiming.term, claiming.began};
+  if (hears_only_others(view) && !leader.is_heard() &&
+      now >= std::max({catch_up_.next_read(), look_at, replica_.started}) + kOwnKeeperWithin)
+    return Move::kReadAtOtherKeeper;
+  if (is_new && resumes_alone(replica_) && may_stand && !replica_.attendance.is_leaving())
+    return Move::kImport;
+  return Move::kNone;
 }
 
 // Members may have acknowledged any event in a folder, and another history need not have it.
-bool KeeperElection::would_lose_events() const {
+bool MembersCouncil::would_lose_events() const {
   const LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.client()->view();
   // A keeper that has voted to reopen says that it has forgotten.
@@ -160,60 +127,58 @@ bool KeeperElection::would_lose_events() const {
   return false;
 }
 
-KeeperElection::Outcome KeeperElection::take_news(bool may_skip) {
+MembersCouncil::Move MembersCouncil::take_reading(bool may_skip) {
   LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.open().view();
   const KeeperLink::Reading& reading = replica_.keeper.reading();
   if (catch_up_.drop_late_snapshot()) {
     catch_up_.read_again_after({});
-    return {};
+    return Move::kNone;
   }
-  read_through_ = {view.history, view.end};
+  catch_up_.note_keepers_log_examined();
   if (would_lose_events()) {
     const Account* own = replica_.whole_ledger().account(replica_.id());
-    if (!store.imported() || !own || !own->member.appointed()) return Verdict::kForked;
-    obstacle_ = Obstacle::kForked;
-    return {};
+    if (!store.imported() || !own || !own->member.appointed()) return Move::kStopAsForked;
+    return Move::kHoldOut;
   }
   const bool was_reopened = start_of(view.history) > start_of(store.history());
   // One server may hold entries that a later host has replaced.
   if (reading.entries.empty() ||
       (!was_reopened &&
        LogEnd{reading.entries.back().term, reading.after + reading.entries.size()} <= store.end()))
-    return {};
+    return Move::kNone;
   // With no host, no member would give this peer what the keeper lacks.
   if ((may_skip || view.host_silence >= kIdlePatience) && !catch_up_.skip_what_the_keeper_lacks()) {
-    read_through_ = {0, keeper::LogEnd{}};
+    catch_up_.examine_keepers_log_again();
     catch_up_.read_again_after({});
-    return {};
+    return Move::kNone;
   }
   // The host that could fill the gap may yet turn out to be gone.
   if (reading.snapshot && reading.after > store.last() && store.last() > 0)
-    read_through_ = {0, keeper::LogEnd{}};
-  if (!catch_up_.take_reading()) return was_reopened ? Outcome{Verdict::kForked} : Outcome{};
+    catch_up_.examine_keepers_log_again();
+  if (!catch_up_.take_reading()) return was_reopened ? Move::kStopAsForked : Move::kNone;
   if (!store.holds({view.end.term, view.end.position})) {
     if (was_reopened) store.follow_history(view.history);  // a member may have what lies between
   } else if (replica_.attendance.has_joined()) {
     replica_.commit_through(std::min(view.kept, view.end.position));
   }
-  return {};
+  return Move::kNone;
 }
 
-// A newcomer who cannot be elected must not keep the last meeting's chat, only whom it waits for.
-bool KeeperElection::waits_as_stranger() {
+// A newcomer who cannot be elected must not store the last meeting's chat. It keeps only a ledger,
+// to name the voters that it waits for.
+bool MembersCouncil::begins_to_wait_as_stranger() {
   if (replica_.store.last() > 0) return false;
   auto ledger = std::make_unique<Ledger>(replica_.ledger_of_reading());
   keepers_ledger_.reset();
   if (ledger->seating().members() == 0 || ledger->account(replica_.id())) return false;
-  const keeper::View& view = replica_.keeper.open().view();
-  read_through_ = {view.history, view.end};
+  catch_up_.note_keepers_log_examined();
   keepers_ledger_ = std::move(ledger);
   replica_.keeper.take_reading();
-  wait(Obstacle::kNone, kSlowestLook);
   return true;
 }
 
-Holdup KeeperElection::why_members_wait() const {
+Holdup MembersCouncil::holdup() const {
   const Time now = replica_.now();
   const keeper::Client* client = replica_.keeper.client();
   if (!client || replica_.leader.is_heard() || now - turns_.leader_named_at() < kIdlePatience)

@@ -30,7 +30,7 @@ bool KeeperElection::is_catching_up() const {
 void KeeperElection::catch_up(bool may_skip) {
   if (replica_.now() < catch_up_.next_read()) return;
   // Its ballot will never be answered.
-  if (std::holds_alternative<Standing>(state_) && !is_reopening() &&
+  if (std::holds_alternative<Candidacy>(state_) && !is_reopening() &&
       hears_only_others(replica_.keeper.open().view()))
     wait(obstacle_, {});
   if (!std::holds_alternative<Waiting>(state_)) return;
@@ -65,12 +65,13 @@ KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& 
   alarm.no_later_than(replica_.now());
   if (boundary_.has_read_as_stranger()) {
     replica_.keeper.take_reading();
-    read_through_ = {view.history, view.end};
+    catch_up_.note_keepers_log_examined();
     return {};
   }
   Outcome outcome;
   if (is_of_use && is_kept) outcome = take_log();
-  if (is_of_use && !is_kept && !client.is_reading()) outcome = take_news(catch_up_.may_skip());
+  if (is_of_use && !is_kept && !client.is_reading())
+    outcome = carry_out(members_.take_reading(catch_up_.may_skip()));
   // A fork's verdict needs the keeper's view, and a read that has begun again needs the connection.
   if (catch_up_.is_at_other_keeper() && !(is_kept && std::holds_alternative<Verdict>(outcome)))
     replica_.keeper.close();
@@ -104,8 +105,8 @@ KeeperElection::Outcome KeeperElection::take_log() {
 }
 
 bool KeeperElection::is_reopening() const {
-  const auto* standing = std::get_if<Standing>(&state_);
-  return reopening_.is_asked() || (standing && standing->purpose == Purpose::kReopen);
+  const auto* candidacy = std::get_if<Candidacy>(&state_);
+  return reopening_.is_asked() || (candidacy && candidacy->purpose == Purpose::kReopen);
 }
 
 void KeeperElection::reopen_if_lost(bool is_forced) {

@@ -58,7 +58,8 @@ bool ForkCheck::is_run_by_the_kicked() const {
   if (std::ranges::any_of(there, [&](MemberId one) { return moderates(one, ledger); }))
     return false;
   const bool is_banned = view.standing == keeper::Standing::kBanned;
-  // A keeper in good order has weighed a moderator's receipt against its founder and its bans.
+  // If the keeper serves the call and refuses to let this moderator take it back, it has already
+  // compared her receipt with the reopener and the bans, and its verdict stands.
   const bool is_judged = (is_banned || view.standing == keeper::Standing::kAdmitted) &&
                          !view.may_take_back && moderates(replica_.id(), ledger);
   const bool was_reopened = view.history > replica_.store.seating_at(replica_.settled()).history;

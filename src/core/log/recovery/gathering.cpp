@@ -150,7 +150,7 @@ std::optional<Fetch> Gathering::question_for(Source& source, Position stored) co
   // The last committed entry is asked for too, since logs of earlier releases have no tags.
   const auto is_wanted = [&](Position position) {
     if (given_.entries.contains(position)) return false;
-    // Any later entry may be the one that bears the others out.
+    // Any later entry may be the one that proves the earlier ones to be of this branch.
     if (source.is_doubted && !given_.entries.empty()) return true;
     const bool is_newer = position > oldest && position >= replica_.settled();
     return !salvaged.entries.contains(position) &&

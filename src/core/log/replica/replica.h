@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "core/log/replica/attendance.h"
-#include "core/log/replica/currency.h"
 #include "core/log/replica/delivery_messages.h"
 #include "core/log/replica/election_messages.h"
+#include "core/log/replica/freshness.h"
 #include "core/log/replica/isolation.h"
 #include "core/log/replica/keeper_link.h"
 #include "core/log/replica/known_host.h"
@@ -112,7 +112,7 @@ class Replica {
   KnownTree tree{context};
   Post post{context, transport, store};
   KeeperLink keeper{context, transport, store, [this] { return whole_ledger().retired_secrets(); }};
-  Currency currency{*this};
+  Freshness freshness{*this};
   Isolation isolation{*this, started};
 
  private:

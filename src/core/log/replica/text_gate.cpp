@@ -11,15 +11,15 @@ bool knows_of_deletions(const Replica& replica, MemberId to, bool is_stranded) {
       (!replica.store.is_kept() && replica.has_seat(to))) {
     return true;
   }
-  const Currency& currency = replica.currency;
+  const Freshness& freshness = replica.freshness;
   const Account* account = replica.ledger().account(to);
   const Contact* contact = replica.transport.find(to);
   const bool is_inside = replica.attendance.has_attended() || replica.leader.is_self();
-  if (!account || !is_inside || currency.may_have_missed_deletion(to)) return false;
+  if (!account || !is_inside || freshness.may_have_missed_deletion(to)) return false;
   // Whoever has applied a run's join has applied every deletion from before that run.
   if (!contact || contact->boot == account->boot) return true;
   return is_stranded && (account->presence == Presence::kPresent ||
-                         replica.now() - currency.complete_at() < kIdlePatience);
+                         replica.now() - freshness.complete_at() < kIdlePatience);
 }
 
 // While no keeper can say what has expired, a member is owed all that was said in its presence.

@@ -184,10 +184,10 @@ void GuestList::review_unbans() {
 
 void GuestList::publish(bool caught_up) {
   review_unbans();
-  table_.kicks_known_at = replica_.currency.complete_at();
-  table_.door_known_at = replica_.currency.door_known_at();
-  table_.is_uninformed = replica_.currency.is_uninformed();
-  table_.is_behind = replica_.currency.is_behind_keeper();
+  table_.kicks_known_at = replica_.freshness.complete_at();
+  table_.door_known_at = replica_.freshness.door_known_at();
+  table_.is_uninformed = replica_.freshness.is_uninformed();
+  table_.is_behind = replica_.freshness.is_behind_keeper();
   const PeerConfig& config = replica_.context.config;
   const std::pair span(replica_.ledger().applied(), replica_.store.end());
   Inputs inputs{replica_.revision.number(),

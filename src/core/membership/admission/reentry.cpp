@@ -12,7 +12,7 @@ constexpr size_t kAskedPerRound = 16;
 }  // namespace
 
 bool Reentry::may_bear_witness() const {
-  return replica_.host.age() >= kStalledAfter && !replica_.currency.has_slept();
+  return replica_.host.age() >= kStalledAfter && !replica_.freshness.has_slept();
 }
 
 // Chat has no bearing on who may listen or speak, and a member may have to withhold it.
@@ -160,7 +160,7 @@ void Reentry::poll(Alarm& alarm) {
   if (asked_servers_at_ == kNever || !replica_.keeper.client()) asked_servers_at_ = replica_.now();
   keeper::Client& client = replica_.keeper.open();
   client.stay_connected(true);
-  if (const Time due = asked_servers_at_ + Currency::kServersAnswerWithin; replica_.now() < due)
+  if (const Time due = asked_servers_at_ + Freshness::kServersAnswerWithin; replica_.now() < due)
     return alarm.no_later_than(due);
   if (ledger.applied() < std::max(witnessed_->position, replica_.settled()) ||
       !store.holds(*witnessed_)) {

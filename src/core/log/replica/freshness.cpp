@@ -1,23 +1,23 @@
-#include "core/log/replica/currency.h"
+#include "core/log/replica/freshness.h"
 
 #include "core/log/replica/replica.h"
 
 namespace lanternhall::control {
 
-void Currency::on_woken() {
+void Freshness::on_woken() {
   woke_at_ = replica_.now();
   unserved_since_ = kNever;
   begin_doubt();
 }
 
-void Currency::begin_doubt() {
+void Freshness::begin_doubt() {
   doubted_since_ = replica_.now();
   company_since_ = kNever;
   is_out_of_touch_ = true;
 }
 
 // Where members are the council, chat cannot be deleted.
-void Currency::note_unheard_moderators() {
+void Freshness::note_unheard_moderators() {
   if (!replica_.store.is_kept()) return;
   for (const auto& [id, account] : replica_.ledger().accounts()) {
     if (id == replica_.id() || !account.is_appointed()) continue;
@@ -27,13 +27,13 @@ void Currency::note_unheard_moderators() {
   }
 }
 
-void Currency::on_host_word(Position commit, Time as_of) {
+void Freshness::on_host_word(Position commit, Time as_of) {
   if (replica_.ledger().applied() < awaited_.commit) return;
   complete_at_ = complete_at();
   awaited_ = {commit, as_of};
 }
 
-void Currency::review(bool is_meeting, Alarm& alarm) {
+void Freshness::review(bool is_meeting, Alarm& alarm) {
   const Time now = replica_.now();
   const bool is_unserved = replica_.keeper.client() && !is_served_by_keeper();
   unserved_since_ = is_unserved ? std::min(unserved_since_, now) : kNever;
@@ -65,41 +65,41 @@ void Currency::review(bool is_meeting, Alarm& alarm) {
   doubted_since_ = company_since_ = kNever;
 }
 
-Time Currency::complete_at() const {
+Time Freshness::complete_at() const {
   if (replica_.host.is_self()) return replica_.host.able_at();
   const bool reached = replica_.ledger().applied() >= awaited_.commit;
   return std::max(complete_at_, reached ? awaited_.as_of : kLongAgo);
 }
 
-bool Currency::has_slept() const { return replica_.host.current_at() < woke_at_; }
+bool Freshness::has_slept() const { return replica_.host.current_at() < woke_at_; }
 
-bool Currency::is_served_by_keeper() const {
+bool Freshness::is_served_by_keeper() const {
   const keeper::Client* client = replica_.keeper.client();
   return client && client->in_touch() && client->view().standing == keeper::Standing::kAdmitted;
 }
 
-bool Currency::is_behind_keeper() const {
+bool Freshness::is_behind_keeper() const {
   const Position held =
       replica_.attendance.has_joined() ? replica_.ledger().applied() : replica_.store.last();
   return is_served_by_keeper() && held > 0 && held < replica_.keeper.client()->view().kept;
 }
 
-bool Currency::keeper_hears_host() const {
+bool Freshness::keeper_hears_host() const {
   return is_served_by_keeper() && replica_.keeper.client()->view().host_silence < kHostIsGoneAfter;
 }
 
-bool Currency::lacks_keeper() const {
+bool Freshness::lacks_keeper() const {
   return unserved_since_ <= replica_.now() - kServersAnswerWithin;
 }
 
-bool Currency::is_uninformed() const {
+bool Freshness::is_uninformed() const {
   const keeper::Client* client = replica_.keeper.client();
   // One with a new key knows no door, and the members must find each other to reopen the call.
   const bool answers = client && (client->in_touch() || client->view().other_keeper);
   return (is_out_of_touch_ || !replica_.attendance.has_joined()) && !answers;
 }
 
-Time Currency::door_known_at() const {
+Time Freshness::door_known_at() const {
   const LogStore& store = replica_.store;
   if (replica_.attendance.has_joined()) return replica_.host.current_at();
   // A new call has no door yet, and voters must find each other before any can learn more.

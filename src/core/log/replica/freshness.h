@@ -19,11 +19,11 @@ class Replica;
 //
 // Members who are cut off together cannot tell that from an outage of the servers. So with no host,
 // they hand on stored text only while they hear every moderator. See journal/who-is-current.md.
-class Currency {
+class Freshness {
  public:
   static constexpr Duration kServersAnswerWithin = 1500ms;
 
-  explicit Currency(Replica& replica) : replica_(replica) {}
+  explicit Freshness(Replica& replica) : replica_(replica) {}
 
   void on_woken();
   // The host had committed no more than this at that time.
