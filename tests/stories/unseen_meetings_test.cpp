@@ -36,11 +36,12 @@ void miss_a_visit(Story& call, const std::function<void()>& act) {
 
 TEST(AReopeningThatWaits, DoesNotAskForOneToJoinWhoseKickKeepsHimFromAnswering) {
   Story call(with_a_lone_server());
-  call.join_all({"ada", "pest"});
+  call.join_all({"ada", "bo", "pest"});
   call.run_for(3s);
   call.set_server_up(0, false, DiskFate::kEmpty);
+  call.run_for(15s);
   const Ticket kick = call.order("ada", kKick, "pest");
-  call.run_for(20s);
+  call.run_for(5s);
   call.set_server_up(0, true);
   call.run_for(5s);
   call.submit("ada", {.kind = kReopen});

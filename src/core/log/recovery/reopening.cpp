@@ -203,13 +203,15 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
   const bool saw_it_fail = heard_keeper_until_it_failed();
   std::vector<std::string> names;
   for (const auto& [id, account] : ledger.accounts()) {
-    if (id == replica_.id() || account.presence == Presence::kKicked) continue;
-    const bool was_there = account.presence == Presence::kPresent || dropped.contains(id);
+    // The end of this log may hold a kick that was never saved, and so kept nobody out.
+    const bool kick_waits = std::ranges::count(shunned_, id) > 0;
+    if (id == replica_.id() || (account.presence == Presence::kKicked && !kick_waits)) continue;
+    const bool was_there =
+        account.presence == Presence::kPresent || dropped.contains(id) || kick_waits;
     const bool may_have_returned = saw_it_fail ? account.member.appointed() : ledger.may_read(id);
     // A member whose kick waits has no links, and so cannot answer. If nobody has hosted since, it
     // holds no more than the last host does.
-    const bool is_excused =
-        saw_it_fail && std::ranges::count(shunned_, id) > 0 && id != replica_.host.id();
+    const bool is_excused = saw_it_fail && kick_waits && id != replica_.host.id();
     const bool is_missing =
         (was_there || may_have_returned) && !is_excused && !gathering.answers().contains(id);
     if (is_missing || gathering.holds_other_branch(id) ||
