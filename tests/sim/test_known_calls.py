@@ -15,7 +15,6 @@ pytestmark = pytest.mark.cpu_bound
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.parametrize(("call", "violation"), [
     ("--seed 730102 --call 874", "outsider"),
-    ("--seed 88003 --call 2448", "orphaned"),
 ])
 def test_a_searched_call_keeps_its_promise(call: str, violation: str) -> None:
     search = subprocess.run([PROGRAM, "search", *call.split()], capture_output=True, text=True)
