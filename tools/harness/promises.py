@@ -17,17 +17,24 @@ Log = dict[int, Event]
 def broken_promises(call: Call) -> list[str]:
     """Everything wrong in the call's history so far. It can be asked at any moment."""
     peers = list(call.peers.values())
-    log: Log = {}
-    findings = [*_one_host_a_term(peers), *_one_request_an_index(peers)]
+    findings = broken_by_events(peers)
     if call.rendezvous.crashed:
         findings.append("the rendezvous exited by itself")
     for peer in peers:
         findings += _no_crash(peer)
         findings += _media_once_and_intact(peer)
+        findings += _no_silent_failure(call, peer)
+    return findings
+
+
+def broken_by_events(peers: list[Peer]) -> list[str]:
+    """The part that needs only the peers' events and requests, so a saved record will do."""
+    log: Log = {}
+    findings = [*_one_host_a_term(peers), *_one_request_an_index(peers)]
+    for peer in peers:
         findings += _generations_rise(peer)
         findings += _no_index_skipped(peer)
         findings += _same_order(peer, log)
-        findings += _no_silent_failure(call, peer)
     for peer in peers:
         findings += _answers_are_true(peer, log)
     return findings
@@ -131,14 +138,14 @@ def _no_silent_failure(call: Call, peer: Peer) -> Iterator[str]:
     own = [at for at, _ in peer.heard[Kind.AUDIO].arrivals]
     own += [event["at"] for event in peer.events("heard")]  # a tab has no port to record
     for run in peer.runs:
-        for start, end in _claims_of_service(run):
+        for start, end in claims_of_service(run):
             moments = [start, *(at for at in own if start < at < end), end]
             for earlier, later in zip(moments, moments[1:]):
                 if later - earlier > RECOVERY_LIMIT_S and _others_heard(call, peer, earlier, later):
                     yield f"{peer} heard nothing for {later - earlier:.1f} s without saying so"
 
 
-def _claims_of_service(run: Run) -> Iterator[tuple[float, float]]:
+def claims_of_service(run: Run) -> Iterator[tuple[float, float]]:
     """Spans in which the peer was awake, and said that it was connected or recovering."""
     changes = [(e["at"], e["state"]) for e in run.events if e["event"] == "state"]
     changes += [(start, "paused") for start, _ in run.pauses]
