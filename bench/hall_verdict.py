@@ -22,6 +22,7 @@ SAMPLES_A_SECOND = 48_000
 MISSED_S = 0.06
 # A member that has only just come back is not yet a listener or a talker.
 SETTLES_IN_S = 2
+MOST_STOLEN = 0.2
 Figures = dict[str, list[float]]
 
 
@@ -100,43 +101,58 @@ def broken_promises(members: list[Recorded], plan: Plan) -> list[str]:
     return found
 
 
-def is_below(member: Recorded, victims: set[str], members: list[Recorded], at: float) -> bool:
-    parents = {one.name: one.latest("parent", at).get("name") for one in members}
-    name = member.name
-    for _ in members:
-        name = parents.get(name) or ""
-        if name in victims:
-            return True
-    return False
+def way_to_root(name: str, parents: dict[str, str]) -> list[str]:
+    way = [name]
+    while parents.get(way[-1]) and len(way) <= len(parents):
+        way.append(parents[way[-1]])
+    return way
 
 
-def add_fault(figures: Figures, fault: Fault, members: list[Recorded], plan: Plan) -> None:
-    """After a cull, only those count whose way to the root led through a victim."""
+def was_robbed(member: Recorded, begin: float, end: float) -> bool:
+    """Whether its virtual machine's host took much of its cores in any second of that time."""
+    return any(late["cpu"]["stolen"] - early["cpu"]["stolen"]
+               > MOST_STOLEN * (late["cpu"]["all"] - early["cpu"]["all"])
+               for early, late in member.steps(begin, end))
+
+
+def add_fault(kinds: dict[str, Figures], fault: Fault, members: list[Recorded], plan: Plan) -> None:
+    """After a cull, only those count whose way to the root led through a victim.
+
+    A listener counts again as undisturbed if no machine between it and the talkers was robbed.
+    """
     begin = members[0].record["start"] + fault.at_s
     end = begin + timetable.WINDOW_S
     victims = {member.name for member in members for death in member.record.get("deaths", [])
                if (death["kind"], death["number"]) == (fault.kind, fault.number)}
     if fault.kind in ("host", "cull") and not victims:
         return
-    figures["victims"].append(len(victims))
     staying = [member for member in members if member.stays(begin, end)]
-    talkers = [name_of(tab) for tab in range(plan.tabs) if plan.talks(tab)]
+    talkers = {name_of(tab) for tab in range(plan.tabs) if plan.talks(tab)}
+    robbed = {member.name for member in members if was_robbed(member, begin - SETTLES_IN_S, end)}
+    before, after = ({one.name: one.latest("parent", at).get("name") for one in members}
+                     for at in (begin, end))
     for member in staying:
         steps = list(member.steps(begin, end))
         heard = [one.name for one in staying if one.name in talkers and one is not member]
-        if not steps or not heard or (
-                fault.kind == "cull" and not is_below(member, victims, members, begin)):
+        old_way = way_to_root(member.name, before)
+        if not steps or not heard or (fault.kind == "cull" and not victims & {*old_way}):
             continue
-        figures["gap"].append(1000 * max(
-            (row.get("longestPacketGap", 0) for _, sample in steps for row in sample["rows"]
-             if row["track"] == "audio" and row["name"] in heard), default=timetable.WINDOW_S))
         concealed = max(growth(steps, "audio", "concealedSamples", name) for name in heard)
-        figures["missed"].append(concealed >= MISSED_S * SAMPLES_A_SECOND)
-        figures["froze"].append(any(growth(steps, "camera", "freezeCount", one) for one in heard))
+        term = member.latest("host", begin).get("term", 0)
+        new_hosts = [one["at"] for one in member.events("host", begin) if one["term"] > term]
+        measured = {
+            "fault": fault.number,
+            "gap": 1000 * max(
+                (row.get("longestPacketGap", 0) for _, sample in steps for row in sample["rows"]
+                 if row["track"] == "audio" and row["name"] in heard), default=timetable.WINDOW_S),
+            "missed": concealed >= MISSED_S * SAMPLES_A_SECOND,
+            "froze": any(growth(steps, "camera", "freezeCount", name) for name in heard)}
         if fault.kind == "host":
-            term = member.latest("host", begin).get("term", 0)
-            later = [one["at"] for one in member.events("host", begin) if one["term"] > term]
-            figures["hostless"].append(1000 * (min(later, default=end) - begin))
+            measured["hostless"] = 1000 * (min(new_hosts, default=end) - begin)
+        is_disturbed = robbed & {*heard, *old_way, *way_to_root(member.name, after)}
+        for kind in [fault.kind] + [f"{fault.kind}, undisturbed"] * (not is_disturbed):
+            for key, value in measured.items():
+                kinds[kind][key].append(value)
 
 
 def spread(values: Sequence[float]) -> str:
@@ -151,12 +167,12 @@ def mean(values: Sequence[float]) -> str:
 def print_faults(members: list[Recorded], plan: Plan) -> None:
     kinds: dict[str, Figures] = defaultdict(lambda: defaultdict(list))
     for fault in plan.faults():
-        add_fault(kinds[fault.kind], fault, members, plan)
-    print_table(["p50 / p90 / p99 / most", "faults", "victims", "listeners", "gap in sound, ms",
+        add_fault(kinds, fault, members, plan)
+    print_table(["p50 / p90 / p99 / most", "faults", "listeners", "gap in sound, ms",
                  "missed sound", "froze", "knew a new host, ms"],
-                [[kind, len(each["victims"]), sum(each["victims"]), len(each["gap"]),
+                [[kind, len({*each["fault"]}), len(each["gap"]),
                   spread(each["gap"]), mean(each["missed"]), mean(each["froze"]),
-                  spread(each["hostless"])] for kind, each in kinds.items()])
+                  spread(each["hostless"])] for kind, each in sorted(kinds.items())])
 
 
 def join_ms(run: Run, **until: str) -> float:

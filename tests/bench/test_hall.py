@@ -19,7 +19,7 @@ def member(name: str, parent: str | None) -> Any:
               {"event": "host", "name": "tab00", "term": 2, "at": 5},
               {"event": "parent", "name": parent, "generation": [1, 1], "at": 5},
               {"event": "applied", "index": 1, "kind": "join", "from": "tab00", "at": 5}]
-    samples = [{"at": second, "run": 1, "rows": [
+    samples = [{"at": second, "run": 1, "cpu": {"stolen": 0, "all": 100 * second}, "rows": [
         {"track": "audio", "name": "tab04", "packetsReceived": 50 * second,
          "longestPacketGap": 0.02}]} for second in range(5, END)]
     return {"name": name, "start": 0, "ended_at": END, "failure": "", "requests": {}, "deaths": [],
@@ -38,6 +38,13 @@ def records() -> Any:
 
 def broken(records: Any) -> list[str]:
     return broken_promises([Recorded(record) for record in records], PLAN)
+
+
+def gaps(records: Any) -> dict[str, list[float]]:
+    kinds: dict[str, Figures] = defaultdict(lambda: defaultdict(list))
+    for fault in HOST_DIES, CULL:
+        add_fault(kinds, fault, [Recorded(record) for record in records], PLAN)
+    return {kind: figures["gap"] for kind, figures in kinds.items()}
 
 
 def events_of(record: Any) -> Any:
@@ -81,7 +88,7 @@ def test_a_cull_counts_the_gaps_of_only_the_members_below_a_victim(records: Any)
     records[1]["runs"][0]["stopped_at"] = CULL.at_s
     struck = next(one for one in records[2]["samples"] if one["at"] == CULL.at_s + 1)
     struck["rows"][0]["longestPacketGap"] = 0.25
-    figures: Figures = defaultdict(list)
-    for fault in HOST_DIES, CULL:
-        add_fault(figures, fault, [Recorded(record) for record in records], PLAN)
-    assert (figures["victims"], figures["gap"]) == ([1], [250])
+    assert gaps(records) == {"cull": [250], "cull, undisturbed": [250]}
+    for sample in records[0]["samples"]:
+        sample["cpu"]["stolen"] = sample["cpu"]["all"] / 2
+    assert gaps(records) == {"cull": [250]}
