@@ -204,10 +204,11 @@ struct CallMember {
   bool muted = false;      // by a moderator
   bool microphone = true;  // this and the next are the member's own choice
   bool camera = true;
-  bool away = false;      // its program runs, but its person is not there
-  bool silent = false;    // its program has not answered for about 1.5 s
-  bool stand_in = false;  // a moderator only among guests, and only while no other attends
-  uint64_t id = 0;        // unlike its name, never another member's
+  bool away = false;        // its program runs, but its person is not there
+  bool silent = false;      // its program has not answered for about 1.5 s
+  bool stand_in = false;    // a moderator only among guests, and only while no other attends
+  uint64_t id = 0;          // unlike its name, never another member's
+  bool relay_only = false;  // see CallOptions
 
   // By what a person sees of them, which leaves out the id.
   friend bool operator==(const CallMember& a, const CallMember& b) {
@@ -228,6 +229,14 @@ struct CallMeeting {
   bool only_moderators_share = false;
 };
 
+// A member that saves data relays only if nobody else can, and sends only its camera's smallest
+// size.
+enum class DataMode {
+  kNormal,
+  kSaver,      // about 170 MB an hour: the talker at its smallest. A screen comes on top
+  kSoundOnly,  // about 50 MB an hour, with no pictures
+};
+
 // Those who talk and those who are pinned come at their best, and the other tiles, latest to talk
 // first, at their smallest. A screen takes no tile.
 struct WatchOptions {
@@ -236,6 +245,11 @@ struct WatchOptions {
   uint32_t max_kbps = 0;          // a cap on all media, audio too. 0 is none
   // If any are named, only they and the pins are shown, as on one page of a gallery.
   std::vector<std::string> page;
+  DataMode data = DataMode::kNormal;
+  // How high talkers and pins are drawn, and the other tiles, in pixels. No larger size is fetched
+  // than that needs, and a tile of up to 150 comes at half its frame rate. 0 is as said above.
+  uint32_t stage_height = 0;
+  uint32_t tile_height = 0;
 };
 
 struct ShownTrack {

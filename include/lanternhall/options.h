@@ -29,6 +29,11 @@ struct CallOptions {
   std::string token;  // for servers whose operator lets only those who have it start calls
   // For a new call: the identity file of its owner, created if missing. Default: this member
   std::string owner;
+
+  // With `invite`: it only lends its machine. It has no tile, voice or say, and leaves after the
+  // last person. Everyone can see that it is there. Raise `max_children` to what its uplink can
+  // feed.
+  bool relay_only = false;
 };
 
 }  // namespace lanternhall

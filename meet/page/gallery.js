@@ -1,6 +1,7 @@
 // Lays out the tiles.
 
 import { byId, find, reconcile, say, setButton, setInitial, setText } from "./elements.js";
+import { peopleIn } from "./members.js";
 import { gridTiles, stageTiles, tilesToRecord } from "./tiles.js";
 
 /** @import { Tile } from "./tiles.js" */
@@ -20,11 +21,17 @@ const MOST_ROWS = 4;
 // A tile that is wider needs more than a camera's smallest size.
 const SHARP_UP_TO = 400;
 
+// The call takes a tile of up to this many pixels to need only the smallest size.
+const SMALLEST_HEIGHT = 240;
+// Nobody sees finer detail in a moving picture.
+const MOST_PIXEL_RATIO = 2;
+
 const element = byId("gallery");
 /** @type {number | null} of the grid, from 0. With none, the stage is shown */
 let page = null;
 let pages = 1;
 let byScreen = false;
+let heights = { large: 0, small: 0 };
 
 function innerWidth() {
   return element.clientWidth - 2 * parseFloat(getComputedStyle(element).paddingLeft);
@@ -69,6 +76,7 @@ function size(tiles, smallHeight) {
   const largeCount = tiles.filter((tile) => tile.large).length;
   const small = fit(tiles.length - largeCount, innerWidth(), smallHeight);
   const large = fit(largeCount, innerWidth(), element.clientHeight - small.total);
+  heights = { large: large.height, small: small.height };
   // Large tiles fill their rows, so that no small one slips in beside them.
   const sizes = { "small-width": small.width, "small-height": small.height,
     "large-width": innerWidth() / large.columns - GAP, "large-height": large.height };
@@ -136,8 +144,8 @@ function layOutStage(view) {
 /** @param {View} view */
 function layOutGrid(view) {
   byId("more").hidden = true;
-  byId("pager").hidden = view.members.length <= pageSize(); // which may leave less room
-  pages = Math.max(Math.ceil(view.members.length / pageSize()), 1);
+  byId("pager").hidden = peopleIn(view).length <= pageSize(); // which may leave less room
+  pages = Math.max(Math.ceil(peopleIn(view).length / pageSize()), 1);
   page = Math.min(page ?? 0, pages - 1);
   say(byId("page-number"), `Page ${page + 1} of ${pages}`);
   const tiles = gridTiles(view, pageSize(), page);
@@ -150,7 +158,13 @@ function layOutGrid(view) {
 const camerasIn = (tiles) => [...new Set(tiles.filter(({ pinnable }) => pinnable).map(({ name }) => name))];
 
 /**
- * Returns what to ask of the call: how many cameras, whose at their best, and whose are on this page.
+ * In steps, so that the call is not asked again at each pixel of a resizing.
+ * @param {number} height
+ */
+const inPixels = (height) => Math.ceil(height * Math.min(devicePixelRatio, MOST_PIXEL_RATIO) / 30) * 30;
+
+/**
+ * Returns what to ask of the call: how many cameras, whose at their best, whose are on this page, and how high they are.
  * @param {View} view
  * @param {(name: string) => void} togglePin
  */
@@ -170,7 +184,9 @@ export function drawGallery(view, togglePin) {
   const recorded = view.records ? tilesToRecord(view) : [];
   if (document.hidden) return { tiles: recorded.length, best: camerasIn(recorded), page: [] };
   const best = camerasIn([...sharp, ...recorded]);
-  return page === null ? { tiles: room, best, page: [] } : { tiles: room + recorded.length, best, page: camerasIn(tiles) };
+  const stage = tiles.some(({ large, screen }) => large && !screen) ? heights.large : heights.small;
+  const sizes = { stage_height: view.records ? 0 : inPixels(stage), tile_height: Math.min(inPixels(heights.small), SMALLEST_HEIGHT) };
+  return page === null ? { tiles: room, best, page: [], ...sizes } : { tiles: room + recorded.length, best, page: camerasIn(tiles), ...sizes };
 }
 
 /** @param {() => void} redraw */

@@ -16,7 +16,7 @@ const drawn = new WeakMap();
  */
 function notesOn(member, view) {
   const absence = absenceOf(member);
-  const devices = [!member.microphone && "microphone off", !member.camera && "camera off"];
+  const devices = member.relay_only ? ["only relays"] : [!member.microphone && "microphone off", !member.camera && "camera off"];
   return [member.name === view.name && "you", member.moderator && (member.stand_in ? "stand-in moderator" : "moderator"),
     member.muted && "muted",
     ...(absence ? [absence] : devices)].filter(Boolean).join(", ");
@@ -51,7 +51,7 @@ export function drawRoster(view, togglePin) {
     setInitial(row, name);
     setText(row, ".name", name);
     setText(row, ".note", notesOn(member, view));
-    setButton(row, ".pin", { shown: !own, pressed: view.pins.includes(name),
+    setButton(row, ".pin", { shown: !own && !member.relay_only, pressed: view.pins.includes(name),
       label: `Pin ${name}`, onPress: () => togglePin(name) });
     /** @type {(verb: string, question?: string) => () => unknown} */
     const order = (verb, question) => () => (question ? askFirst(question, order(verb)) : request({ do: verb, target: name, id }));
@@ -60,7 +60,8 @@ export function drawRoster(view, togglePin) {
     setButton(row, ".manage", { shown: moderates, label: `More for ${name}`, onPress: () => toggleOrders(row) });
     const text = muted ? "Unmute" : "Mute";
     setButton(row, ".mute", { shown: moderates, text, label: `${text} ${name}`, onPress: order(text.toLowerCase()) });
-    setButton(row, ".promote", { shown: view.may.chair && (!member.moderator || member.stand_in), label: `Make moderator: ${name}`,
+    setButton(row, ".promote", { shown: view.may.chair && !member.relay_only && (!member.moderator || member.stand_in),
+      label: `Make moderator: ${name}`,
       onPress: order("promote", `Make ${name} a moderator, with all your rights, in later meetings too?`) });
     setButton(row, ".kick", { shown: moderates, label: `Remove ${name}`,
       onPress: order("kick", `Remove ${name}? They stay out until you allow them back, and new people then wait to be admitted.`) });

@@ -1,7 +1,7 @@
 // Who gets a tile, and which are large.
 
 import { call } from "./backend.js";
-import { absenceOf } from "./members.js";
+import { absenceOf, peopleIn } from "./members.js";
 
 /** @import { Device, Member, View } from "./types.js" */
 
@@ -52,7 +52,7 @@ const isShown = (view, member, screen) =>
   !absenceOf(member) && view.showing.some((one) => one.name === member.name && one.screen === screen);
 
 /** @param {View} view */
-const othersIn = (view) => view.members.filter(({ name }) => name !== view.name);
+const othersIn = (view) => peopleIn(view).filter(({ name }) => name !== view.name);
 
 /** @type {(view: View) => Tile[]} */
 const screenTiles = (view) => othersIn(view).filter((member) => isShown(view, member, true)).map((member) =>

@@ -8,6 +8,7 @@
  * @property {string} name
  * @property {boolean} moderator
  * @property {boolean} stand_in
+ * @property {boolean} relay_only
  * @property {boolean} muted by a moderator
  * @property {boolean} microphone
  * @property {boolean} camera

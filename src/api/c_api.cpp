@@ -1,5 +1,6 @@
 #include <cstdio>
 #include <functional>
+#include <mutex>
 #include <stdexcept>
 
 #include "core/boundary/config.h"
@@ -23,6 +24,8 @@ struct lh_call {  // NOLINT(readability-identifier-naming)
   // What the last lh_event points into.
   lanternhall::CallEvent event;
   std::vector<const char*> names;
+  std::mutex watching_mutex;
+  lanternhall::WatchOptions watching;
 };
 
 struct lh_splicer {  // NOLINT(readability-identifier-naming)
@@ -122,6 +125,17 @@ lanternhall::CallOptions translated(const lh_options& given) {
           .region = text(given.region),
           .uplink_kbps = given.uplink_kbps,
           .max_children = given.max_children};
+}
+
+// A change that is refused leaves nothing behind.
+int change_watching(lh_call* call, const auto& change) {
+  return guarded([&] {
+    const std::scoped_lock lock(required(call).watching_mutex);
+    lanternhall::WatchOptions options = call->watching;
+    change(options);
+    call->call.watch(options);
+    call->watching = std::move(options);
+  });
 }
 
 }  // namespace
@@ -324,10 +338,24 @@ int lh_accept_extensions(lh_call* call, const lh_extension* extensions, size_t c
 
 int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_count,
              uint32_t max_kbps) {
-  return guarded([&] {
-    lanternhall::WatchOptions options{.tiles = tiles, .max_kbps = max_kbps};
+  return change_watching(call, [&](lanternhall::WatchOptions& options) {
+    options.tiles = tiles;
+    options.max_kbps = max_kbps;
+    options.pins.clear();
     for (size_t i = 0; i < pin_count; ++i) options.pins.push_back(text((&required(pins))[i]));
-    required(call).call.watch(options);
+  });
+}
+
+int lh_set_data_mode(lh_call* call, lh_data_mode mode) {
+  return change_watching(call, [&](lanternhall::WatchOptions& options) {
+    options.data = static_cast<lanternhall::DataMode>(mode);
+  });
+}
+
+int lh_set_tile_heights(lh_call* call, uint32_t stage_height, uint32_t tile_height) {
+  return change_watching(call, [&](lanternhall::WatchOptions& options) {
+    options.stage_height = stage_height;
+    options.tile_height = tile_height;
   });
 }
 

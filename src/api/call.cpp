@@ -336,9 +336,8 @@ void Call::replay_screen(std::string_view speaker) {
 }
 
 void Call::watch(const WatchOptions& options) {
-  engine_->tell([&session = engine_->session(),
-                 watching = or_throw<std::invalid_argument>(checked_watching(
-                     {options.tiles, options.pins, options.max_kbps, options.page}))] {
+  engine_->tell([&session = engine_->session(), watching = or_throw<std::invalid_argument>(
+                                                    checked_watching(watching_for(options)))] {
     std::ignore = session.watch(boot_time(), watching);
   });
 }

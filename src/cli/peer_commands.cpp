@@ -72,9 +72,17 @@ void add_start_command(CLI::App& app, int& exit_code) {
 void add_join_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<PeerProgramOptions>();
   CLI::App& command = *app.add_subcommand("join", "Join a call, or come back to one");
-  add_invite_argument(command, options->call,
-                      [options, &exit_code] { exit_code = run_peer(*options); });
+  add_invite_argument(command, options->call, [options, &command, &exit_code] {
+    constexpr uint32_t kChildrenOfARelay = 64;
+    if (options->call.relay_only && command.count("--max-children") == 0)
+      options->call.max_children = kChildrenOfARelay;
+    exit_code = run_peer(*options);
+  });
   add_peer_options(command, *options);
+  CLI::Option* relay_only = command.add_flag(
+      "--relay-only", options->call.relay_only,
+      "Only lend this machine: no tile, voice or say, and up to 64 children by default");
+  for (const char* input : {"--audio-in", "--video-in", "--screen-in"}) relay_only->excludes(input);
 }
 
 }  // namespace lanternhall

@@ -38,6 +38,7 @@ constexpr std::array kHelp{
     "/tiles N                see up to N cameras; 0 for no video",
     "/pin, /unpin NAME       always see someone, at their best",
     "/max_kbps N             cap the video that you take; 0 for no cap",
+    "/data MODE              normal, saver (only the talker, small) or sound",
     "/sleep, /wake           give away duties, and take them up again",
     "/stats                  figures for this peer",
     "/leave                  leave, as Ctrl-C does",
@@ -63,8 +64,9 @@ std::string label_of(const MemberSummary& member, const PeerStats& stats, std::s
   if (member.name == root && member.name != stats.host) notes.emplace_back("root");
   if (member.availability.silent) notes.emplace_back("not answering");
   if (member.availability.away) notes.emplace_back("away");
-  if (!member.devices.microphone) notes.emplace_back("microphone off");
-  if (!member.devices.camera) notes.emplace_back("camera off");
+  if (member.relay_only) notes.emplace_back("only relays");
+  if (!member.relay_only && !member.devices.microphone) notes.emplace_back("microphone off");
+  if (!member.relay_only && !member.devices.camera) notes.emplace_back("camera off");
   return notes.empty() ? member.name : fmt::format("{} ({})", member.name, fmt::join(notes, ", "));
 }
 
@@ -117,7 +119,7 @@ void ChatView::on_command(std::string_view name, std::string_view argument) {
                                : "keep this to yourself. Whoever joins with it is you: " + link);
   }
   if (name == "mic" || name == "camera" || name == "screen") return switch_device(name, argument);
-  if (name == "tiles" || name == "max_kbps" || name == "pin" || name == "unpin") {
+  if (name == "tiles" || name == "max_kbps" || name == "data" || name == "pin" || name == "unpin") {
     return change_watching(name, argument);
   }
   if (name == "sleep") return session_.prepare_to_sleep(boot_time());
@@ -151,6 +153,10 @@ void ChatView::change_watching(std::string_view name, std::string_view argument)
     std::erase_if(watching.pins,
                   [&](const std::string& pin) { return control::look_alike(pin, argument); });
     if (name == "pin") watching.pins.emplace_back(argument);
+  } else if (name == "data") {
+    const std::optional<DataUse> use = data_use_named(argument);
+    if (!use) return notice("/data takes normal, saver or sound");
+    watching.data = *use;
   } else {
     uint32_t& number = name == "tiles" ? watching.tiles : watching.max_kbps;
     const auto [end, error] = std::from_chars(argument.begin(), argument.end(), number);

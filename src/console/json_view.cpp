@@ -124,10 +124,19 @@ bool flag_in(const Line& value, const char* name) {
   throw std::invalid_argument(fmt::format("'{}' must be true or false", name));
 }
 
+DataUse data_use_in(const Line& value, const char* name) {
+  if (const auto use = data_use_named(value.is_string() ? value.get<std::string>() : ""))
+    return *use;
+  throw std::invalid_argument(fmt::format("'{}' must be normal, saver or sound", name));
+}
+
 Watching watching_of(const Line& line, Watching watching) {
   update(line, "tiles", watching, &Watching::tiles, whole_number_up_to(kMaxTiles));
   update(line, "pin", watching, &Watching::pins, names_in);
   update(line, "max_kbps", watching, &Watching::max_kbps, whole_number_up_to(UINT32_MAX));
+  update(line, "data", watching, &Watching::data, data_use_in);
+  update(line, "stage_height", watching, &Watching::stage_height, whole_number_up_to(UINT16_MAX));
+  update(line, "tile_height", watching, &Watching::tile_height, whole_number_up_to(UINT16_MAX));
   return watching;
 }
 

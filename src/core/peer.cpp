@@ -40,6 +40,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         tree(context, links, log.view(), log, media),
         silent_members(context, links),
         status(context, links, log.view(), log, tree.upstream(), media.late_speech()) {
+    if (context.config.relay_only) media.watch({.tiles = 0});
     if (!log.failure().empty()) context.departure.reach(Stage::kGone, now);
   }
 
@@ -294,7 +295,7 @@ void Peer::submit(Time now, const Request& request) {
 }
 
 void Peer::publish(Time now, const MediaPacket& packet) {
-  if (parts_->leaving()) return;
+  if (parts_->leaving() || parts_->context.config.relay_only) return;
   parts_->context.voice = Voice::kUsed;
   parts_->handle(now, [&] {
     const Context& context = parts_->context;
@@ -311,7 +312,11 @@ bool Peer::request_keyframe(Time now, MemberId speaker) {
 
 void Peer::watch(Time now, Watching watch) {
   parts_->context.capped = watch.max_kbps != 0;
-  parts_->handle(now, [&] { parts_->media.watch(std::move(watch)); });
+  parts_->context.data_use = watch.data;
+  parts_->handle(now, [&] {
+    parts_->links.revise_details();
+    parts_->media.watch(std::move(watch));
+  });
 }
 
 void Peer::set_devices(Time now, Devices devices, Time since) {
@@ -453,8 +458,9 @@ PeerStats Peer::stats() const {
   const DeviceBoard::Entry own{id(), gate().live(), {.away = gate().is_away()}};
   for (const Member& member : log.roster().members()) {
     const auto [_, devices, availability] = member.id == id() ? own : parts_->devices.of(member.id);
-    stats.members.push_back({member.name, member.moderator, log.view().silences(member.id), devices,
-                             availability, member.stand_in, member.id});
+    stats.members.push_back({member.name, member.moderator, log.view().silences(member.id),
+                             member.relay_only ? Devices{false, false, false} : devices,
+                             availability, member.stand_in, member.id, member.relay_only});
     if (member.id == log.host()) stats.host = member.name;
   }
   stats.banned = log.view().banned();

@@ -191,6 +191,7 @@ Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> fi
     members.push_back({{"name", member.name},
                        {"moderator", member.moderator},
                        {"stand_in", member.stand_in},
+                       {"relay_only", member.relay_only},
                        {"muted", member.muted},
                        {"microphone", member.devices.microphone},
                        {"camera", member.devices.camera},

@@ -28,7 +28,7 @@ std::string Attendance::watch(const WatchOptions& options) {
 void Attendance::go_away() {
   away_at_ = kNever;
   participant_.set_away(true);
-  participant_.watch({.tiles = 0});
+  participant_.watch({.tiles = 0, .data = watching_.data});
 }
 
 }  // namespace lanternhall::room

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "core/base/data_use.h"
 #include "core/boundary/deletion_scope.h"
 
 namespace lanternhall::room {
@@ -115,6 +116,13 @@ std::optional<PageRequest> request_in(Fields& fields) {
   const auto tiles = static_cast<uint32_t>(fields.number("tiles", UINT32_MAX));
   Watch watch{{.tiles = tiles, .pins = fields.texts("best")}, fields.texts("pins")};
   if (fields.has("page")) watch.options.page = fields.texts("page");
+  for (const auto& [key, height] : {std::pair("stage_height", &watch.options.stage_height),
+                                    std::pair("tile_height", &watch.options.tile_height)}) {
+    if (fields.has(key)) *height = static_cast<uint32_t>(fields.number(key, UINT16_MAX));
+  }
+  const auto use = fields.has("data") ? data_use_named(fields.text("data")) : DataUse::kNormal;
+  if (!use) return std::nullopt;
+  watch.options.data = static_cast<DataMode>(*use);
   return watch;
 }
 

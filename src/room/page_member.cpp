@@ -92,7 +92,7 @@ uint64_t PageMember::submit(Request request) {
 }
 
 std::string PageMember::watch(const WatchOptions& options) {
-  return session_.watch(now(), {options.tiles, options.pins, options.max_kbps, options.page});
+  return session_.watch(now(), watching_for(options));
 }
 
 void PageMember::set_switch(Track track, bool on) {

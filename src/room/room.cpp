@@ -16,15 +16,11 @@ constexpr Duration kLookEvery = 1s;
 constexpr uint64_t kMostEventsKept = 50'000;
 
 json json_of(const CallMember& member) {
-  return {{"name", member.name},
-          {"moderator", member.moderator},
-          {"stand_in", member.stand_in},
-          {"muted", member.muted},
-          {"microphone", member.microphone},
-          {"camera", member.camera},
-          {"away", member.away},
-          {"silent", member.silent},
-          {"id", std::to_string(member.id)}};
+  return {{"name", member.name},         {"moderator", member.moderator},
+          {"stand_in", member.stand_in}, {"relay_only", member.relay_only},
+          {"muted", member.muted},       {"microphone", member.microphone},
+          {"camera", member.camera},     {"away", member.away},
+          {"silent", member.silent},     {"id", std::to_string(member.id)}};
 }
 
 json json_of(const ShownTrack& shown) {

@@ -61,12 +61,13 @@ CallPlan::CallPlan(const Scenario& scenario, CallId id)
 
   std::vector<Seat> everyone(founders());
   std::iota(everyone.begin(), everyone.end(), 0);
+  std::erase_if(everyone, [this](Seat seat) { return data_use(seat) != DataUse::kNormal; });
   cameras_ = draw_some(everyone, group().cameras.draw_whole(draws), random(Purpose::kCameras));
 }
 
 bool CallPlan::has_camera(Seat seat) const {
   if (seat < founders()) return std::ranges::binary_search(cameras_, seat);
-  return seat != kNoSeat && group().newcomers_have_cameras &&
+  return seat != kNoSeat && group().newcomers_have_cameras && data_use(seat) == DataUse::kNormal &&
          random(Purpose::kCameras, seat, 3).below(founders()) < cameras_.size();
 }
 
@@ -76,8 +77,16 @@ std::vector<Seat> CallPlan::pins_of(Seat seat) const {
   return draw_some(others, group().pins, random(Purpose::kCameras, seat, 2));
 }
 
+DataUse CallPlan::data_use(Seat seat) const {
+  const double saving = group().savers + group().listeners;
+  if (saving == 0 || draw_member(seat).client != Client::kPhone) return DataUse::kNormal;
+  const double draw = random(Purpose::kDataUse, seat).unit();
+  if (draw >= saving) return DataUse::kNormal;
+  return draw < group().savers ? DataUse::kSaver : DataUse::kSoundOnly;
+}
+
 Watching CallPlan::watching(Seat seat) const {
-  Watching watching{.tiles = group().tiles};
+  Watching watching{.tiles = group().tiles, .data = data_use(seat)};
   for (const Seat pin : pins_of(seat)) watching.pins.push_back(name_of(pin));
   return watching;
 }
@@ -88,7 +97,9 @@ check::MemberTruth CallPlan::truth(Seat seat, const MemberPlan& member,
           .access = access,
           .camera = has_camera(seat),
           .pins = pins_of(seat),
-          .max_children = member.max_children};
+          .max_children = member.max_children,
+          .data_use = data_use(seat),
+          .relay_only = member.relay_only};
 }
 
 check::CallTruth CallPlan::truth() const {
@@ -145,6 +156,7 @@ PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) c
           .entropy = draw_secret(random(Purpose::kEntropy, seat, run)),
           .creates_call = seat == 0 && run == 0,
           .council = scenario_.council,
+          .relay_only = member.relay_only,
           .name = member.name,
           .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
           .uplink_kbps = member.claimed_kbps,

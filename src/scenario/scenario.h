@@ -90,6 +90,8 @@ struct CallGroup {
   double pages = 0;
   double phones = 0;  // these two are shares of the pages
   double hidden = 0;
+  double savers = 0;  // these two are shares of the phones
+  double listeners = 0;
   uint32_t max_children = 8;
   double chat_per_min = 2;
   double orders_per_min = 0.5;

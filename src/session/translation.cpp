@@ -152,9 +152,21 @@ std::vector<CallMember> translated(const std::vector<MemberSummary>& members) {
   for (const MemberSummary& one : members) {
     outer.push_back({one.name, one.moderator, one.muted, one.devices.microphone, one.devices.camera,
                      one.availability.away, one.availability.silent, one.stand_in,
-                     static_cast<uint64_t>(one.id)});
+                     static_cast<uint64_t>(one.id), one.relay_only});
   }
   return outer;
+}
+
+Watching watching_for(const WatchOptions& options) {
+  static_assert(static_cast<DataUse>(DataMode::kSoundOnly) == DataUse::kSoundOnly);
+  const auto mode = std::min<unsigned>(static_cast<unsigned>(options.data), UINT8_MAX);
+  return {options.tiles,
+          options.pins,
+          options.max_kbps,
+          options.page,
+          static_cast<DataUse>(mode),
+          options.stage_height,
+          options.tile_height};
 }
 
 CallMeeting translated(const MeetingState& meeting) {

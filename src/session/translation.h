@@ -22,6 +22,7 @@ bool may_change_members(const CallEvent& event);
 // The other way. Neither has an id yet.
 Request request_for(Action action, std::string_view argument);
 Request request_for(Action order, const CallMember& target);
+Watching watching_for(const WatchOptions& options);
 
 CallEvent packet_event(std::string_view speaker, const MediaPacket& packet);
 // Only when there is news of the stream's timing.

@@ -186,7 +186,7 @@ void SimulatedCall::count_bytes() {
   if (measured) results_.turn_bytes += world_.turn_bytes - before;
   for (Seat seat = 0; seat < cast().size(); ++seat) {
     if (!machines_[seat]->is_phone()) continue;
-    DataUse& use = check::grown(data_use_, seat);
+    Spending& use = check::grown(spending_, seat);
     const uint64_t earlier = std::exchange(use.counted, world_.devices[seat].bytes);
     if (!measured || machines_[seat]->page() == nullptr) continue;
     use.bytes += use.counted - earlier;
@@ -196,8 +196,13 @@ void SimulatedCall::count_bytes() {
 
 void SimulatedCall::finish() {
   observer_.finish(world_.now);
-  for (const DataUse& use : std::exchange(data_use_, {})) {
-    if (use.seconds > 0) results_.phone_kb_per_hour.add(use.bytes * (1h / 1s) / use.seconds / 1000);
+  const std::vector<Spending> spending = std::exchange(spending_, {});
+  for (Seat seat = 0; seat < spending.size(); ++seat) {
+    if (spending[seat].seconds == 0) continue;
+    const uint64_t kb = spending[seat].bytes * (1h / 1s) / spending[seat].seconds / 1000;
+    results_.phone_kb_per_hour.add(kb);
+    if (plan_.data_use(seat) == DataUse::kSaver) results_.saver_kb_per_hour.add(kb);
+    if (plan_.data_use(seat) == DataUse::kSoundOnly) results_.listener_kb_per_hour.add(kb);
   }
 }
 
@@ -211,10 +216,12 @@ void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
 
 void SimulatedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
   config.suite = &suite_;
+  const bool watches = !config.relay_only;
   config.owner = owner_;
   config.deed = plan_.deed(suite_, owner_);
   observer_.started(world_.now, seat, disk);
   machines_[seat]->start(std::move(config));
+  if (!watches) return;
   machines_[seat]->feed([&](Peer& peer, Time local) { peer.watch(local, plan_.watching(seat)); });
 }
 

@@ -110,12 +110,12 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   Time servers_wake_ = kLongAgo;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time next_tick_;
-  struct DataUse {
+  struct Spending {
     uint64_t counted = 0;  // of Device::bytes, a second ago
     uint64_t bytes = 0;    // in those of the measured seconds in which the phone ran
     uint64_t seconds = 0;
   };
-  std::vector<DataUse> data_use_;  // by seat
+  std::vector<Spending> spending_;  // by seat
   uint64_t turn_bytes_counted_ = 0;
   std::map<std::pair<scenario::Station, Seat>, Time> served_at_;  // by UDP
   std::array<uint64_t, check::kViolationNames.size()> narrated_{};

@@ -294,7 +294,7 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   if (sizeof(void*) != 8) return;
   EXPECT_EQ(sizeof(lh_options), 64);
   EXPECT_EQ(sizeof(lh_event), 96);
-  EXPECT_EQ(sizeof(CallOptions), 9 * sizeof(std::string) + 8);
+  EXPECT_EQ(sizeof(CallOptions), 9 * sizeof(std::string) + 16);
   EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 48);
 }
 
@@ -508,6 +508,10 @@ TEST_F(Library, TheCInterfaceJoinsAndNamesEachFailure) {
   const std::array pins{"ada"};
   EXPECT_EQ(lh_watch(bo.get(), 4, pins.data(), pins.size(), 0), 0);
   EXPECT_EQ(lh_watch(bo.get(), 4, nullptr, 1, 0), -1);
+  EXPECT_EQ(lh_set_data_mode(bo.get(), LH_DATA_SAVER), 0);
+  EXPECT_EQ(lh_set_data_mode(bo.get(), static_cast<lh_data_mode>(3)), -1);
+  EXPECT_THAT(lh_error(), HasSubstr("data mode"));
+  EXPECT_EQ(lh_set_tile_heights(bo.get(), 360, 120), 0);
   EXPECT_EQ(lh_set_camera_layers(bo.get(), 4), -1);
   EXPECT_THAT(lh_error(), HasSubstr("1 to 3"));
   EXPECT_EQ(lh_showing(bo.get(), nullptr, 0), 0);

@@ -124,12 +124,25 @@ def test_a_field_that_watch_leaves_out_keeps_its_value(call: Call) -> None:
     wait_until(lambda: arrives(ada, Kind.VIDEO), "the video to return")
 
 
+def test_sound_alone_stops_the_video_until_data_is_normal_again(call: Call) -> None:
+    ada, bo = call.gather(2)
+    call.speak(bo)
+    wait_until(lambda: arrives(ada, Kind.VIDEO), "the video")
+    ada.request("watch", data="sound").acked()
+    wait_until(lambda: not arrives(ada, Kind.VIDEO), "the video to stop")
+    assert arrives(ada, Kind.AUDIO)
+    ada.request("watch", data=None).acked()
+    wait_until(lambda: arrives(ada, Kind.VIDEO), "the video to return")
+
+
 def test_a_wrong_wish_is_refused_with_its_cause(call: Call) -> None:
     (ada,) = call.gather(1)
     wrong: list[tuple[str, dict[str, object], str]] = [
         ("watch", {"tiles": 50}, "from 0 to 49"),
         ("watch", {"tiles": 1.5}, "whole number"),
         ("watch", {"max_kbps": -1}, "'max_kbps'"),
+        ("watch", {"data": "less"}, "normal, saver or sound"),
+        ("watch", {"tile_height": -1}, "'tile_height'"),
         ("watch", {"pin": "bo"}, "list of names"),
         ("watch", {"pin": [" "]}, "a member's name"),
         ("watch", {"pin": [str(number) for number in range(50)]}, "at most 49"),

@@ -188,6 +188,17 @@ TEST_F(TwoEndpoints, EncodersFollowTheAdvice) {
   EXPECT_LE(ada->configurations - configured, 3U);
 }
 
+TEST_F(TwoEndpoints, NoSizeHasMoreLinesOrBitsThanTheCameraNeeds) {
+  ada->camera_lines = 360;
+  ada->endpoint.set_sending(Track::kVideo, true);
+  run(1s);
+  EXPECT_GT(sent("medium"), 0);
+  EXPECT_FALSE(ada->settings.contains({Track::kVideo, 2}));
+  ada->camera_lines = 540;
+  run(1s);
+  EXPECT_EQ(ada->settings.at({Track::kVideo, 2}), (EncoderSettings{960, 540, 883, 30, true}));
+}
+
 TEST_F(TwoEndpoints, AnEncoderThatLagsIsGivenFewerFrames) {
   ada->encoding_takes = 200ms;
   ada->endpoint.set_sending(Track::kVideo, true);

@@ -41,6 +41,7 @@ struct Printer {
   void put(const Rejoin& rejoin) { Rejoin::fields(rejoin, *this); }
   void put(const Tenants& /*runs*/) {}
   void require(bool /*holds*/) {}
+  void extensions(const auto&... /*extensions*/) {}
   void put(const control::UnnamedServers& servers) { out << servers.size() << " servers"; }
   void put(const control::LogMark& mark) { put(mark.position); }
   void put(auto value) { out << static_cast<uint64_t>(value); }

@@ -14,6 +14,7 @@ DROP_COPIES = """{
     return { readable, writable: new WritableStream({ write: () => void ++window.dropped }) };
   };
 }"""
+LINES_SHOWN = 'document.querySelector(".tile video:not(.own)")?.videoHeight ?? 0'
 
 
 def test_chromium_and_firefox_see_and_hear_each_other_through_a_killed_host(
@@ -44,3 +45,26 @@ def test_a_chromium_that_drops_copied_frames_falls_back_to_blanks(call: TabCall)
     ada.run_in_each_page(DROP_COPIES)
     everyone_chats([chair, call.enter(ada)])
     assert ada.evaluate("window.dropped") > 0
+
+
+def test_the_data_saver_and_sound_alone_take_less_and_a_relay_has_no_tile(call: TabCall) -> None:
+    call.camera = "testsrc2=640x360:15"
+    ada, bo = call.meet("chromium", "chromium")
+    relay = call.add_native("box", relay_only=True, audio_in=None, video_in=None, screen_in=None)
+    wait_until(lambda: "only relays" in bo.texts("#roster .note"), "the relay", PATIENCE_S)
+    assert relay.name not in bo.texts(".tile .name")
+
+    def choose(data: str, lines: int) -> None:
+        bo.evaluate(f"""{{ const choice = document.getElementById("data-use");
+          choice.value = "{data}"; choice.dispatchEvent(new Event("change")); }}""")
+        wait_until(lambda: bo.evaluate(LINES_SHOWN) == lines, f"{lines} lines", PATIENCE_S)
+        bo.wait_to_hear(ada.name)
+
+    bo.resize(1280, 900)
+    choose("normal", 360)
+    choose("saver", 180)
+    choose("sound", 0)
+    frames = bo.statistics("camera", ada.name)["framesDecoded"]
+    bo.wait_to_get(ada.name, "audio", more=50)
+    assert bo.statistics("camera", ada.name)["framesDecoded"] <= frames
+    choose("normal", 360)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import time
 
 import pytest
@@ -189,6 +190,18 @@ def test_someone_succeeds_the_last_moderator(call: Call) -> None:
 
     call.restart(creator)
     creator.request("mute", target=muted.name).acked()
+
+
+def test_a_relay_only_member_is_listed_has_no_say_and_leaves_with_the_last_person(
+    call: Call,
+) -> None:
+    (organiser,) = call.gather(1)
+    (relay,) = call.gather(1, relay_only=True, audio_in=None, video_in=None, screen_in=None)
+    members = organiser.stats()["members"]
+    assert [each["name"] for each in members if each["relay_only"]] == [relay.name]
+    assert "only relays" in relay.chat().answer()["why"]
+    organiser.stop(signal.SIGTERM)
+    assert relay.run.process.wait(20) == 0
 
 
 def test_a_guest_and_not_the_recorder_stands_in_until_the_organiser_is_back(call: Call) -> None:

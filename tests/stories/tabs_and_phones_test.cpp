@@ -123,5 +123,34 @@ TEST(ACameraThatNobodyWatches, UploadsNothingInABigCallUntilItsOwnerTalks) {
   EXPECT_LT(call.gap("m3"), 100ms);
 }
 
+TEST(ATabThatIsFedSoundAndTiles, GetsThemInSharedDatagrams) {
+  Story call({.layers_kbps = {140}, .cameras = 4, .has_pages = true});
+  call.join("ada", {.link = kFibre, .client = Client::kTab});
+  call.join_all({"bo", "cy", "di", "eve"}, {.client = Client::kTab});
+  call.run_for(8s);
+  ASSERT_EQ(call.parent("eve"), "ada");
+  const uint64_t before = call.stats("eve").counters.datagrams_received;
+  call.mark();
+  call.run_for(2s);
+  // Each second has 50 packets of speech, 120 frames, and some 20 pulses.
+  EXPECT_LT((call.stats("eve").counters.datagrams_received - before) / 2, 150U);
+  EXPECT_EQ(call.missed("eve"), 0U);
+}
+
+TEST(ACrowdAtACallOfPhones, TakesTurnsAtTheDoorAndIsSoonHeardInTime) {
+  Story call({.video_kbps = 0, .has_pages = true});
+  call.join_all({"ada", "bo", "cy"}, {.nat = NatKind::kCone, .client = Client::kPhone});
+  call.run_for(4s);
+  const Names crowd = numbered(72);
+  for (const std::string& name : crowd) {
+    call.arrive(name, {.nat = NatKind::kCone, .client = Client::kTab});
+    call.run_for(60ms);
+  }
+  call.run_for(1700ms);
+  call.mark();
+  call.run_for(1s);
+  for (const std::string& name : crowd) EXPECT_LT(call.gap(name), 300ms) << name;
+}
+
 }  // namespace
 }  // namespace lanternhall::story

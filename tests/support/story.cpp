@@ -133,7 +133,8 @@ void Story::arrive(const std::string& name, const Person& person) {
        .drift_ppm = person.drift_ppm,
        .date_ahead = person.date_ahead,
        .household = static_cast<uint32_t>(person.link.household.low),
-       .client = person.client});
+       .client = person.client,
+       .relay_only = person.relay_only});
   cast().start(newcomer);
 }
 

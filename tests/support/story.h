@@ -76,6 +76,7 @@ struct Person {
   double drift_ppm = 0;
   Duration date_ahead{};
   Client client = Client::kProgram;  // any other needs Setting::has_pages
+  bool relay_only = false;
 };
 
 struct Ticket {

@@ -271,9 +271,13 @@ export class Call {
    * @param {number} [wishes.tiles] how many, up to 49. 0 is none at all
    * @param {Member[]} [wishes.best] who come at their best size, as the talker does
    * @param {Member[]} [wishes.only] if any are given, only they and `best` come
+   * @param {"normal" | "saver" | "sound"} [wishes.data] `saver` takes one small camera, and `sound` none
+   * @param {number} [wishes.stageHeight] at which the talker and `best` are drawn, in pixels. No larger size comes
+   * @param {number} [wishes.tileHeight] the same for the others
    */
-  async watch({ tiles = 9, best = [], only = [] }) {
-    await this.send({ do: "watch", tiles, best: best.map(({ name }) => name), page: only.map(({ name }) => name), pins: [] });
+  async watch({ tiles = 9, best = [], only = [], data = "normal", stageHeight = 0, tileHeight = 0 }) {
+    await this.send({ do: "watch", tiles, best: best.map(({ name }) => name), page: only.map(({ name }) => name), pins: [],
+      data, stage_height: Math.round(stageHeight), tile_height: Math.round(tileHeight) });
   }
 
   /** @param {string} text up to 900 bytes */

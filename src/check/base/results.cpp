@@ -76,6 +76,8 @@ void GroupResults::merge(const GroupResults& other) {
   audio_on_time += other.audio_on_time;
   frozen_us += other.frozen_us;
   live_us += other.live_us;
+  saver_seconds += other.saver_seconds;
+  saver_seconds_seen += other.saver_seconds_seen;
   talker_seconds += other.talker_seconds;
   talker_seconds_seen += other.talker_seconds_seen;
   talker_bytes += other.talker_bytes;
@@ -119,6 +121,8 @@ void Results::merge(const Results& other) {
   page_links.merge(other.page_links);
   leaf_page_links.merge(other.leaf_page_links);
   phone_kb_per_hour.merge(other.phone_kb_per_hour);
+  saver_kb_per_hour.merge(other.saver_kb_per_hour);
+  listener_kb_per_hour.merge(other.listener_kb_per_hour);
   rendezvous_requests.merge(other.rendezvous_requests);
   for (const auto& [kind, tally] : other.failures) failures[kind].merge(tally);
   for (const auto& [reason, count] : other.excused) excused[reason] += count;

@@ -73,6 +73,8 @@ struct GroupResults {
   uint64_t live_us = 0;
   uint64_t talker_seconds = 0;  // of each listener and floor
   uint64_t talker_seconds_seen = 0;
+  uint64_t saver_seconds = 0;  // the same two for those with the data saver
+  uint64_t saver_seconds_seen = 0;
   uint64_t talker_bytes = 0;
   uint64_t tile_seconds = 0;    // of each listener
   uint64_t tiles_seen_ppm = 0;  // the sum of those seconds' shares
@@ -193,8 +195,10 @@ struct Results {
   std::vector<MachineHealth> machines;
   Histogram page_links;  // each page's connections, in each second
   Histogram leaf_page_links;
-  Histogram phone_kb_per_hour;  // what each phone sent and received
-  uint64_t turn_bytes = 0;      // of bytes_sent
+  Histogram phone_kb_per_hour;     // what each phone sent and received
+  Histogram saver_kb_per_hour;     // the same for those with the data saver
+  Histogram listener_kb_per_hour;  // and for those with sound alone
+  uint64_t turn_bytes = 0;         // of bytes_sent
 
   void merge(const Results& other);
   uint64_t violation_count() const;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/data_use.h"
 #include "core/base/time.h"
 #include "core/boundary/council_policy.h"
 
@@ -70,6 +71,8 @@ struct MemberTruth {
   bool camera = false;  // on even while it holds no floor
   std::vector<Seat> pins;
   uint32_t max_children = UINT32_MAX;  // its own cap, beside the call's
+  DataUse data_use = DataUse::kNormal;
+  bool relay_only = false;
 };
 
 enum class Disk : uint8_t { kIntact, kOld, kEmpty };

@@ -100,8 +100,16 @@ void PictureMeter::finish(GroupResults& totals) const {
   for (Seat seat = 0; seat < call_.seats() && call_.now > call_.truth.measured_from; ++seat) {
     for (size_t second = 0; call_.members[seat].local && second < seconds; ++second) {
       if (!lasts(seats_[seat].present, second)) continue;
-      count_talkers(seats_[seat], second, totals);
-      count_tiles(seat, second, totals);
+      // Whoever has asked for less is kept out of the figures of those who have not.
+      if (const DataUse use = call_.members[seat].data_use; use == DataUse::kNormal) {
+        count_talkers(seats_[seat], second, totals);
+        count_tiles(seat, second, totals);
+      } else if (use == DataUse::kSaver) {
+        GroupResults own;
+        count_talkers(seats_[seat], second, own);
+        totals.saver_seconds += own.talker_seconds;
+        totals.saver_seconds_seen += own.talker_seconds_seen;
+      }
     }
   }
 }

@@ -27,6 +27,7 @@ Json quality_json(const GroupResults& group) {
           {"freeze_s_per_peer_hour", quality.freeze_s_per_peer_hour.value_or(0)},
           {"talker_seen", json_of(quality.talker_seen)},
           {"talker_kbps", json_of(quality.talker_kbps)},
+          {"savers_talker_seen", json_of(ratio(group.saver_seconds_seen, group.saver_seconds))},
           {"tiles_seen", json_of(quality.tiles_seen)},
           {"layer_changes_per_peer_minute", json_of(quality.layer_changes_per_peer_minute)}};
 }
@@ -126,8 +127,10 @@ std::string report_json(const Run& run) {
     report["leaf_page_links"] = spread(results.leaf_page_links, 1);
     report["turn_share"] = json_of(ratio(results.turn_bytes, results.bytes_sent));
   }
-  if (results.phone_kb_per_hour.count() > 0) {
-    report["phone_mb_per_hour"]["all"] = spread(results.phone_kb_per_hour, 1000);
+  for (const auto& [name, kb] : {std::pair("all", &results.phone_kb_per_hour),
+                                 std::pair("savers", &results.saver_kb_per_hour),
+                                 std::pair("listeners", &results.listener_kb_per_hour)}) {
+    if (kb->count() > 0) report["phone_mb_per_hour"][name] = spread(*kb, 1000);
   }
   report["wire_ratio"] = json_of(wire_ratio(results));
   report["parent_changes_per_peer_hour"] = json_of(parent_changes_per_peer_hour(results));

@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViolationTally, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupResults, frames_due, frames_on_time, audio_due,
                                                 audio_on_time, frozen_us, live_us, talker_seconds,
-                                                talker_seconds_seen, talker_bytes, tile_seconds,
+                                                talker_seconds_seen, saver_seconds,
+                                                saver_seconds_seen, talker_bytes, tile_seconds,
                                                 tiles_seen_ppm, layer_changes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorstGap, gap_us, call, peer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventResults, victims, affected, gap_us,
@@ -38,7 +39,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, calls, peers, violation
                                                 flaps, disconnected, cut_off, rendezvous_requests,
                                                 paths, machines, root_changes, excused, failures,
                                                 page_links, leaf_page_links, phone_kb_per_hour,
-                                                turn_bytes)
+                                                saver_kb_per_hour, listener_kb_per_hour, turn_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, mode, scenario, seed, scale, duration_s, groups, events,
                                    replay, shares, release, inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCost, wall_s, cpu_s, peak_rss_mb)

@@ -112,7 +112,12 @@ void MeetingRules::follow(Seat witness, const Applied& event) {
     state.leaves_asked = std::max(state.leaves_asked - 1, 0);
   }
   was_ended_ |= event.kind == EventKind::kEnd;
-  is_over_ |= was_ended_ || std::ranges::none_of(seats_, &SeatState::is_present);
+  // A member that only relays may wait for the first person, but keeps no meeting open.
+  const bool person_went = gone != kNoSeat && !call_.members[gone].relay_only;
+  bool is_open = false;
+  for (Seat seat = 0; seat < call_.seats(); ++seat)
+    is_open |= seats_[seat].is_present && !(person_went && call_.members[seat].relay_only);
+  is_over_ |= was_ended_ || !is_open;
   if (is_over_ && ends_.size() < first_indexes_.size()) ends_.emplace_back(event.index, call_.now);
 }
 

@@ -44,6 +44,7 @@ struct PeerConfig {
   std::string token;          // that the servers' operator may ask of whoever creates a call
   bool is_set_aside = false;  // its log is one that the call went on without
   bool is_tab = false;        // of a browser. It may vanish with its storage, so it holds no seat
+  bool relay_only = false;    // as in Member
   std::string name;
   std::string region;        // empty: derived from the public address
   uint32_t uplink_kbps = 0;  // only a claim; 0: unknown

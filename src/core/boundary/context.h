@@ -24,10 +24,12 @@ struct Context {
   OwnDeparture departure;
   bool capped = false;       // the application limits the rate of what it receives
   bool last_resort = false;  // as in Profile
-  bool holds_log = false;    // any of the call's
+  DataUse data_use = DataUse::kNormal;
+  bool holds_log = false;  // any of the call's
   Place place;
   Time thawed_at = kLongAgo;
 
+  bool saves_data() const { return data_use != DataUse::kNormal; }
   // What waited in a socket while this peer was frozen is at least as old as the freeze.
   bool thawing() const { return now < thawed_at; }
 };

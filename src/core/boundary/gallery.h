@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/data_use.h"
 #include "core/boundary/media_packet.h"
 #include "core/self/send_gate.h"
 
@@ -17,6 +18,11 @@ struct Watching {
   std::vector<std::string> pins;  // members' names, which need not be in the call yet
   uint32_t max_kbps = 0;          // on the media that it receives, headers included; 0 is no cap
   std::vector<std::string> page;  // if any are named, only they and the pins are shown
+  DataUse data = DataUse::kNormal;
+  // How high the application draws talkers and pins, and the other tiles, in pixels. No larger size
+  // is fetched than that needs. 0 is the best for the first, and the smallest for the second.
+  uint32_t stage_height = 0;
+  uint32_t tile_height = 0;
 };
 
 // Another member has stopped or restarted one of them. All start with all on.

@@ -42,6 +42,7 @@ struct MemberSummary {
   Availability availability;
   bool stand_in = false;
   MemberId id = kNobody;
+  bool relay_only = false;
 };
 
 enum class ShortLink : uint8_t {

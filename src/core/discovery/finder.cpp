@@ -20,6 +20,10 @@ constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
 // Its sender does not stay for an answer.
 constexpr int kCopiesOfAWithdrawal = 2;
+// A newcomer that is fed later than this cannot tell whether others are still coming.
+constexpr Duration kCrowdLasts = 8s;
+// Time for one request to each server.
+constexpr Duration kTurnAtDoor = 300ms;
 constexpr size_t kCrowd = 8;  // of newcomers between two reviews
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
@@ -43,17 +47,20 @@ bool is_open_door(const std::unique_ptr<link::Link>& link) {
 }
 
 bool knows_most(const link::Directory& directory) {
-  return 4 * directory.contacts().size() >=
-         3 * std::max(directory.members(), link::Directory::kLargestMesh);
+  const size_t fewest =
+      directory.is_large() ? link::Directory::kLargestMesh : link::Directory::kLargestMeshOfAPage;
+  return 4 * directory.contacts().size() >= 3 * std::max(directory.members(), fewest);
 }
 
 // A page can hold only so many connections, and newcomers must leave some for the tree. One
-// that is itself in a crowd is also sought by those who got its card from others.
+// that is itself in a crowd is also sought by those who got its card from others, and a phone is
+// soon overloaded.
 bool is_busy_page(const Contact& self, const Place& place, const link::Directory& directory) {
   constexpr int kMostConnections = 80;
-  constexpr int kMostOfANewcomer = 24;
-  const int most =
-      directory.is_large() && place.epoch == Epoch{} ? kMostOfANewcomer : kMostConnections;
+  constexpr int kFewConnections = 24;
+  const bool takes_few = (directory.is_large() && place.epoch == Epoch{}) ||
+                         (directory.is_sparse() && self.profile.last_resort);
+  const int most = takes_few ? kFewConnections : kMostConnections;
   const auto is_open = [](const auto& link) { return link->demand.sought; };
   return self.profile.page && std::ranges::count_if(directory.links(), is_open) >= most;
 }
@@ -218,10 +225,14 @@ void Finder::review_role(bool alone, bool settled) {
                          !directory_.knows_open_member() &&
                          std::ranges::none_of(directory_.links(), is_open_door);
   // Among the few that it knows, a newcomer in a crowd may take itself for an anchor, and push the
-  // root off the list.
+  // root off the list. A root that is a page has enough to do without the door.
   const size_t known = directory_.contacts().size();
-  if (std::exchange(known_, known) + kCrowd <= known && context_.place.is_root) client_.hurry();
-  if (!alone && directory_.is_large() && !knows_most(directory_)) {
+  if (std::exchange(known_, known) + kCrowd <= known && context_.place.is_root &&
+      !identity_.details().profile.page) {
+    client_.hurry();
+  }
+  role_.anchor = is_anchor_;
+  if (!alone && directory_.is_sparse() && !knows_most(directory_)) {
     role_.anchor = false;
   } else if (!alone && (settled || only_door)) {
     role_.rank = anchor_place();
@@ -232,7 +243,29 @@ void Finder::review_role(bool alone, bool settled) {
   role_.anchor |= !alone && context_.place.is_root;
   // A host that is alone must still be found.
   role_.anchor |= host_ == identity_.contact().id;
+  is_anchor_ = role_.anchor;
+  if (!is_anchor_ && !alone && takes_turn_at_door()) {
+    role_.anchor = true;
+    role_.rank = std::max(role_.rank, rendezvous::kAnchorsPerCall - 1);
+  }
   client_.set_role(role_);
+}
+
+// Three tabs cannot let a crowd in, and have no seats for it. So whoever has queued lists itself
+// once it is fed, until the next pushes it off the list. Its own seats are all free, so the next
+// newcomers need no second connection.
+bool Finder::takes_turn_at_door() {
+  const Time now = context_.now;
+  const Profile& own = identity_.details().profile;
+  const auto is_as_frail = [&](const auto& link) {
+    return link->listed_at != kLongAgo && frailty_of(link->profile()) >= frailty_of(own);
+  };
+  if (turn_began_ == kNever && queued_since_ != kNever && now - queued_since_ < kCrowdLasts &&
+      own.page && own.max_children > 0 && directory_.is_sparse() &&
+      context_.place.source != kNobody && std::ranges::any_of(directory_.links(), is_as_frail)) {
+    turn_began_ = now;
+  }
+  return turn_began_ != kNever && now - turn_began_ < kTurnAtDoor;
 }
 
 void Finder::on_server_moved(size_t server) {
@@ -272,6 +305,11 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
   note_who_is_inside();
   if (role_.seeking) knocker_.knock_if_due();
   follow_door();
+  const auto is_in_room = [](const rendezvous::Entry& entry) { return is_known(entry.address); };
+  if (context_.place.epoch == Epoch{} &&
+      std::cmp_greater(std::ranges::count_if(entries, is_in_room), rendezvous::kAnchorsPerCall)) {
+    queued_since_ = std::min(queued_since_, context_.now);
+  }
   for (const auto& entry : entries) {
     if (!is_known(entry.address) || only_looks_) continue;
     // Then this server is asked in that family too.

@@ -26,7 +26,7 @@ class Finder {
   void review_role(bool alone, bool settled);
   void set_host(MemberId host) { host_ = host; }
   MemberId host() const { return host_; }
-  bool is_anchor() const { return role_.anchor; }
+  bool is_anchor() const { return is_anchor_; }
   // It is one of the first two anchors, or hears nobody who could be.
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
   // For one who waits in the lobby: when it last knew that it still has to.
@@ -72,6 +72,7 @@ class Finder {
   bool is_better_anchor(const Contact& contact) const;
   size_t anchor_place() const;
   void check_on_open_anchors();
+  bool takes_turn_at_door();
   void meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
   // The same, for one that holds another code.
   void hear(size_t server, const rendezvous::Delivery& delivery, bool is_listed);
@@ -95,6 +96,9 @@ class Finder {
   std::vector<Address> seen_at_;    // by each server
   std::vector<bool> shows_nobody_;  // likewise
   Time shown_list_at_ = kLongAgo;
+  Time queued_since_ = kNever;  // when it was first shown every anchor, and a seeker besides
+  Time turn_began_ = kNever;    // at the door
+  bool is_anchor_ = context_.config.creates_call;  // by rank, and not only for that turn
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
   size_t known_ = 0;  // contacts, at the last review

@@ -151,7 +151,7 @@ void Gossip::on_ask_by_name(link::Link& link, Reader& body) {
 void Gossip::introduce(MemberId member, MemberId to) {
   const link::Link* other = directory_.current(member);
   link::Link* link = directory_.current(to);
-  if (!directory_.is_large() || other == nullptr || link == nullptr ||
+  if (!directory_.is_sparse() || other == nullptr || link == nullptr ||
       directory_.trust_in(to) != Trust::kFull || !may_pass_on(*other, *link)) {
     return;
   }

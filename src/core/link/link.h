@@ -77,6 +77,7 @@ struct Link {
   Route route;
   Time route_heard = kLongAgo;
   Time last_used = kLongAgo;  // by the parts above
+  Time last_sent = kLongAgo;  // any datagram, straight to it
   Time probe_due = kNever;
   Time doubt_due = kNever;  // an earlier probe, unless it is heard first
   Route heard_by;           // the route that `inflow` has timed

@@ -29,7 +29,8 @@ enum class Kind : uint8_t {
   kAskByName,     // members whose cards the sender lacks
   kChanges,       // of others' details
   kChangesWanted,
-  kUnban,  // see GuestTable::own_unban
+  kUnban,   // see GuestTable::own_unban
+  kBundle,  // see Bundles
 };
 
 // How a datagram is being relayed.

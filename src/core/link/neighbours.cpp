@@ -17,6 +17,8 @@ constexpr Duration kIdleAfter = 1s;
 
 // A page leaves room for two more, so that it holds no more than in its largest full mesh.
 Neighbours::Bounds Neighbours::bounds() const {
+  // Even an idle connection costs a megabyte an hour.
+  if (context_.saves_data()) return {2, 4};
   return identity_.details().profile.page ? Bounds{6, Directory::kLargestMeshOfAPage - 3}
                                           : Bounds{12, 24};
 }
@@ -113,7 +115,7 @@ void Neighbours::open_spares(size_t count) {
   std::vector<Link*> choice;
   for (const auto& link : directory_.links()) {
     if (paths_.is_connectable(*link) && !directory_.is_in_demand(*link) &&
-        context_.now - link->demand.failed_at >= kFailureHoldsFor) {
+        !link->profile().saves_data && context_.now - link->demand.failed_at >= kFailureHoldsFor) {
       choice.push_back(link.get());
     }
   }

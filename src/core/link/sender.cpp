@@ -1,5 +1,6 @@
 #include "core/link/sender.h"
 
+#include "core/gateway/protocol.h"
 #include "core/link/messages.h"
 #include "core/link/pieces.h"
 
@@ -21,6 +22,9 @@ constexpr uint32_t kAmpleUplinkKbps = 20'000;
 // Others' control and audio may join a queue this much shorter than this peer's own control may.
 constexpr Duration kOwnFirst = 280ms;
 
+// The most of a page's uplink from which others' control takes its share.
+constexpr uint32_t kCrossroadsOfAPageKbps = 4000;
+
 constexpr Duration kAskCarrierAgain = 10ms;
 
 // Up to the root and down again, with some to spare while a member has yet to link to the root.
@@ -33,6 +37,26 @@ constexpr Duration kBanNoticeBurst = 200ms;
 size_t overhead_of(const Route& route, Sender::Wrapping wrapping) {
   return (route.direct() ? ip_and_udp_bytes(route.address) : kRelayedBytes) + Sender::kSealBytes +
          (wrapping == Sender::Wrapping::kHello ? kHelloBytes : 0);
+}
+
+// WebRTC fills RTP packets up to 1,200 bytes on every path, without a probe.
+constexpr size_t kLargestOnAConnection = 1180 + flow::kIpv6AndUdpBytes;
+
+// As an IP packet.
+size_t largest_on(const Link& link, const Route& route) {
+  if (!route.direct() || route != link.route) return flow::kLeastMtu;
+  return gateway::is_page(route.address) ? kLargestOnAConnection : link.size_limit.bytes();
+}
+
+bool is_link_message(const Message& message, Kind kind) {
+  return message.channel() == Channel::kLink && Kind{message.written()[0]} == kind;
+}
+
+// Other control may be a step of a repair, or one of several copies that must not be lost together.
+bool can_wait(const Message& message) {
+  return message.priority() == Priority::kRoutine ||
+         (message.priority() == Priority::kControl &&
+          (is_link_message(message, Kind::kForward) || is_link_message(message, Kind::kForwarded)));
 }
 
 }  // namespace
@@ -83,7 +107,7 @@ bool Sender::send(Link& link, const Route& route, const Message& message, Wrappi
   const Priority gate = is_control(message.priority()) ? message.priority() : Priority::kControl;
   if (clear_at(&link, gate) > context_.now) return true;
   const bool proven = route.direct() && route == link.route;
-  const size_t limit = proven ? link.size_limit.bytes() : flow::kLeastMtu;
+  const size_t limit = largest_on(link, route);
   const size_t size = message.size() + overhead_of(route, wrapping);
   if (size <= limit) [[likely]] {
     send_whole(link, route, message, {wrapping, hops, limit - size});
@@ -95,8 +119,8 @@ bool Sender::send(Link& link, const Route& route, const Message& message, Wrappi
 }
 
 uint16_t Sender::largest_whole_message(const Link& link) {
-  const size_t limit = link.route.direct() ? link.size_limit.bytes() : flow::kLeastMtu;
-  return static_cast<uint16_t>(limit - overhead_of(link.route, Wrapping::kPlain));
+  return static_cast<uint16_t>(largest_on(link, link.route) -
+                               overhead_of(link.route, Wrapping::kPlain));
 }
 
 void Sender::split(Link& link, const Route& route, const Message& message, Wrapping wrapping) {
@@ -122,6 +146,41 @@ void Sender::probe_size(Link& link) {
 
 void Sender::send_whole(Link& link, const Route& route, const Message& message,
                         const Manner& manner) {
+  const bool may_share = gateway::is_page(route.address) && route.direct() && route == link.route &&
+                         link.stage == Stage::kCurrent && manner.wrapping == Wrapping::kPlain;
+  if (!may_share || !shares_datagram(link, message, manner))
+    send_alone(link, route, message, manner);
+}
+
+// Probes and trains time the path, so they go alone.
+bool Sender::shares_datagram(Link& link, const Message& message, const Manner& manner) {
+  if (message.priority() == Priority::kTrain || is_link_message(message, Kind::kProbe))
+    return false;
+  const Time due = link.last_sent + Bundles::kLongestWait;
+  if (can_wait(message) && context_.now < due &&
+      bundles_.hold(link.id, link.boot(), message, due, largest_whole_message(link))) {
+    return true;
+  }
+  LinkMessage bundle(Kind::kBundle, message.priority());
+  const size_t riders = bundles_.board(link.boot(), message, manner.spare_bytes, bundle);
+  if (riders == 0) return false;
+  if (!is_control(message.priority())) other_bytes_ += riders;
+  send_alone(link, link.route, bundle,
+             {.spare_bytes = manner.spare_bytes - riders - Bundles::kWrappingBytes});
+  return true;
+}
+
+void Sender::on_timer() {
+  bundles_.send_due(context_.now, [this](MemberId member, BootId run, const Message& bundle) {
+    Link* link = directory_.current(member);
+    if (link == nullptr || link->boot() != run || !link->route.direct()) return;
+    const size_t limit = largest_whole_message(*link);
+    send_alone(*link, link->route, bundle, {.spare_bytes = limit - std::min(limit, bundle.size())});
+  });
+}
+
+void Sender::send_alone(Link& link, const Route& route, const Message& message,
+                        const Manner& manner) {
   const Priority priority = message.priority();
   std::array<uint8_t, kMaxDatagramBytes> buffer;
   Writer out(buffer);
@@ -135,8 +194,7 @@ void Sender::send_whole(Link& link, const Route& route, const Message& message,
     out.blob(note.written());
   }
   // The cars of a train must all be of one size, and a keepalive times the path itself.
-  const bool keepalive =
-      message.channel() == Channel::kLink && Kind{message.written()[0]} == Kind::kProbe;
+  const bool keepalive = is_link_message(message, Kind::kProbe);
   const bool has_room =
       manner.spare_bytes >= sizeof(flow::Receipt) && priority != Priority::kTrain && !keepalive;
   seal(link, message.channel(), message.written(), has_room && route == link.route, out);
@@ -144,12 +202,10 @@ void Sender::send_whole(Link& link, const Route& route, const Message& message,
   if (route.direct()) return put_on_wire(link, route.address, out.written(), priority, manner.hops);
 
   Link& relay = *direct_link(route.relay);
-  std::array<uint8_t, kMaxDatagramBytes> outer_buffer;
-  Writer outer(outer_buffer);
-  seal(relay, Channel::kLink, out.written(), manner.spare_bytes >= 2 * sizeof(flow::Receipt),
-       outer);
-  charge_path(relay, outer.size() + ip_and_udp_bytes(relay.route.address), priority);
-  put_on_wire(relay, relay.route.address, outer.written(), priority, kAllTheWay);
+  Message outer(Channel::kLink, priority);
+  outer.raw(out.written());
+  const size_t spare = manner.spare_bytes - std::min(manner.spare_bytes, sizeof(flow::Receipt));
+  send_whole(relay, relay.route, outer, {.spare_bytes = spare});
 }
 
 void Sender::seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out) {
@@ -174,6 +230,7 @@ void Sender::charge_path(Link& link, size_t wire_bytes, Priority priority) {
 void Sender::put_on_wire(Link& link, const Address& to, ByteView datagram, Priority priority,
                          uint8_t hops) {
   const size_t wire_bytes = datagram.size() + ip_and_udp_bytes(to);
+  link.last_sent = context_.now;
   link.size_limit.on_sent(context_.now, wire_bytes);
   if (passes_uplink(link)) uplink_.throttle.charge(context_.now, wire_bytes, priority);
   if (is_control(priority)) other_bytes_ += wire_bytes;
@@ -230,8 +287,13 @@ void Sender::on_forward(MemberId from, Reader& body) {
   const Time clear = asked <= Priority::kAudio ? clear_at(next, Priority::kControl) + kOwnFirst
                                                : clear_at(next, Priority::kForwarded);
   if (clear > context_.now) return;
-  if (directory_.routes_along_tree() && is_control(asked) && !is_roots(sender) && !is_roots(to) &&
-      !tree_routes_.has_room(datagram.size() + kRelayedBytes, uplink_.throttle.kbps())) {
+  // However fast its link, a page pays for each datagram, and its audio waits behind them all.
+  const bool is_page = identity_.details().profile.page;
+  const uint32_t kbps =
+      std::min(uplink_.throttle.kbps(), is_page ? kCrossroadsOfAPageKbps : kNoLimit);
+  const bool rations = directory_.routes_along_tree() || (is_page && directory_.is_sparse());
+  if (rations && is_control(asked) && !is_roots(sender) && !is_roots(to) &&
+      !tree_routes_.has_room(datagram.size() + kRelayedBytes, kbps)) {
     return;
   }
 
@@ -279,14 +341,14 @@ MemberId Sender::pick_relay(const Link& target) {
     double weight = 1 + 15.0 * std::min(profile.uplink_kbps, kAmpleUplinkKbps) / kAmpleUplinkKbps;
     if (profile.downlink_kbps != 0) weight *= 1. * profile.downlink_kbps / kAmpleUplinkKbps;
     if (profile.nat == Nat::kOpen) weight *= 2;
-    if (profile.last_resort) weight /= 16;
+    if (profile.last_resort) weight /= profile.saves_data ? 256 : 16;
     // A housemate's datagrams pass this peer's own link.
     if (profile.lag_ms > 0 || contact.housemate) weight /= 16;
     // A link is mostly woken because one of these two has died.
     if (target.rests() && (link->id == context_.place.root || link->id == context_.place.parent))
       weight /= 16;
     // The other hubs can do this as well, and have less else to do.
-    if (directory_.is_large() && link->id == context_.place.root) weight /= 8;
+    if (directory_.is_sparse() && link->id == context_.place.root) weight /= 8;
     // A hub knows a way to everyone, if only through one more member.
     if (!is_linked(contact, target))
       weight /= directory_.is_sparse() && context_.place.is_hub(link->id) ? 4 : 100;

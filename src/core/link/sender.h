@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/rate_limit.h"
+#include "core/link/bundles.h"
 #include "core/link/carrier.h"
 #include "core/link/tree_routes.h"
 
@@ -34,6 +35,10 @@ class Sender {
   void tell_banned(Link& link, const Route& route);
   void on_forward(MemberId from, Reader& body);
 
+  // For messages that wait to share a datagram.
+  Time deadline() const { return bundles_.deadline(); }
+  void on_timer();
+
   static uint16_t largest_whole_message(const Link& link);
   // `link` is null if only the uplink is of interest.
   Time clear_at(const Link* link, Priority priority) const;
@@ -66,6 +71,8 @@ class Sender {
   void split(Link& link, const Route& route, const Message& message, Wrapping wrapping);
   void probe_size(Link& link);
   void send_whole(Link& link, const Route& route, const Message& message, const Manner& manner);
+  bool shares_datagram(Link& link, const Message& message, const Manner& manner);
+  void send_alone(Link& link, const Route& route, const Message& message, const Manner& manner);
   void seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out);
   void charge_path(Link& link, size_t wire_bytes, Priority priority);
   void put_on_wire(Link& link, const Address& to, ByteView datagram, Priority priority,
@@ -77,6 +84,7 @@ class Sender {
   Directory& directory_;
   Carrier& carrier_;
   TreeRoutes tree_routes_{context_, directory_};
+  Bundles bundles_;
   flow::Bottleneck uplink_;
   flow::Downlink downlink_;
   size_t other_bytes_ = 0;

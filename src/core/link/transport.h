@@ -61,6 +61,7 @@ struct Profile {
   bool guessed = false;        // its uplink has been neither measured nor claimed
   bool page = false;           // a browser's tab, for which each direct connection is dear
   bool last_resort = false;    // a phone or a hidden tab: it relays or hosts if nobody else can
+  bool saves_data = false;     // it is a last resort too, and comes after the others
   Partners partners;
   friend bool operator==(const Profile&, const Profile&) = default;
 
@@ -68,11 +69,16 @@ struct Profile {
     codec.fixed(self.region);
     codec(self.uplink_kbps, self.max_children, self.nat, self.lag_ms, self.away,
           self.downlink_kbps);
-    codec.flags(self.guessed, self.page, self.last_resort);
+    codec.flags(self.guessed, self.page, self.last_resort, self.saves_data);
     codec(self.partners);
     codec.require(self.nat <= Nat::kSymmetric);
   }
 };
+
+// How much a member should be spared the work of a relay or a root.
+inline int frailty_of(const Profile& profile) {
+  return profile.saves_data ? 2 : profile.last_resort ? 1 : 0;
+}
 
 // Whether two members can expect a direct path.
 inline bool can_meet(const Profile& a, const Profile& b) {

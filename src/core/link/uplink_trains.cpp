@@ -46,13 +46,14 @@ bool UplinkTrains::is_outside(const Link& link) const {
 // A member unlikely to be the train's narrowest link, by lot, so that no one member gets them all.
 Link* UplinkTrains::choose_receiver(uint32_t kbps) {
   Link* best = nullptr;
-  std::tuple<bool, Path, bool, uint32_t, uint32_t, bool, uint64_t> best_rank;
+  std::tuple<bool, Path, bool, bool, uint32_t, uint32_t, bool, uint64_t> best_rank;
   for (const auto& link : directory_.links()) {
     if (!directory_.in_touch(*link) || !sender_.may_time_trains(*link)) continue;
     const Contact& contact = directory_.contact(*link);
     const std::tuple rank(
-        is_outside(*link), contact.path, contact.limit_kbps == kNoLimit && link->unanswered == 0,
-        std::min(contact.limit_kbps, kbps), std::min(contact.profile.uplink_kbps, kbps),
+        is_outside(*link), contact.path, !contact.profile.saves_data,
+        contact.limit_kbps == kNoLimit && link->unanswered == 0, std::min(contact.limit_kbps, kbps),
+        std::min(contact.profile.uplink_kbps, kbps),
         context_.now - contact.last_heard < kRecentlyHeard, context_.random.next());
     if (best != nullptr && rank < best_rank) continue;
     best = link.get();
@@ -199,8 +200,9 @@ void UplinkTrains::begin_soak() {
   }
   if (fit.empty()) return;
   std::ranges::stable_sort(fit, {}, [this](const Link* link) {
-    return std::pair(link->profile().uplink_kbps < flow::Footing::kModestKbps,
-                     directory_.contact(*link).round_trip);
+    return std::tuple(link->profile().saves_data,
+                      link->profile().uplink_kbps < flow::Footing::kModestKbps,
+                      directory_.contact(*link).round_trip);
   });
   fit.resize(std::min(fit.size(), flow::Soak::kMostTimekeepers));
   std::vector<flow::Soak::Timekeeper> timekeepers;

@@ -160,7 +160,9 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     replica_.context.driver.notify(
         MicrophoneMuted{outcome.event->index, outcome.event->from, came_ahead});
   }
-  if (entry.kind == EntryKind::kEnd && is_current()) {
+  const bool is_needless = replica_.context.config.relay_only && caught_up_ &&
+                           !replica_.ledger().in_session() && !roster().has_people();
+  if ((entry.kind == EntryKind::kEnd && is_current()) || is_needless) {
     begin_leaving();
     outbox_.refuse_queued(explain(Verdict::kMeetingOver));
   }

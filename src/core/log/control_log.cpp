@@ -153,6 +153,7 @@ void ControlLog::on_timer() { settle(); }
 // Why the request is refused at once, or empty.
 std::string_view ControlLog::objection_to(const Request& request) const {
   if (stopped() || replica_.attendance.is_leaving()) return "this peer is no longer in the call";
+  if (replica_.context.config.relay_only) return explain(Verdict::kOnlyRelays);
   if (request.kind == RequestKind::kReopen) return {};
   // It could not tell for whom the request is meant. One that has just woken has had no chance to
   // hear anybody, so its request waits, and is refused if its meeting turns out to have ended.

@@ -8,6 +8,8 @@ namespace lanternhall {
 inline constexpr Duration kHeartbeatInterval = 25ms;
 // The same for a brisk feed: one that sends its audio twice, because its path loses datagrams.
 inline constexpr Duration kBriskInterval = 12ms;
+// The same for a leaf that takes sound alone, whose datagrams each hold two or three packets.
+inline constexpr Duration kSparseInterval = 50ms;
 // The same in an idle call, where nobody is heard or seen, and so a slow repair loses nothing.
 inline constexpr Duration kIdleInterval = 125ms;
 // What is due at each beat of an idle call waits this much longer for one, to share its wake-up.

@@ -57,7 +57,8 @@ void Intake::on_audience_changed() {
 }
 
 void Intake::report_feed() {
-  feed_.set_sparing(outlet_.budget().crowded);
+  feed_.set_sparing(outlet_.budget().crowded ||
+                    (context_.saves_data() && context_.place.children.empty()));
   if (!feed_.report_due(context_.now)) return;
   const Audience audience = outlet_.audience();
   reported_reach_ = audience.reach;

@@ -89,12 +89,18 @@ void Media::on_message(const Contact& from, Reader& body) {
   body.fail();
 }
 
+bool Media::may_be_packed(const Contact& sender) const {
+  return sender.profile.page || transport_.self().profile.page;
+}
+
 void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
   const MemberId from = sender.id;
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   intake_.on_upload(from, header, onward != Onward::kNothing);
   const Time arrival = context_.now - sender.lateness;
+  const bool gathers = may_be_packed(sender);
+  if (gathers) outlet_.gather();
   while (body.remaining() > 0) {
     media::Entry entry = media::read_entry(body, arrival);
     entry.time_to_root = time_to_root(sender, arrival - entry.packet.born);
@@ -106,6 +112,7 @@ void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
       note_audio_age(entry, context_.now);
     }
   }
+  if (gathers) outlet_.flush();
   pictures_.advance();
   switchboard_.follow_news();
   intake_.report_upload(from);
@@ -118,11 +125,14 @@ void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   intake_.on_feed(header, arrived);
   const Time arrival = arrived - parent.lateness;
   call_rate_.adopt(header.status);
+  const bool gathers = may_be_packed(parent);
+  if (gathers) outlet_.gather();
   while (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
     if (body.ok() && entry.stream.kind == MediaKind::kAudio) note_audio_age(entry, arrived);
   }
+  if (gathers) outlet_.flush();
   pictures_.advance();
   switchboard_.follow_news();
   intake_.report_feed();
@@ -224,7 +234,10 @@ void Media::review_if_due() {
   switchboard_.review();
   pictures_.review(context_.place.is_root);
   if (context_.place.parent != kNobody || context_.place.is_root || call_.incarnation != 0) {
-    transport_.measure_up_to(std::max(kAmpleUplinkKbps, kAmpleFeeds * call_rate_.kbps()));
+    // Trains cost data too, so a saver measures only what it might need for a child or two.
+    const bool saves = context_.saves_data() && context_.place.children.empty();
+    transport_.measure_up_to(saves ? 2 * call_rate_.kbps()
+                                   : std::max(kAmpleUplinkKbps, kAmpleFeeds * call_rate_.kbps()));
   }
 
   if (context_.place.is_root) price_view();
@@ -255,7 +268,7 @@ void Media::price_view() {
 // The root of a big call has too few seats to pass on every silence, and would only pay for it.
 // A program's sound may be faint on purpose, so only a page withholds it.
 bool Media::withholds_silence() const {
-  return transport_.self().profile.page && transport_.contacts().size() >= media::kManyOthers &&
+  return transport_.self().profile.page && media::has_many_others(call_) &&
          context_.now - sounded_at_ > kSilenceSentFor;
 }
 

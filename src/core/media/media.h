@@ -81,6 +81,8 @@ class Media {
   uint32_t audio_kbps() const { return switchboard_.audio_kbps(); }
   // This peer's own downlink, or its cap on the rate, would limit anyone below it.
   bool video_paused() const { return switchboard_.narrow(); }
+  // It has asked its parent for a datagram only every kSparseInterval.
+  bool is_fed_sparsely() const { return switchboard_.is_fed_sparsely(); }
   bool receives_video() const { return viewer_.receives_video(); }
   void add_stats(PeerStats& stats) const { switchboard_.add_stats(stats); }
   void outline(Footprint& footprint, const link::Directory& directory) const;
@@ -88,6 +90,7 @@ class Media {
   uint32_t uplink_kbps() const { return transport_.budget().room_kbps; }
 
  private:
+  bool may_be_packed(const Contact& sender) const;
   void on_upload(const Contact& sender, Reader& body, media::Onward onward);
   void note_audio_age(const media::Entry& entry, Time arrived);
   void follow_mute();

@@ -72,6 +72,8 @@ Hop& Outlet::open(MemberId to, Direction direction) {
           .next_heartbeat = context_.now,
           .quick_heartbeats = direction == Direction::kFeed ? kQuickHeartbeats : uint8_t{0}});
   if (direction == Direction::kUpload) hop->sender.carry_pledges();
+  const Contact* contact = transport_.find(to);
+  hop->packs = transport_.self().profile.page || (contact != nullptr && contact->profile.page);
   expect_the_usual(*hop);
   weigh_room_for_audio(*hop);
   return *hops_.emplace_back(std::move(hop));
@@ -145,6 +147,7 @@ bool Outlet::link_stalled() {
   const bool brisk =
       context_.place.standby != kNobody &&
       std::ranges::any_of(hops_, [](const auto& hop) { return hop->sender.brisk(); });
+  if (context_.data_use == DataUse::kSoundOnly) return false;  // its feed pauses anyway
   const Duration limit = (brisk ? kBriskStalledAfter : kStalledAfter) + idle_pause();
   if (context_.now - last_heard_ < limit) return false;
   for (const Contact& contact : transport_.contacts()) {
@@ -167,7 +170,8 @@ bool Outlet::carries(const Hop& hop, const Stream& stream, Number number) const 
     // A speaker gets only an echo, for which its children wait.
     return hop.direction == Direction::kUpload || stream.name().speaker == hop.sender.to() ||
            context_.now - stream.last_talked < kPauseInSpeech ||
-           (context_.now >= hop.short_until && !audio_overdrawn());
+           (context_.now >= hop.short_until && !audio_overdrawn() &&
+            (!hop.sparse || context_.now - stream.last_audible < kPauseInSpeech));
   }
   if (!hop.carries_video()) return false;
   if (hop.direction == Direction::kFeed) return hop.gate.passes(stream, number);
@@ -216,10 +220,11 @@ void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot
     prices.stalled = stalled && !feed;
     hop->sender.offer(stream, slot, group_size, prices);
     if (opens) offer_overtakers(*hop, stream, slot.number);
+    if (gathering_) continue;
     send_audio(*hop);
     if (backlog_since_ == kNever && !stalled) send_group(*hop, Priority::kVideo);
   }
-  flush();
+  if (!gathering_) flush();
 }
 
 bool Outlet::on_report(Hop& hop, const Report& report) {
@@ -238,6 +243,7 @@ Duration Outlet::pause_after(const Hop& hop, std::optional<Priority> sent) const
   if (feed && gate_.beats_slowly() && path.loss() <= kMostLossToIdle && !path.bursty()) {
     return kIdleInterval + kIdleGrace;
   }
+  if (hop.sparse) return kSparseInterval + kHeartbeatInterval / 5;
   const Duration usual =
       sent == Priority::kVideo && path.loss() == 0 ? kPauseBetweenFrames : kHeartbeatInterval;
   return feed ? usual : pause_in_upload(hop, usual);
@@ -270,9 +276,13 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
   if (hop.quick_heartbeats > 0) --hop.quick_heartbeats;
   hop.sender.write_header(call_rate_.step(), message);
   if (waiting) hop.sender.write_first(*waiting, message);
-  if (waiting == Priority::kAudio && hop.sender.lingers_until() > context_.now &&
-      backlog_since_ == kNever) {
-    hop.sender.write_more(Priority::kVideo, message);
+  if (waiting == Priority::kAudio && backlog_since_ == kNever &&
+      hop.sender.has_waiting(Priority::kVideo)) {
+    const bool has_seat =
+        hop.packs ? !hop.video_waits && !stalled_ &&
+                        transport_.clear_at(hop.sender.to(), Priority::kVideo) <= context_.now
+                  : lingers_until(hop) > context_.now;
+    if (has_seat) hop.sender.write_more(Priority::kVideo, message);
   }
   transport_.send(hop.sender.to(), message);
   return true;
@@ -282,18 +292,26 @@ bool Outlet::is_clear(const Hop& hop, Priority priority) const {
   return !hop.fenced && clear_at(hop, priority) <= context_.now;
 }
 
+// Only the root waits for sound. Further down, the two arrive together.
+Time Outlet::lingers_until(const Hop& hop) const {
+  return hop.sender.lingers_until(hop.packs && context_.place.is_root);
+}
+
 Time Outlet::clear_at(const Hop& hop, Priority priority) const {
   const Time paced = transport_.clear_at(hop.sender.to(), priority);
   if (priority == Priority::kAudio) return std::max(paced, hop.audio_waits_until);
   if (hop.video_waits) return kNever;
-  return priority == Priority::kVideo ? std::max(paced, hop.sender.lingers_until()) : paced;
+  return priority == Priority::kVideo ? std::max(paced, lingers_until(hop)) : paced;
 }
 
 void Outlet::send_audio(Hop& hop) {
   while (hop.sender.has_waiting(Priority::kAudio) && is_clear(hop, Priority::kAudio)) {
     if (!hop.sender.vet_first(Priority::kAudio)) continue;
     send(hop, Priority::kAudio);
-    if (context_.now < hop.short_until && !hop.sender.has_waiting(Priority::kAudio)) {
+    if (hop.sender.has_waiting(Priority::kAudio)) continue;
+    if (hop.sparse) {
+      hop.audio_waits_until = context_.now + kSparseInterval;
+    } else if (context_.now < hop.short_until) {
       hop.audio_waits_until = context_.now + kAudioGathersFor;
     }
   }
@@ -368,6 +386,7 @@ void Outlet::beat_feeds() {
 }
 
 void Outlet::flush() {
+  gathering_ = false;
   bool waiting = false;
   for (const auto& hop : hops_) {
     hop->sender.enqueue_second_tries();

@@ -36,6 +36,8 @@ struct Hop {
   bool confirmed = false;  // a report has come
   Onward onward = Onward::kNothing;
   uint8_t heartbeats_in_a_row = 0;
+  bool packs = false;   // one end is a page, which pays for each datagram, whatever its size
+  bool sparse = false;  // see kSparseInterval
   bool fenced = false;  // the gate refused, so nothing goes before the next heartbeat
 
   bool video_allowed = true;  // always on a feed
@@ -87,6 +89,8 @@ class Outlet {
   // False if the report is for an earlier session.
   bool on_report(Hop& hop, const Report& report);
   void flush();
+  // Nothing leaves before the next flush(), so that what came in one datagram goes on in one.
+  void gather() { gathering_ = true; }
   // Sends a heartbeat down every feed now.
   void beat_feeds();
   // How much longer than usual this peer's parent may now take between two datagrams.
@@ -113,6 +117,7 @@ class Outlet {
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);
   void send_group(Hop& hop, Priority priority);
+  Time lingers_until(const Hop& hop) const;
   Time clear_at(const Hop& hop, Priority priority) const;
   bool is_clear(const Hop& hop, Priority priority) const;
   Hop* most_urgent(Priority priority) const;
@@ -132,6 +137,7 @@ class Outlet {
   size_t backlog_bytes_ = 0;
   Time last_heard_ = kLongAgo;  // from anyone; brought up to date only when it looks old
   Duration expected_reach_{};
+  bool gathering_ = false;
   bool stalled_ = false;
   bool stall_ended_ = false;
   float video_scarcity_ = 1;

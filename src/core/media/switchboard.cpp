@@ -67,6 +67,9 @@ void Switchboard::on_feed_opened(Hop& hop, ByteView cursors) {
   const bool known = find_edge(child) != nullptr;
   Edge& edge = known ? *find_edge(child) : edges_.emplace_back(Edge{child});
   edge.withheld = false;
+  // It must not be sent the talker's largest size while its wish is on the way.
+  if (const Contact* contact = transport_.find(child); !known && contact != nullptr)
+    edge.wish.open = !contact->profile.saves_data;
   for (const auto& [stream, cursor] : read_cursors(cursors)) {
     if (stream.kind != MediaKind::kVideo) continue;
     hop.gate.open(context_.now, stream, 0);
@@ -205,10 +208,13 @@ void Switchboard::replan() {
   }
   share_uplink(uplink);
 
-  demand_ = {
-      .open = viewer_.watching().tiles > 0,
-      .max_kbps = edges_.empty() ? viewer_.watching().max_kbps : 0,
-      .tiles = static_cast<uint8_t>(std::min<size_t>(viewer_.watching().tiles, kMaxSources))};
+  demand_ = {.open = viewer_.watching().tiles > 0,
+             .max_kbps = edges_.empty() ? viewer_.watching().max_kbps : 0,
+             .tiles = static_cast<uint8_t>(std::min<size_t>(viewer_.watching().tiles, kMaxSources)),
+             .largest = viewer_.watching().tiles > 0 ? viewer_.stage_level() : kSmallest,
+             // The backup must soon notice the root's death.
+             .sparing = context_.saves_data() && edges_.empty() && !is_root_ &&
+                        context_.place.backup != self()};
   for (const Source& source : sources_) {
     demand_.wants.push_back({.id = source.id, .as_talker = source.is(Source::kTalking)});
   }
@@ -221,6 +227,7 @@ void Switchboard::replan() {
     demand_.open = demand_.open || edge.wish.open;
     demand_.tiles = std::max(demand_.tiles, edge.wish.tiles);
     if (!edge.wish.open) continue;
+    demand_.largest = std::max(demand_.largest, edge.wish.largest);
     const auto share = static_cast<uint32_t>(uplink.grow / edges_.size());
     const RateStep room = step_of_rate(std::min({share, edge.claim.own.grow, kAmplePictureKbps}));
     demand_.room = std::min<RateStep>(
@@ -248,6 +255,8 @@ void Switchboard::gather_sources(const Allowance& upload) {
     studio_.offer(transport_.self(), upload.essential, own_);
   const bool path_is_short = upload.essential == upload_.own.essential;
   for (Source& own : own_) {
+    if (context_.saves_data() && !own.is_screen())
+      own.offered = fit(lanes_at(kSmallest), kBest, own.offered);
     if (own.offered == 0) own.set(path_is_short ? Stop::kRootsDownlink : Stop::kSendersUplink);
   }
   if (is_root_) {
@@ -301,7 +310,8 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
     share.want = {source.id};
     if (!own_only || source.id.member == self()) share.want = wish.of(source);
     // The smallest size is cheap, and whoever next wants it then need not wait for the encoder.
-    if (own_only && share.want.lanes != 0) share.want.lanes |= lanes_at(kSmallest);
+    if (own_only && share.want.lanes != 0)
+      share.want.lanes |= lanes_at(source.is_on_stage() ? kSmallest : kLowest);
   }
   claim.shares = std::move(shares);
 }
@@ -313,9 +323,19 @@ bool Switchboard::is_crowded_out() const {
   return lineup_.sources.size() == kMaxSources && std::ranges::none_of(lineup_.sources, is_own);
 }
 
+// Nobody watches most newcomers to a big call, so their cameras wait the round trip that an order
+// takes. Each would otherwise connect to the root and the backup, and be sent to everyone.
+bool Switchboard::awaits_first_order() const {
+  const auto is_idle_camera = [](const Source& own) {
+    return own.is(Source::kLayered) && !own.is_on_stage();
+  };
+  return ordered_by_ == kNobody && has_many_others(call_) &&
+         std::ranges::all_of(own_, is_idle_camera);
+}
+
 // An order speaks for one root's tree. While there is another, that wants no less than before.
 void Switchboard::restate_upload() {
-  if (is_crowded_out()) return restate(upload_, {.open = false}, true);
+  if (is_crowded_out() || awaits_first_order()) return restate(upload_, {.open = false}, true);
   restate(upload_, order_, true);
   // The root that this peer has just replaced may be alive, and keep all the listeners.
   const bool took_over = is_root_ && context_.now < old_order_ends_;
@@ -342,6 +362,10 @@ void Switchboard::share_uplink(Allowance uplink) {
     edge.claim.serves_others = hop.sender.path().audience().listeners > 0;
     edge.claim.own = path_allowance(edge.headroom, edge.child, audio_kbps())
                          .within(Allowance::capped(edge.wish.max_kbps, audio_kbps()));
+    // Until the link is open, this feed goes along the tree, and so through the busiest uplinks.
+    const Contact* child = transport_.find(edge.child);
+    if (child != nullptr && child->connectable && transport_.is_large_call())
+      edge.claim.own = {.essential = 0, .keep = 0, .grow = 0};
     feeds.emplace_back(&hop, &edge.claim);
   }
   std::ranges::sort(feeds, {}, [now](const auto& feed) {
@@ -361,6 +385,7 @@ void Switchboard::share_uplink(Allowance uplink) {
     uplink.overdraft = uplink.essential / 2;
   }
   uplink.settling = now < settled_;
+  uplink.few_datagrams = context_.last_resort && !feeds.empty();
   const bool is_short = allot(now, sources_, claims, uplink) > uplink.essential;
   spare_kbps_ = uplink.essential;
   for (const Claim* claim : claims) spare_kbps_ -= std::min(spare_kbps_, claim->kbps);
@@ -416,7 +441,9 @@ void Switchboard::serve(Edge& edge, Hop& hop) {
   }
   hop.gate.welcome_strangers(edge.wish.open && sources_.size() < kMaxSources);
   hop.gate.sweep(context_.now);
-  notices_.post(edge.child, Topic::kLineup, lineup);
+  hop.sender.set_sparing(edge.wish.sparing);
+  hop.sparse = edge.wish.is_for_sound_only();
+  notices_.post(edge.child, Topic::kLineup, hop.sparse ? Lineup{} : lineup);
 }
 
 // A lane that has yet to arrive here will begin with a keyframe.
@@ -459,14 +486,14 @@ void Switchboard::add_to_demand(const Claim& claim) {
 void Switchboard::order_from_senders() {
   for (auto want = demand_.wants.begin(); want != demand_.wants.end();) {
     const MemberId sender = want->id.member;
-    Wish order{.open = demand_.open, .room = demand_.room};
+    Wish order{.open = demand_.open, .room = demand_.room, .largest = demand_.largest};
     for (; want != demand_.wants.end() && want->id.member == sender; ++want) {
       order.wants.push_back(*want);
     }
     // The room changes often, and is no news to the many whose pictures are not wanted.
     const bool is_idle =
         std::ranges::all_of(order.wants, [](const Want& one) { return one.lanes == 0; });
-    if (is_idle && transport_.contacts().size() >= kManyOthers) order.room = Wish{}.room;
+    if (is_idle && has_many_others(call_)) order.room = Wish{}.room;
     if (sender == self()) {
       take_order(sender, std::move(order));
     } else {

@@ -12,7 +12,10 @@
 namespace lanternhall::media {
 
 // In a call of so many other members, what each idle sender costs the root begins to count.
-inline constexpr size_t kManyOthers = 12;
+inline bool has_many_others(const CallView& call) {
+  constexpr size_t kManyOthers = 12;
+  return call.roster().members().size() > kManyOthers;
+}
 
 // Decides which video each of this peer's hops carries. It shares the uplink among its children's
 // wishes and its own upload, passes the lineup down, and passes up what its subtree then needs.
@@ -50,6 +53,7 @@ class Switchboard {
   uint32_t audio_kbps() const { return static_cast<uint32_t>(audio_.kbps()); }
   // This peer's own downlink, or its cap on the rate, would limit anyone below it.
   bool narrow() const;
+  bool is_fed_sparsely() const { return demand_.is_for_sound_only(); }
   // The most that this peer or anyone below it watches.
   uint32_t tiles() const { return demand_.tiles; }
   // A feed with the talkers and a few tiles, all small. It follows a rise at once, and a fall
@@ -80,6 +84,7 @@ class Switchboard {
   Allowance path_allowance(Headroom& headroom, MemberId to, uint32_t audio_kbps) const;
   void restate(Claim& claim, const Wish& wish, bool own_only) const;
   bool is_crowded_out() const;
+  bool awaits_first_order() const;
   void restate_upload();
   void share_uplink(Allowance uplink);
   void serve(Edge& edge, Hop& hop);

@@ -67,6 +67,11 @@ std::string_view explain(Verdict verdict) {
       return "this server starts a call only with its operator's token, which was missing or wrong";
     case Verdict::kCallRemoved:
       return "the server's operator has removed this call, so start a new one";
+    case Verdict::kOnlyRelays:
+      return "a member that only relays has no say in the meeting";
+    case Verdict::kOtherPart:
+      return "an identity either only relays or never does, so join with another name and state "
+             "folder";
     case Verdict::kMeetingOver:
       return "the meeting has ended";
     case Verdict::kRepeated:
@@ -180,6 +185,9 @@ bool Ledger::may_read_to_its_removal(MemberId member) const {
 Verdict Ledger::judge_join(const Entry& join) const {
   const Account* known = account(join.author.member);
   if (known && known->presence == Presence::kKicked) return Verdict::kKicked;
+  const bool is_owner = deed_ && (join.key == deed_->owner || join.author.member == deed_->founder);
+  if (known ? known->member.relay_only != join.relay_only : join.relay_only && is_owner)
+    return Verdict::kOtherPart;
   if (known && known->boot == join.author.boot) {
     if (known->presence == Presence::kLeft) return Verdict::kLeft;
     if (known->presence == Presence::kPresent) return Verdict::kOutOfTurn;
@@ -204,6 +212,7 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (entry.token == Entry::kRetry || (is_order(entry.kind) && judged_orders_.is_retry(entry)))
     return Verdict::kRepeated;
   if (!in_session() && entry.kind != EntryKind::kLeave) return Verdict::kMeetingOver;
+  if (author->member.relay_only && entry.kind != EntryKind::kLeave) return Verdict::kOnlyRelays;
   if (entry.kind == EntryKind::kChat && !may_chat(author->member.id))
     return Verdict::kOnlyModeratorsChat;
   if (!is_order(entry.kind)) return Verdict::kAccepted;
@@ -221,6 +230,7 @@ Verdict Ledger::judge(const Entry& entry) const {
   const Account* target = target_of(entry);
   if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
+  if (entry.kind == EntryKind::kPromote && target->member.relay_only) return Verdict::kOnlyRelays;
   if (!entry.targets.empty()) {
     // Its author may have meant the name's new holder, or its event be taken for one about them.
     // Only an author who saw the rename has made sure that a former name had none.
@@ -299,7 +309,8 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   }
   if (entry.number != author->incarnation) return {Verdict::kOutOfTurn};
   Account& expired = accounts_[entry.author.member];
-  if (rules_ >= Rules::kThird && in_session() && !has_said_goodbye(expired.member.id))
+  if (rules_ >= Rules::kThird && in_session() && !has_said_goodbye(expired.member.id) &&
+      !expired.member.relay_only)
     owe_goodbye_.insert(expired.member.id);
   remove(expired, Presence::kExpired);
   return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
@@ -335,6 +346,7 @@ Outcome Ledger::apply_join(const Entry& join) {
     proceedings_.first_index = last_index_ + 1;
   Account& joined = accounts_[join.author.member];
   joined.member.id = join.author.member;
+  joined.member.relay_only = join.relay_only;
   if (joined.member.name != join.name) rename(joined, join.name);
   for (const MemberId id : join.targets) {
     if (account(id) && !roster_.find(id)) lost_their_names_.insert(id);
@@ -420,7 +432,9 @@ Outcome Ledger::apply_succession(const Entry& succession) {
 Outcome Ledger::apply_stand_in(const Entry& entry) {
   end_stand_in();
   const Account* named = present(entry.author);
-  if (!named || named->member.moderator || bound_.contains(named->member.id)) return {};
+  if (!named || named->member.moderator || named->member.relay_only ||
+      bound_.contains(named->member.id))
+    return {};
   Account& guest = accounts_[entry.author.member];
   guest.member.moderator = guest.member.stand_in = true;
   publish(guest);
@@ -445,8 +459,9 @@ void Ledger::remove(Account& account, Presence why) {
   }
   said_goodbye_.erase(account.member.id);
   account.presence = why;
+  const bool was_present = roster_.find(account.member.id) != nullptr;
   publish(account);
-  end_meeting_if_empty();
+  end_meeting_if_empty(was_present && !account.member.relay_only);
 }
 
 // No moderator of this history gave the order, so applications see a leave.
@@ -692,9 +707,13 @@ void Ledger::write_additions(Writer& out) const {
   const Bytes orders = judged_orders_.encode();
   const Bytes keys = keys_of_absent_moderators();
   const std::array<ByteView, 2> blobs{orders, keys};
+  std::set<MemberId> relays;
+  for (const auto& [id, account] : accounts_) {
+    if (account.member.relay_only) relays.insert(id);
+  }
   Encoder{out}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
                           extension<16>(said_goodbye_), extension<25>(blobs[0]),
-                          extension<26>(blobs[1]));
+                          extension<26>(blobs[1]), extension<55>(relays));
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -754,8 +773,14 @@ void Ledger::read_additions(Reader& in) {
   if (rules_ < Rules::kThird) return;
   ByteView orders;
   ByteView keys;
+  std::set<MemberId> relays;
   Decoder{in}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
-                         extension<16>(said_goodbye_), extension<25>(orders), extension<26>(keys));
+                         extension<16>(said_goodbye_), extension<25>(orders), extension<26>(keys),
+                         extension<55>(relays));
+  for (auto& [id, account] : accounts_) {
+    account.member.relay_only = relays.contains(id);
+    if (account.member.relay_only) publish(account);
+  }
   if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }
 

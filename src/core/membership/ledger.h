@@ -54,6 +54,8 @@ enum class Verdict : uint8_t {
   kOwnerStays,
   kOverruled,
   kReopened,
+  kOnlyRelays,
+  kOtherPart,
 };
 
 std::string_view explain(Verdict verdict);
@@ -297,7 +299,8 @@ class Ledger {
   void apply_mark(const Entry& council);
   void end_meeting(Sitting how);
   void end_orders();
-  void end_meeting_if_empty();
+  // A relay that came first may wait for people, but not once the last of them has gone.
+  void end_meeting_if_empty(bool person_has_gone = false);
   void suspend_limits();
   void resume_limits(const Account& account);
   Outcome apply_goodbye(const Seat& run);

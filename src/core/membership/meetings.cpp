@@ -1,10 +1,10 @@
 // The part of Ledger that ends one meeting and begins the next. Nothing else does either.
 //
-// A meeting ends at `end`, when its roster is empty, or at a new host's mark. Its members can then
-// only leave, and whoever comes back must name that end, so no request passes into the next one.
-// Mutes and limits have a life of their own, because a meeting that has only fallen silent may be
-// going on out of reach. They end at `end`, when everyone has said goodbye, or at a mark that says
-// that the call has had no host for six hours.
+// A meeting ends at `end`, when its last person has gone, or at a new host's mark. Its members can
+// then only leave, and whoever comes back must name that end, so no request passes into the next
+// one. Mutes and limits have a life of their own, because a meeting that has only fallen silent may
+// be going on out of reach. They end at `end`, when everyone has said goodbye, or at a mark that
+// says that the call has had no host for six hours.
 
 #include <algorithm>
 #include <utility>
@@ -29,7 +29,7 @@ void Ledger::end_meeting(Sitting how) {
   if (!in_session()) return;
   lobby_.clear();
   for (const Member& member : roster_.members()) {
-    if (!has_said_goodbye(member.id)) owe_goodbye_.insert(member.id);
+    if (!has_said_goodbye(member.id) && !member.relay_only) owe_goodbye_.insert(member.id);
   }
   if (rules_ == Rules::kSecond && how == Sitting::kLapsed) suspend_limits();
   if (rules_ < Rules::kThird || how == Sitting::kEnded || owe_goodbye_.empty()) end_orders();
@@ -54,8 +54,9 @@ void Ledger::end_orders() {
   }
 }
 
-void Ledger::end_meeting_if_empty() {
-  if (rules_ == Rules::kFirst || accounts_.empty() || !roster_.members().empty()) return;
+void Ledger::end_meeting_if_empty(bool person_has_gone) {
+  const bool is_empty = person_has_gone ? !roster_.has_people() : roster_.members().empty();
+  if (rules_ == Rules::kFirst || accounts_.empty() || !is_empty) return;
   end_meeting(Sitting::kLapsed);
   if (rules_ >= Rules::kThird && owe_goodbye_.empty()) end_orders();
 }

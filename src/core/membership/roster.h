@@ -19,6 +19,9 @@ struct Member {
   bool moderator = false;
   bool muted = false;
   bool stand_in = false;  // a moderator only among guests, and only while no other attends
+  // It only lends its machine: it is never seen or heard, has no say, and keeps no meeting open. An
+  // identity is that for good, or never.
+  bool relay_only = false;
 
   // The creator, or promoted.
   bool appointed() const { return moderator && !stand_in; }
@@ -33,6 +36,8 @@ class Roster {
   // The member that a person means by the name: the one who has it, or else one that looks alike.
   const Member* find_by_sight(std::string_view name) const;
   bool has_moderator() const;
+  // Anyone who does more than relay.
+  bool has_people() const;
   const Member* stand_in() const;
   // Muted or kicked. False for a member whose join has not been applied yet.
   bool silenced(MemberId member) const;

@@ -264,6 +264,20 @@ void Links::on_piece(Link& link, Reader& body) {
   if (!message.ok()) body.fail();
 }
 
+void Links::on_bundle(Link& link, const Route& route, const Session::Opened& opened, Reader& body) {
+  while (body.remaining() > 0 && link.stage == Stage::kCurrent) {
+    const size_t size = body.blob().size();
+    Session::Opened part = opened;
+    part.text = opened.text.last(size + body.remaining()).first(size);
+    Reader message(part.text);
+    const auto channel = message.fixed<Channel>();
+    const auto kind = Reader(message).fixed<Kind>();
+    if (!message.ok() || (channel == Channel::kLink && kind == Kind::kBundle)) return body.fail();
+    on_message(link, route, part, channel, message);
+    if (!message.ok()) ++context_.counters.malformed_dropped;
+  }
+}
+
 void Links::on_link_message(Link& link, const Route& route, const Session::Opened& opened,
                             Reader& body) {
   const auto kind = body.fixed<Kind>();
@@ -301,6 +315,8 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     carrier_->on_ticket(link, body.rest());
   } else if (kind == Kind::kPiece) {
     on_piece(link, body);
+  } else if (kind == Kind::kBundle) {
+    on_bundle(link, route, opened, body);
   } else if (kind == Kind::kReceiptAsk) {
     link.inflow.hurry_receipt();
     sender_.send(link, link.route, link::LinkMessage(Kind::kReceipt));
@@ -435,7 +451,8 @@ link::Details Links::details() const {
                                     .away = context_.gate.is_away(),
                                     .downlink_kbps = downlink_kbps_,
                                     .guessed = !sender_.uplink().ascent.measured(),
-                                    .last_resort = context_.last_resort},
+                                    .last_resort = context_.last_resort || context_.saves_data(),
+                                    .saves_data = context_.saves_data()},
                         .devices = {context_.gate.live().microphone, context_.gate.live().camera}};
   carrier_->describe(details);
   details.profile.page = gateway::is_page(details.outside);
@@ -459,6 +476,7 @@ void Links::on_timer() {
   if (carrier_->deadline() <= now) carrier_->on_timer();
   if (uplink_trains_.deadline() <= now) uplink_trains_.on_timer();
   if (downlink_trains_.deadline() <= now) downlink_trains_.on_timer();
+  if (sender_.deadline() <= now) sender_.on_timer();
 }
 
 void Links::review() {
@@ -501,7 +519,7 @@ void Links::review_carrier() {
 Time Links::deadline() const {
   return std::min({review_due_, finder_.deadline(), gossip_.deadline(), card_changes_.deadline(),
                    paths_.deadline(), carrier_->deadline(), uplink_trains_.deadline(),
-                   downlink_trains_.deadline()});
+                   downlink_trains_.deadline(), sender_.deadline()});
 }
 
 void Links::on_refused(const Address& address) { carrier_->on_refused(address); }

@@ -86,6 +86,7 @@ class Links final : public Transport {
   void on_message(Link& link, const Route& route, const Session::Opened& opened, Channel channel,
                   Reader& body);
   void on_piece(Link& link, Reader& body);
+  void on_bundle(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   void on_link_message(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   void on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   // Whether the link is its member's current run, or becomes it by this datagram.

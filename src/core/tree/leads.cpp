@@ -44,6 +44,11 @@ void Leads::hail(const Hail& hail, std::span<const Candidate> ranked, bool widel
     // Everyone is called twice in a row, in case of loss, and then gives up its turn.
     const Lead lead = of(candidate.id);
     const Duration rest = (is_silent(lead) ? 4 : 1) * media::kPlayable;
+    // A newcomer has a map to go by, and a crowd's hails would all pass the root.
+    if (hail.position.label.epoch == Epoch{} && around_.transport.self().profile.page &&
+        around_.is_in_reach(candidate.id) && around_.path_to(candidate.id) != Path::kDirect) {
+      continue;
+    }
     if ((around_.path_to(candidate.id) >= worst_path || around_.is_in_reach(candidate.id)) &&
         (lead.hails < 2 || now - lead.hailed_at >= rest)) {
       due.push_back(candidate.id);

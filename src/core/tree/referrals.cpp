@@ -8,6 +8,17 @@ namespace {
 constexpr Duration kMapServesFor = 100ms;
 // By then a newcomer has reported its parent, or has asked again.
 constexpr Duration kArrivesWithin = 1s;
+constexpr ptrdiff_t kCrowd = 10;
+
+// So many newcomers would all pick the same seats from the map, and ask for them through the root.
+// A few do better by themselves, since they try first where they are connected already.
+bool is_crowded(const Transport& transport, const Survey& survey) {
+  const auto waits = [&](const Contact& contact) {
+    return contact.profile.page && contact.path != Path::kNone &&
+           survey.parent_of(contact.id) == kNobody;
+  };
+  return std::ranges::count_if(transport.contacts(), waits) >= kCrowd;
+}
 
 }  // namespace
 
@@ -33,7 +44,12 @@ void Referrals::on(MemberId from, const Hail& hail) {
 }
 
 void Referrals::on(MemberId from, const SeatAsk& ask) {
-  if (!upstream_.is_root() || !around_.transport.is_large_call()) return;
+  if (!upstream_.is_root()) return;
+  if (!around_.transport.is_large_call() &&
+      std::ranges::count(promised_, from, &Promised::child) == 0 &&
+      !is_crowded(around_.transport, survey_)) {
+    return;
+  }
   const MemberId seat = seat_for(from, ask.failed);
   if (seat == kNobody) return;
   // With each other's cards they can connect even if no member relays between them.

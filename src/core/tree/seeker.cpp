@@ -60,6 +60,7 @@ void Seeker::tick(bool seeks) {
     const MemberId seat = arrival_.tick();
     if (seat != kNobody && around_.call.is_present() && handoff_.attempt_at(seat) == nullptr)
       ask({seat, true});
+    if (around_.call.is_present() && handoff_.attempts().empty()) ask_at_door();
     return;
   }
   // The anchors of a large call may have been too busy, and left it with other newcomers only.
@@ -70,6 +71,17 @@ void Seeker::tick(bool seeks) {
   // A newcomer is an orphan that has no generation to ask under yet.
   if (around_.call.generations_after != Generation{}) ask_next();
   if (around_.has_come(search_->next_hail)) hail();
+}
+
+// A page takes over a second to connect to its seat, and those who let it in may have room too.
+void Seeker::ask_at_door() {
+  if (!around_.transport.self().profile.page) return;
+  for (const Contact* contact : around_.transport.neighbours()) {
+    if (contact->id != around_.call.likely_host && leads_.of(contact->id).asked_at == kLongAgo) {
+      start(contact->id, {.approach = Approach::kRescue, .spare = slots_.room().most});
+      return leads_.on_asked(contact->id);
+    }
+  }
 }
 
 // The move goes on, and whichever feed comes first wins.
@@ -167,6 +179,9 @@ void Seeker::on(MemberId from, const Advice& advice) {
   }
   if (advice.from != upstream_.parent()) return;
   if (from == advice.from && advice.to == kNobody) return move_on();
+  // Both feeds flow during a move, and the root cannot know what a shared downlink has left.
+  const uint32_t downlink_kbps = around_.transport.self().profile.downlink_kbps;
+  if (downlink_kbps != 0 && downlink_kbps < 2 * around_.media.audio_kbps()) return;
   const int to = map.index_of(advice.to);
   if (from == upstream_.root() && !upstream_.pinned() && idle() && usable(advice.to) &&
       !slots_.draws_in(map, advice.to) &&

@@ -89,6 +89,7 @@ class Seeker {
   Urgency urgency() const;
   void begin_search();
   void ask_next();
+  void ask_at_door();
   void hail();
   void ask(const Candidate& candidate);
   bool make_way();

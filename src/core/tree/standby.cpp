@@ -110,6 +110,7 @@ MemberId Standby::choose() {
   if (downlink_kbps != 0 && downlink_kbps < 2 * around_.media.audio_kbps() + kControlKbps) {
     return kNobody;
   }
+  if (around_.media.is_fed_sparsely()) return kNobody;
   const TreeMap map = survey_.map();
   // One that the parent feeds would have nothing to send until it had found a seat itself.
   const auto merit = [&](const Candidate& candidate) {
@@ -125,6 +126,7 @@ MemberId Standby::choose() {
     const bool has_own_feed =
         parent == upstream_.root() || !map.within(map.index_of(candidate.id), map.index_of(parent));
     if (!has_own_feed) return 1;
+    if (candidate.id != root && map[map.index_of(candidate.id)].profile.saves_data) return 1;
     if (map.layered()) return is_backup ? INT_MAX : merit_for_sound(map, candidate);
     // The backup has audio first, but a relay does not give up its subtree's video for that.
     if (is_backup) return candidate.has_room || slots_.active_count() == 0 ? 4 : 2;
@@ -164,7 +166,7 @@ void Standby::renew() {
   // soon. And if the root dies, the standby knows by itself.
   const Contact* standby = around_.transport.find(lease_->member);
   const bool wants_audio =
-      standby != nullptr && !around_.transport.budget().wary &&
+      standby != nullptr && !around_.transport.budget().wary && !around_.context.saves_data() &&
       upstream_.parent() != upstream_.root() &&
       (standby->loss > kLossThatDelaysClaims || standby->round_trip > upstream_.silence_limit());
   const bool lossy =

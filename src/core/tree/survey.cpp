@@ -200,6 +200,7 @@ void Survey::name_backup() {
         (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +
         (around_.can_take_in_the_call(tree[node].profile) ? 0 : 10 * kMapNoise) +
         (capped(id) ? 100 * kMapNoise : 0) + (tree[node].profile.last_resort ? 50 * kMapNoise : 0) +
+        (tree[node].profile.saves_data ? 25 * kMapNoise : 0) +
         (tree[node].domain == entries_.front().domain ? 2 * kMapNoise : 0) +
         (std::ranges::count(voters, id) > 0 ? 0 : kMapNoise / 2) +
         (id != backup_ ? 3 * kMapNoise : 0);

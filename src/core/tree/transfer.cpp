@@ -21,6 +21,11 @@ constexpr Duration kTooFarFor = 3 * kReportInterval / 2;
 // In ms for each member. A tree that is worse by this much halves a successor's merit.
 constexpr double kCostThatHalvesMerit = kMapNoise;
 
+// As its application says. A page that depends on TURN does not hand over for that alone.
+int own_frailty(const Context& context) {
+  return frailty_of({.last_resort = context.last_resort, .saves_data = context.saves_data()});
+}
+
 }  // namespace
 
 std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
@@ -151,7 +156,7 @@ MemberId Transfer::best_placed() const {
   return around_.host_role.best_successor([&](MemberId member) {
     constexpr double kMostHalvings = 500;
     // More than any thinning of pictures comes to, so that a phone's fast link does not win.
-    constexpr double kHalvingsOfALastResort = 300;
+    constexpr double kHalvingsOfALastResort = 200;
     if (!may_succeed(member)) return 0.;
     const int node = map.index_of(member);
     if (survey_.capped(member)) return std::exp2(-kMostHalvings - kMostHalvings / 2);
@@ -161,7 +166,7 @@ MemberId Transfer::best_placed() const {
     const int added = plan_replacement(map, map.root(), node, !role_.hurried()).cost - present;
     const int upload = map.remoteness(node) + map[node].profile.lag_ms;
     const double halvings = (1.0 * added / map.size() + upload) / kCostThatHalvesMerit +
-                            (map[node].profile.last_resort ? kHalvingsOfALastResort : 0);
+                            frailty_of(map[node].profile) * kHalvingsOfALastResort;
     return std::exp2(-std::clamp(halvings, -kMostHalvings, kMostHalvings));
   });
 }
@@ -197,7 +202,7 @@ bool Transfer::would_do_better(const Contact& member) const {
 }
 
 bool Transfer::is_frailer(const Contact& member) const {
-  return member.profile.last_resort && !around_.context.last_resort;
+  return frailty_of(member.profile) > own_frailty(around_.context);
 }
 
 bool Transfer::is_far(MemberId member) const { return survey_.access_of(member) >= kTooFar; }
@@ -277,7 +282,7 @@ MemberId Transfer::lasting_better() {
     if (next != nullptr && can_carry_the_call(*next)) return next->id;
   }
   const Contact* backup = around_.transport.find(survey_.backup());
-  if (around_.context.last_resort && backup != nullptr && !backup->profile.last_resort &&
+  if (backup != nullptr && frailty_of(backup->profile) < own_frailty(around_.context) &&
       survey_.room_of(backup->id) > 0 && may_succeed(backup->id) && can_carry_the_call(*backup)) {
     return backup->id;
   }

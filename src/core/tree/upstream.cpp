@@ -72,7 +72,7 @@ void Upstream::note_heard(const FeedHeader& header) {
     const Rhythm before = std::exchange(rhythm_, header.rhythm);
     if (rhythm_.patience > before.patience) review_silence();
   }
-  if (was_idle) {
+  if (was_idle || around_.media.is_fed_sparsely()) {
     gauge_.skip(now - heard_at_, now);
   } else if (heard_at_ >= attached_at_ && step > 0 && step <= kLongestStep) {
     gauge_.observe(pause_until_now(step - 1U), now);
@@ -100,6 +100,7 @@ Time Upstream::suspect_at() const {
 Time Upstream::missed_at() const {
   constexpr double kTwo = 2.2;
   if (idle()) return heard_at_ + scaled(kIdleInterval, kTwo);
+  if (around_.media.is_fed_sparsely()) return heard_at_ + scaled(kSparseInterval, kTwo);
   const Duration two = scaled(rhythm_.brisk ? kBriskInterval : kHeartbeatInterval, kTwo);
   return heard_at_ + std::min(two, hiccup_ * 3 / 4);
 }

@@ -136,7 +136,10 @@ class Upstream {
   };
 
   Duration time_to_presume_dead() const { return 3 * kLongestProclaimInterval + silence_limit_; }
-  Duration idle_slack() const { return idle() ? kFewestMissed * kIdleInterval : Duration{}; }
+  Duration idle_slack() const {
+    if (idle()) return kFewestMissed * kIdleInterval;
+    return around_.media.is_fed_sparsely() ? kFewestMissed * kSparseInterval : Duration{};
+  }
   void set_idle(bool idle);
   Pause pause_until_now(uint32_t lost) const;
   void set_parent(MemberId parent);

@@ -15,6 +15,8 @@ struct Shape {
 };
 constexpr std::array<Shape, room::kCameraSizes> kCamera{{{180, 140}, {360, 450}, {720, 1400}}};
 constexpr std::array<Shape, 1> kScreen{{{1440, 1500}}};
+// Twice the lines take about three times the rate, as in that table.
+constexpr double kRateExponent = 1.6;
 constexpr uint32_t kCameraFrames = 30;
 constexpr uint32_t kScreenFrames = 10;
 // Below this share of its rate, a size would only be a worse picture than the next smaller.
@@ -78,8 +80,19 @@ void VideoSender::want_keyframe(Time now, size_t size) {
   on_timer(now);
 }
 
+// A camera with few lines needs fewer bits. A size that would show no more than the next smaller is
+// not made at all.
+uint32_t VideoSender::kbps(size_t index) const {
+  const Size& size = sizes_[index];
+  const uint32_t lines = std::min(width_, height_);
+  if (lines == 0 || (index > 0 && 4 * lines < 5 * sizes_[index - 1].lines)) return 0;
+  if (index == 0 || lines >= size.lines) return size.kbps;
+  const double share = std::pow(static_cast<double>(lines) / size.lines, kRateExponent);
+  return std::min(size.kbps, static_cast<uint32_t>(size.full_kbps * share));
+}
+
 Time VideoSender::due(const Size& size) const {
-  if (width_ == 0 || size.kbps == 0 || size.passes_left == 0) return kNever;
+  if (kbps(size.id.size) == 0 || size.passes_left == 0) return kNever;
   if (size.in_encoder.size() < kMostInEncoder) return size.next_frame;
   return std::max(size.next_frame, size.in_encoder.front() + kLongestEncoding);
 }
@@ -101,7 +114,7 @@ void VideoSender::configure(Time now, Size& size) {
   const auto even = [scale](uint32_t pixels) {
     return std::max(static_cast<uint32_t>(std::lround(pixels * scale)) & ~1U, 2U);
   };
-  EncoderSettings wanted{even(width_), even(height_), size.kbps,
+  EncoderSettings wanted{even(width_), even(height_), kbps(size.id.size),
                          is_screen() ? kScreenFrames : kCameraFrames,
                          has_temporal_layers_ && !is_screen()};
   const EncoderSettings old = size.settings.value_or(EncoderSettings{});

@@ -44,7 +44,7 @@ class VideoSender {
   size_t sizes() const { return sizes_.size(); }
   const Totals& totals(size_t size) const { return sizes_[size].totals; }
   // 0 while that size rests.
-  uint32_t kbps(size_t size) const { return width_ > 0 ? sizes_[size].kbps : 0; }
+  uint32_t kbps(size_t index) const;
 
  private:
   struct Size {

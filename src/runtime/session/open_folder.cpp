@@ -170,6 +170,7 @@ std::string branch_kept_in(const fs::path& copy) {
 OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   const bool joins = options.rendezvous.empty();
   if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
+  if (!joins && options.relay_only) fail("a member that only relays cannot start a call");
   if (joins && !options.owner.empty()) fail("only a new call can be given an owner");
   const bool draws_group = is_url(options.rendezvous);
   const std::string named = draws_group ? draw_servers_of(options.rendezvous) : options.rendezvous;
@@ -248,6 +249,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   config.is_set_aside = is_set_aside(fs::canonical(folder.path()));
   config.uplink_kbps = options.uplink_kbps;
   config.max_children = options.max_children;
+  config.relay_only = options.relay_only;
   config.earlier_mappings = read_mappings(folder.path());
   membership.given_rendezvous = given;
   membership.warnings = std::move(warnings);

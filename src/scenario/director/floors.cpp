@@ -79,7 +79,7 @@ bool Floors::is_in_touch(Seat seat) const {
 
 // While the whole call is cut off or restarting, the floors still need holders.
 bool Floors::can_speak(Seat seat) const {
-  if (seat == kNoSeat || cast_.is_silenced(seat)) return false;
+  if (seat == kNoSeat || cast_.is_silenced(seat) || cast_[seat].plan.relay_only) return false;
   return anyone_in_touch_ ? is_in_touch(seat) : is_present(seat);
 }
 

@@ -217,6 +217,10 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   table.read("pages", group.pages, kShare);
   table.read("phones", group.phones, kShare);
   table.read("hidden", group.hidden, kShare);
+  table.read("savers", group.savers, kShare);
+  table.read("listeners", group.listeners, kShare);
+  if (group.savers + group.listeners > 1)
+    table.fail("listeners", "and 'savers' must not add up to more than 1");
   read_members(table, "max_children", group.max_children);
   table.read("chat_per_min", group.chat_per_min, kPerMinute);
   table.read("orders_per_min", group.orders_per_min, kPerMinute);

@@ -136,6 +136,7 @@ struct Knock {
   std::optional<Secret> folders_pass;  // for its folder's secret, if it was given another
   std::optional<Rejoin> rejoin;
   std::optional<LogMark> only_after;  // it joins no log that lacks this entry
+  bool relay_only = false;
 
   bool shows(const Secret& its_secret_pass) const {
     return secret_pass == its_secret_pass || folders_pass == its_secret_pass;
@@ -143,6 +144,7 @@ struct Knock {
   static void fields(auto& self, auto& codec) {
     codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.folders_pass,
           self.rejoin, self.only_after);
+    codec.extensions(extension<55>(self.relay_only));
   }
 };
 

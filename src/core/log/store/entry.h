@@ -224,13 +224,14 @@ struct Entry {
   // In an entry with text: the minutes by which `time_ms` was behind the keeper's date.
   uint32_t date_lag = 0;
   bool ends_orders = false;  // with `begins_meeting`: the call has had no host for six hours
+  bool relay_only = false;   // in a join
 
   static void extensions(auto& self, auto& codec) {
     codec.extensions(self.unknown_extensions, extension<1>(self.skipped_indexes),
                      extension<2>(self.deed), extension<10>(self.date_lag),
                      extension<15>(self.ends_orders), extension<25>(self.seen),
                      extension<26>(self.seen_index), extension<27>(self.is_carried),
-                     extension<35>(self.follows_order));
+                     extension<35>(self.follows_order), extension<55>(self.relay_only));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }

@@ -181,9 +181,10 @@ uint32_t allot(Time now, std::span<const Source> sources, std::span<Claim* const
   filling.raise(Rank::kTile, kLowest, claims);
   filling.upgrade(Rank::kTalker, claims);
   filling.raise(Rank::kPin, kSmallest, claims);
-  filling.raise(Rank::kTile, kSmallest, claims);
+  if (!shared.few_datagrams) filling.raise(Rank::kTile, kSmallest, claims);
   filling.upgrade(Rank::kPin, claims);
-  filling.raise(Rank::kTile, kBest, claims);  // a talker's past, until the wishes have caught up
+  // A large tile, or a talker's past until the wishes have caught up.
+  if (!shared.few_datagrams) filling.raise(Rank::kTile, kBest, claims);
   for (Claim* claim : claims) {
     for (Share& share : claim->shares) {
       const bool cut = share.cap < std::min(share.before, level_of(share.want.lanes));

@@ -14,8 +14,9 @@ struct Allowance {
   uint32_t essential = UINT32_MAX;  // for screens and talkers at their lowest
   uint32_t keep = UINT32_MAX;
   uint32_t grow = UINT32_MAX;
-  uint32_t overdraft = 0;  // beyond `essential`, for what is being carried
-  bool settling = false;   // more children may be on their way, so no size is to grow
+  uint32_t overdraft = 0;      // beyond `essential`, for what is being carried
+  bool settling = false;       // more children may be on their way, so no size is to grow
+  bool few_datagrams = false;  // the sender has more link than processor, so tiles stay slow
 
   // Under a listener's own cap, if it is not 0.
   static Allowance capped(uint32_t max_kbps, uint32_t audio_kbps);

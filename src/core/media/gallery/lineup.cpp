@@ -36,10 +36,11 @@ Want Wish::of(const Source& source) const {
   Want want = listed != nullptr ? *listed : Want{source.id};
   if (!open) return want;
   if (source.is(Source::kTalking) && !want.as_talker) {
-    want.lanes |= lanes_at(kSmallest) | lanes_at(kBest);
+    want.lanes |= lanes_at(kSmallest) | lanes_at(largest);
   } else if (listed == nullptr && !source.is(Source::kLayered)) {
     want.lanes = lanes_at(kLowest);
-  } else if (listed == nullptr && source.rates[0] == 0) {  // it has only just begun
+  } else if (listed == nullptr && source.rates[0] == 0 && wants.size() <= tiles) {
+    // It has only just begun, and a tile is free.
     want.lanes = lanes_at(kSmallest);
   }
   return want;

@@ -140,14 +140,19 @@ struct Wish {
   uint32_t max_kbps = 0;      // 0 is no cap
   RateStep room = UINT8_MAX;  // for one picture on the narrowest edge below, roughly
   uint8_t tiles = 0;          // the most that anyone below watches
+  Level largest = kBest;      // that anyone below wants of a talker
+  bool sparing = false;       // its maker saves data and feeds nobody, so it wants no spare sound
   std::vector<Want> wants;
 
+  bool is_for_sound_only() const { return sparing && !open; }
   // The wish as its maker will have it once it knows what this peer does. So a new talker need not
   // wait for the lineup to go down the tree and the wishes to come back.
   Want of(const Source& source) const;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.open, self.max_kbps, self.room, self.tiles);
+    codec.flags(self.open, self.sparing);
+    codec(self.max_kbps, self.room, self.tiles, self.largest);
+    codec.require(self.largest <= kBest);
     code_list(self.wants, codec);
   }
 };

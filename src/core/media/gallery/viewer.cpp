@@ -12,6 +12,15 @@ constexpr Duration kFirstRetry = 600ms;
 constexpr uint8_t kMostDoublings = 4;  // an encoder may never answer
 constexpr Duration kArriving = 300ms;
 
+// With repair and control, and both ways, this comes to under 200 MB an hour.
+constexpr uint32_t kSaverKbps = 360;
+
+// Sizes are taken to have 180, 360 and 720 lines. A picture may be drawn a third larger than it is.
+Level level_for(uint32_t height) {
+  if (height <= 240) return kSmallest;
+  return height <= 480 ? kFair : kBest;
+}
+
 }  // namespace
 
 void Viewer::forget_picture(Tile& tile) {
@@ -29,8 +38,34 @@ Viewer::Tile& Viewer::tile(const SourceId& source) {
 
 void Viewer::watch(Watching watching) {
   watching_ = std::move(watching);
+  if (watching_.data == DataUse::kSaver) watching_.tiles = std::min(watching_.tiles, 1U);
+  if (watching_.data == DataUse::kSoundOnly) watching_.tiles = 0;
   pinned_.clear();
   pinned_among_.clear();
+}
+
+Level Viewer::stage_level() const {
+  if (context_.saves_data()) return kSmallest;
+  return watching_.stage_height == 0 ? kBest : level_for(watching_.stage_height);
+}
+
+// Nobody misses every other frame of a thumbnail.
+Level Viewer::tile_level() const {
+  constexpr uint32_t kThumbnailHeight = 150;
+  const uint32_t height = watching_.tile_height;
+  if (context_.saves_data() || (height != 0 && height <= kThumbnailHeight)) return kLowest;
+  return level_for(height);
+}
+
+// A screen is what the meeting is about, so a saver takes it on top.
+Allowance Viewer::allowance(std::span<const Source> sources, uint32_t audio_kbps) const {
+  const Allowance capped = Allowance::capped(watching_.max_kbps, audio_kbps);
+  if (!context_.saves_data()) return capped;
+  uint32_t kbps = kSaverKbps;
+  for (const Source& source : sources) {
+    if (source.is_screen()) kbps += source.kbps(fit(lanes_at(kLowest), kBest, source.offered));
+  }
+  return capped.within(Allowance::capped(kbps, audio_kbps));
 }
 
 // Comparing names by sight is too slow to do at every plan.
@@ -87,26 +122,27 @@ void Viewer::pick(MemberId self, const Roster& roster, std::span<const Source> s
       if (want.lanes != 0 || !can_be_had || !chosen(source, want)) continue;
       if (!source.is_screen() && left == 0) continue;
       left -= source.is_screen() ? 0 : 1;
-      want.lanes = lanes_at(level);
+      want.lanes = lanes_at(source.is_screen() ? kBest : level);
     }
   };
-  take(kBest, [](const Source& one, const Want& want) { return one.is_screen() || want.pinned; });
+  take(stage_level(),
+       [](const Source& one, const Want& want) { return one.is_screen() || want.pinned; });
   const auto stays = [&](const Source& one) {
     return std::ranges::count(leavers, one.id.member) == 0;
   };
-  take(kBest,
+  take(stage_level(),
        [&](const Source& one, const Want&) { return stays(one) && one.is(Source::kTalking); });
-  take(kSmallest,
+  take(tile_level(),
        [&](const Source& one, const Want&) { return stays(one) && !one.is(Source::kStill); });
-  take(kSmallest, [&](const Source& one, const Want&) { return stays(one); });
-  take(kSmallest, [](const Source&, const Want&) { return true; });
+  take(tile_level(), [&](const Source& one, const Want&) { return stays(one); });
+  take(tile_level(), [](const Source&, const Want&) { return true; });
 }
 
 const Claim& Viewer::choose(MemberId self, const Roster& roster, std::span<const Source> sources,
                             uint32_t audio_kbps) {
   const Time now = context_.now;
   pick(self, roster, sources);
-  claim_.own = Allowance::capped(watching_.max_kbps, audio_kbps);
+  claim_.own = allowance(sources, audio_kbps);
   Claim* const claim = &claim_;
   allot(now, sources, {&claim, 1}, {});
 

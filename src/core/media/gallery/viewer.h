@@ -19,7 +19,10 @@ class Viewer {
 
   void set_output(FrameLine::Play play) { play_ = std::move(play); }
   void watch(Watching watching);
+  // With no more tiles than its use of data allows.
   const Watching& watching() const { return watching_; }
+  // The most that it wants of a talker or a pin.
+  Level stage_level() const;
 
   // The claim that it returns has a share for each source.
   const Claim& choose(MemberId self, const Roster& roster, std::span<const Source> sources,
@@ -54,6 +57,8 @@ class Viewer {
     bool lacks_slide() const { return slide.wanted_edition() && !slide.is_present(); }
   };
 
+  Level tile_level() const;
+  Allowance allowance(std::span<const Source> sources, uint32_t audio_kbps) const;
   void find_pinned(const Roster& roster);
   bool is_off_page(const SourceId& source) const;
   void pick(MemberId self, const Roster& roster, std::span<const Source> sources);

@@ -31,6 +31,9 @@ constexpr float kScarcityThatForbidsCopies = 3;
 constexpr Duration kLongestFrame = 100ms;
 constexpr Duration kKeyframeLifetime = 4s;
 constexpr Duration kLinger = 6ms;
+// Packets of speech are 20 ms apart, and jitter.
+constexpr Duration kNextSoundWithin = 25ms;
+constexpr Duration kTimeToSpare = 100ms;
 constexpr int kSpacingWeight = 32;
 constexpr size_t kHeadersBytes = 32;  // the tree's and the hop's, as a rule
 constexpr size_t kMaxRepeatedAudioBytes = 400;
@@ -86,6 +89,7 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
                       Scarcity scarcity) {
   const bool is_tile = stream.is_layered() && stream.name().track == VideoTrack::kCamera;
   if (stream.is_video() ? !is_tile : is_talk(slot.audio_level)) urgent_at_ = context_.now;
+  if (!stream.is_video() && is_talk(slot.audio_level)) sounded_at_ = context_.now;
   const bool echo = stream.name().speaker == to_;
   const bool framed = context_.now - stream.last_frame_end() < kLongestFrame;
   if (echo && stream.is_video() && framed && !slot.mark.ends_group()) return;
@@ -277,7 +281,7 @@ bool HopSender::plan_second_try(BlockId id, Scarcity scarcity) {
 }
 
 uint32_t HopSender::spare_tries(const Block& audio, Scarcity scarcity) const {
-  if (path_.congested() || !path_.in_time(context_.now, audio.born)) return 0;
+  if (sparing_ || path_.congested() || !path_.in_time(context_.now, audio.born)) return 0;
   Odds odds = path_.audio_odds(context_.now, audio.born, audio.stream->usual_age());
   odds.scarcity = scarcity.audio;
   return audio_tries(odds) - 1;
@@ -293,6 +297,10 @@ void HopSender::protect_audio(BlockId id, Scarcity scarcity) {
   }
   const Duration usual_age = block.stream->usual_age();
   const bool lossy = path_.audio_odds(context_.now, block.born, usual_age).loss >= kLossy;
+  if (sparing_) {
+    block.rides = lossy ? 1 : 0;
+    return;
+  }
   const bool copied = lossy && !path_.bursty() && scarcity.audio <= 1 &&
                       scarcity.video <= kScarcityThatForbidsCopies;
   if (copied) brisk_until_ = context_.now + kBriskFor;
@@ -413,12 +421,20 @@ void HopSender::discard_first(Priority priority) {
   if (Block* block = block_of(take_first(priority))) --block->underway;
 }
 
-Time HopSender::lingers_until() const {
-  const bool company_likely = frame_spacing_ < kLinger && has_waiting(Priority::kVideo) &&
-                              fresh_bytes_waiting_ + kHeadersBytes < path_.message_bytes();
-  if (!company_likely) return kLongAgo;
+Time HopSender::lingers_until(bool awaits_sound) const {
+  if (!has_waiting(Priority::kVideo) ||
+      fresh_bytes_waiting_ + kHeadersBytes >= path_.message_bytes()) {
+    return kLongAgo;
+  }
   const BlockId id = queue(Priority::kVideo).front().block;
-  return blocks_.contains(id) ? blocks_[id].opened + kLinger : kLongAgo;
+  if (!blocks_.contains(id)) return kLongAgo;
+  const Block& first = blocks_[id];
+  const Time until = frame_spacing_ < kLinger ? first.opened + kLinger : kLongAgo;
+  const bool is_small = first.stream->is_layered() && size_of(first.stream->name().lane) == 0;
+  if (!awaits_sound || !is_small || first.keyframe) return until;
+  const Time next_sound = std::min(sounded_at_, first.opened) + kNextSoundWithin;
+  return next_sound + kTimeToSpare < first_due(Priority::kVideo) ? std::max(until, next_sound)
+                                                                 : until;
 }
 
 void HopSender::write_header(uint8_t status, Writer& out) {

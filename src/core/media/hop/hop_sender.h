@@ -21,6 +21,8 @@ class HopSender {
   void expect(float loss, const Audience& audience) { path_.expect(context_.now, loss, audience); }
   // For an upload, whose receiver decides what enters the tree.
   void carry_pledges() { carries_pledges_ = true; }
+  // The receiver saves data, so audio is resent when it is lost, and seldom before.
+  void set_sparing(bool sparing) { sparing_ = sparing; }
   void forget_loss() { path_.forget_loss(); }
   void follow(const Contact& contact) { path_.follow(contact); }
 
@@ -57,7 +59,8 @@ class HopSender {
   bool vet_first(Priority priority);
   void discard_first(Priority priority);
   // Where frames are small and many, video waits a moment for company to share a datagram with.
-  Time lingers_until() const;
+  // A small picture that has time to spare can also await the next sound.
+  Time lingers_until(bool awaits_sound) const;
 
   // Starts a datagram, which counts as sent. With nothing added it is a heartbeat.
   void write_header(uint8_t status, Writer& out);
@@ -168,12 +171,14 @@ class HopSender {
   MemberId to_;
   uint8_t session_;
   bool carries_pledges_ = false;
+  bool sparing_ = false;
   HopPath path_;
   Ring<Block> blocks_;
   Ring<Sent> sent_;  // a datagram's position is its Sequence
   Ring<Job> carried_;
   uint32_t fresh_bytes_waiting_ = 0;
   Time urgent_at_ = kLongAgo;
+  Time sounded_at_ = kLongAgo;  // when it was last offered speech
   Time insured_at_ = kLongAgo;
   Time late_sent_at_ = kLongAgo;
   Time last_frame_ = kLongAgo;

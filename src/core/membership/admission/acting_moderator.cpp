@@ -50,7 +50,7 @@ MemberId ActingModerator::choose(bool missed) const {
   const Roster& roster = replica_.ledger().roster();
   const Member* best = nullptr;
   for (const Member& member : roster.members()) {
-    if (member.appointed() || member.muted) continue;
+    if (member.appointed() || member.muted || member.relay_only) continue;
     if (!best || drawback_of(member) < drawback_of(*best)) best = &member;
   }
   const Member* sitting = roster.stand_in();

@@ -50,6 +50,7 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
              .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
              .key = from.key,
              .rejoin = knock.rejoin};
+  join.relay_only = knock.relay_only;
   join.beyond_limit = account && account->member.appointed();
   if (must_wait(join)) return std::nullopt;
   Verdict verdict = judge(join, knock);

@@ -48,6 +48,7 @@ Knock Joiner::knock() const {
   if (!rejoin_ && replica_.attendance.has_reentered() && !replica_.attendance.has_joined())
     knock.rejoin = {.ended = replica_.ledger().meeting_ended()};
   knock.only_after = only_after_;
+  knock.relay_only = config.relay_only;
   return knock;
 }
 

@@ -24,6 +24,8 @@ constexpr int kWholeViewCost = 3000;
 constexpr int kNoSlotCost = 10 * kUnplayableCost;
 // A phone or a hidden tab feeds only those who would otherwise have no video, or be far deeper.
 constexpr int kLastResortCost = 380;
+// One that saves data feeds only those who would otherwise have no picture, or hear too late.
+constexpr int kSaverCost = kWholeViewCost;
 // The backup's slots are for the root's children, and it should be next to the root.
 constexpr int kBackupSlotCost = 70;
 constexpr int kDistantBackupCost = 150;
@@ -138,7 +140,10 @@ int TreeMap::slot_cost(int parent, int slot) const {
   const int cramped_slots = std::max(node.most - node.comfortable, 1);
   const int cramp = std::clamp(slot + 1 - node.comfortable, 0, cramped_slots);
   return uplink_ms(slot * kFrameBits, node.profile) + (parent == backup_ ? kBackupSlotCost : 0) +
-         kLastSlotCost * cramp / cramped_slots + (node.profile.last_resort ? kLastResortCost : 0) +
+         kLastSlotCost * cramp / cramped_slots +
+         (node.profile.saves_data    ? kSaverCost
+          : node.profile.last_resort ? kLastResortCost
+                                     : 0) +
          (slot >= node.profile.max_children ? kNoSlotCost : 0);
 }
 
