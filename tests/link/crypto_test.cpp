@@ -42,6 +42,18 @@ TEST(RealSuite, SealsAHeaderAndARaggedTextAsOtherLibrariesDo) {
   EXPECT_FALSE(real_suite().open(key, 0x0102030405060708, Bytes(9, 0), out));
 }
 
+// This tag is from Node.js too.
+TEST(RealSuite, AlsoHasChaCha20Poly1305) {
+  TrafficKey key{.cipher = Cipher::kChaChaPoly};
+  std::iota(key.secret.begin(), key.secret.end(), 0);
+  Bytes out(1101 + kTagBytes);
+  real_suite().seal(key, 0x0102030405060708, Bytes(9, 1), Bytes(1101, 2), out);
+  EXPECT_EQ(Bytes(out.end() - kTagBytes, out.end()),
+            (Bytes{0x84, 0x9d, 0x78, 0xf6, 0xd9, 0x7e, 0x62, 0xd6, 0x3b, 0x4b, 0xd0, 0xf2, 0xbf,
+                   0x31, 0x9c, 0xff}));
+  EXPECT_FALSE(real_suite().open(key, 0x0102030405060708, Bytes(9, 0), out));
+}
+
 TEST(ReplayWindow, AgreesWithASetOfAllNumbersSeen) {
   Random random(1);
   ReplayWindow window;
@@ -77,13 +89,36 @@ TEST(Session, ChangesKeyBeforeTheLimitAndStillReadsStragglers) {
   for (const int i : {0, 2, 1, 3}) EXPECT_EQ(verdict(receiver, sent[i]), Session::Verdict::kFresh);
   for (const Bytes& again : sent) EXPECT_EQ(verdict(receiver, again), Session::Verdict::kReplayed);
 
-  TrafficKey first_key{real_suite().hash({1}, Bytes(8)), {}};
+  const Cipher cipher = real_suite().quickest_cipher();
+  const Bytes label{0, 0, 0, 0, 0, 0, 0, static_cast<uint8_t>(static_cast<int>(cipher) << 7)};
+  TrafficKey first_key{real_suite().hash({1}, label), {}, cipher};
   const auto opens = [&](Bytes datagram, uint64_t number) {
     return real_suite().open(first_key, number, ByteView(datagram).first(Session::kHeaderBytes),
                              std::span(datagram).subspan(Session::kHeaderBytes));
   };
   EXPECT_TRUE(opens(sent[1], Session::kNumbersPerKey - 1));
   EXPECT_FALSE(opens(sent[2], Session::kNumbersPerKey));
+}
+
+TEST(Session, WithAPageTakesUpItsCipherAndTakesNoDatagramTwice) {
+  constexpr size_t kTopByte = Session::kHeaderBytes - 1;
+  Session other(real_suite(), {1}, {2}, 5, 0);
+  Session page(pages_suite(), {2}, {1}, 6, 0);
+  const std::array early{sealed_by(other), sealed_by(other)};
+  Bytes forged = early[0];
+  forged[kTopByte] ^= 0x80;
+  EXPECT_EQ(verdict(page, forged), Session::Verdict::kForeign);
+  EXPECT_EQ(verdict(other, forged), Session::Verdict::kForeign);
+  EXPECT_EQ(sealed_by(other)[kTopByte], early[0][kTopByte]);
+
+  EXPECT_EQ(verdict(page, early[0]), Session::Verdict::kFresh);
+  EXPECT_EQ(verdict(other, sealed_by(page)), Session::Verdict::kFresh);
+  const Bytes late = sealed_by(other);
+  EXPECT_EQ(late[kTopByte], 0x80);
+  for (const auto expected : {Session::Verdict::kFresh, Session::Verdict::kReplayed}) {
+    for (const Bytes& one : {late, early[1]}) EXPECT_EQ(verdict(page, one), expected);
+  }
+  EXPECT_EQ(sealed_by(page)[kTopByte], 0x80);
 }
 
 link::Identity identity_of(uint8_t member, uint8_t run, uint8_t invite = 1) {

@@ -16,6 +16,9 @@ struct SigningKey {
   PublicKey key{};
 };
 
+// With no AES instructions, as in WebAssembly, ChaCha20-Poly1305 takes a quarter of the time.
+enum class Cipher : uint8_t { kAesGcm, kChaChaPoly };
+
 // The key of one direction of one link, with whatever a suite has precomputed from it.
 struct TrafficKey {
   struct Schedule {
@@ -24,6 +27,7 @@ struct TrafficKey {
   };
   Secret secret{};
   std::unique_ptr<Schedule> schedule;
+  Cipher cipher = Cipher::kAesGcm;
 
   void outline(Footprint& footprint) const {
     if (schedule) schedule->outline(footprint);
@@ -46,6 +50,7 @@ class CipherSuite {
   // A keyed hash, for authenticators and for deriving keys.
   virtual Secret hash(const Secret& key, ByteView bytes) const = 0;
 
+  virtual Cipher quickest_cipher() const { return Cipher::kAesGcm; }
   // Writes the ciphertext and then the tag to `out`, which is kTagBytes longer than `plain` and may
   // begin where it does. A key must never seal twice under one number.
   virtual void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
@@ -69,8 +74,10 @@ class CipherSuite {
   }
 };
 
-// Ed25519, X25519, BLAKE2b and AES-256-GCM.
+// Ed25519, X25519, BLAKE2b and both ciphers.
 const CipherSuite& real_suite();
+// What real_suite() is in a page.
+const CipherSuite& pages_suite();
 
 // For the simulator only: the same sizes, and wrong keys are rejected, but it hides nothing and
 // anyone can forge it. Its tag covers only the header, so a fuzzer can edit the body.

@@ -23,6 +23,7 @@ Gcm& gcm_of(TrafficKey& key) {
   return static_cast<Gcm&>(*key.schedule);
 }
 
+template <Cipher kQuickest>
 class RealSuite final : public CipherSuite {
  public:
   RealSuite() { LANTERNHALL_REQUIRE(sodium_init() >= 0); }
@@ -66,8 +67,16 @@ class RealSuite final : public CipherSuite {
     return digest;
   }
 
+  Cipher quickest_cipher() const override { return kQuickest; }
+
   void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
             std::span<uint8_t> out) const override {
+    if (key.cipher == Cipher::kChaChaPoly) {
+      crypto_aead_chacha20poly1305_ietf_encrypt(out.data(), nullptr, plain.data(), plain.size(),
+                                                header.data(), header.size(), nullptr,
+                                                nonce_of(number).data(), key.secret.data());
+      return;
+    }
     gcm_of(key).seal(nonce_of(number), header, plain, out.data(),
                      out.subspan(plain.size()).first<kTagBytes>());
   }
@@ -75,6 +84,11 @@ class RealSuite final : public CipherSuite {
   bool open(TrafficKey& key, uint64_t number, ByteView header,
             std::span<uint8_t> sealed) const override {
     if (sealed.size() < kTagBytes) return false;
+    if (key.cipher == Cipher::kChaChaPoly) {
+      return crypto_aead_chacha20poly1305_ietf_decrypt(
+                 sealed.data(), nullptr, nullptr, sealed.data(), sealed.size(), header.data(),
+                 header.size(), nonce_of(number).data(), key.secret.data()) == 0;
+    }
     return gcm_of(key).open(nonce_of(number), header, sealed.first(sealed.size() - kTagBytes),
                             sealed.last<kTagBytes>());
   }
@@ -83,7 +97,16 @@ class RealSuite final : public CipherSuite {
 }  // namespace
 
 const CipherSuite& real_suite() {
-  static const Lasting<RealSuite> suite;
+#ifdef __wasm__
+  return pages_suite();
+#else
+  static const Lasting<RealSuite<Cipher::kAesGcm>> suite;
+  return suite.value;
+#endif
+}
+
+const CipherSuite& pages_suite() {
+  static const Lasting<RealSuite<Cipher::kChaChaPoly>> suite;
   return suite.value;
 }
 

@@ -14,6 +14,8 @@ constexpr RunTag tag_of(BootId boot) {
 
 // The keys between two runs, one for each direction. A sealed datagram is
 //   kind (1 byte) | sender's tag (3) | number (5) | channel (1), body: encrypted | tag (16)
+// The number's top bit names the cipher. Each end begins with its own quickest, and takes up
+// ChaCha20-Poly1305 for good once the other has used that.
 class Session {
  public:
   static constexpr size_t kHeaderBytes = 9;
@@ -49,7 +51,7 @@ class Session {
   const TrafficKey& receiving_key() const { return receiving_; }
 
  private:
-  TrafficKey key_for(const Secret& root, uint64_t number) const;
+  TrafficKey key_for(const Secret& root, uint64_t number, Cipher cipher) const;
 
   const CipherSuite& suite_;
   RunTag own_tag_;
