@@ -8,7 +8,10 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXECUTABLE_SUFFIX .wasm)
 set(CMAKE_EXECUTABLE_SUFFIX_CXX .wasm)
-add_compile_definitions(FMT_HEADER_ONLY)
+# Locales would be a twentieth of the download.
+add_compile_definitions(FMT_HEADER_ONLY FMT_STATIC_THOUSANDS_SEPARATOR=44)
+# Every browser that can join has these.
+add_compile_options(-mbulk-memory -msign-ext -mnontrapping-fptoint)
 # Precompiled headers hold no times, so that ccache can keep them.
 add_compile_options(-O2 $<$<COMPILE_LANGUAGE:CXX>:-fignore-exceptions> "SHELL:-Xclang -fno-pch-timestamp")
 # The stack comes first, so that an overflow traps and overwrites nothing.
@@ -45,6 +48,10 @@ portable_library(core FOLDERS src/core EXCEPT "/(openssl|blockwise|ipsec_mb)_gcm
 portable_library(rtp FOLDERS src/rtp USES core opus)
 portable_library(session FOLDERS src/session src/json src/room src/browser EXCEPT "/exports.cpp$" USES rtp)
 portable_library(endpoint FOLDERS src/endpoint EXCEPT "/exports.cpp$" USES session speexdsp)
+# A fifth less to download. The time goes into the ciphers and codecs, which keep -O2.
+foreach(each core rtp session)
+  target_compile_options(${each} PRIVATE -Oz)
+endforeach()
 
 # The member, and its page's sound and picture. Each runs in a Worker of its own.
 add_executable(module ${root}/src/browser/exports.cpp)
@@ -54,6 +61,7 @@ target_link_libraries(media PRIVATE endpoint runtime)
 # The names of functions would be a tenth of the download. Brotli takes seconds, so it runs here
 # and not when a server starts.
 foreach(each module media)
+  target_compile_options(${each} PRIVATE -Oz)
   target_link_options(${each} PRIVATE -mexec-model=reactor LINKER:--strip-all)
   add_custom_command(TARGET ${each} POST_BUILD COMMAND brotli --force --best $<TARGET_FILE:${each}>)
 endforeach()

@@ -75,6 +75,7 @@ outside_library(icu SOURCES ${icu_sources} HEADERS ${from}/common ${from}/i18n
                         U_HAVE_TIMEZONE=0 U_HAVE_MMAP=0 U_ENABLE_DYLOAD=0 UCONFIG_NO_FILE_IO=1
                         UCONFIG_NO_BREAK_ITERATION=1 UCONFIG_NO_LEGACY_CONVERSION=1
                         UCONFIG_NO_IDNA=1 UCONFIG_NO_SERVICE=1)
+target_compile_options(icu PRIVATE -Oz)
 target_sources(icu PRIVATE icu/data.c)
 set_source_files_properties(icu/data.c PROPERTIES COMPILE_OPTIONS --include=uchar.h
                             COMPILE_DEFINITIONS ${icu_package}_dat=${icu_entry_point}_dat)
