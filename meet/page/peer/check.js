@@ -3,30 +3,19 @@
 import { buttonById, byId } from "../elements.js";
 import { messageOf } from "../client/errors.js";
 import { checkEcho } from "./echo.js";
-import { Peer, whyUnsupported } from "./peer.js";
+import { whyUnsupported } from "./peer.js";
+import { tryPhone } from "./phone.js";
+import { comesTrue, Member } from "./trial_member.js";
 
-/** @import { View } from "../types.js" */
-
-const PATIENCE_MS = 20_000;
 const STUN_WITHIN_MS = 5000;
-const POLL_MS = 20;
+/** @type {object[]} */
+const results = [];
 
-/**
- * @param {"passed" | "limited" | "failed"} outcome
- * @param {string} text
- */
-function show(outcome, text) {
+/** @type {import("./phone.js").Show} */
+function show(outcome, text, figures = {}) {
   byId("results").append(Object.assign(document.createElement("li"), { className: outcome, textContent: text }));
-}
-
-/**
- * Whether it came true in time.
- * @param {() => unknown} condition
- */
-async function comesTrue(condition, withinMs = PATIENCE_MS) {
-  const deadline = performance.now() + withinMs;
-  while (!condition() && performance.now() < deadline) await new Promise((resolve) => setTimeout(resolve, POLL_MS));
-  return Boolean(condition());
+  results.push({ outcome, text, ...figures });
+  byId("save").hidden = false;
 }
 
 async function codesPictures() {
@@ -34,29 +23,6 @@ async function codesPictures() {
   const picture = { codec: "vp8", width: 320, height: 180 };
   const answers = await Promise.all([VideoEncoder, VideoDecoder].map((codec) => codec.isConfigSupported(picture)));
   return answers.every(({ supported }) => supported);
-}
-
-class Member {
-  /** @type {View | undefined} */
-  view;
-  /** @type {View["lines"]} */
-  lines = [];
-  /** @type {Peer | undefined} */
-  peer;
-
-  /**
-   * @param {string} name
-   * @param {string} link
-   */
-  async join(name, link) {
-    this.peer = new Peer((text) => {
-      const { view } = JSON.parse(text);
-      this.view = view ?? this.view;
-      this.lines.push(...(view?.lines ?? []));
-    });
-    await this.peer.join({ name, link });
-    return comesTrue(() => this.view?.state === "connected");
-  }
 }
 
 /**
@@ -76,15 +42,14 @@ async function meet(host, guest, candidates) {
   if (warning) show("limited", `The meeting warns that ${warning.text}.`);
   else show("passed", "This browser will remember you after a reload.");
 
-  if (!(await guest.join("guest", `${location.origin}/#${host.view?.invite}`))) {
+  if (!(await guest.join("guest", host.link))) {
     throw new Error(
       candidates.local + candidates.public === 0
         ? "This browser, an extension or a VPN lets WebRTC use no network."
         : "Two members could not connect to each other, even inside this browser.",
     );
   }
-  guest.peer?.send(JSON.stringify({ number: 1, request: { do: "chat", text: "Hello" } }));
-  if (!(await comesTrue(() => host.lines.some(({ kind }) => kind === "chat")))) {
+  if ((await guest.reach(host)) === null) {
     throw new Error("Two members connected, but a message did not get through.");
   }
   show("passed", "Two members connect, and a message gets through.");
@@ -127,5 +92,20 @@ async function echo() {
   buttonById("echo").disabled = false;
 }
 
+async function phone() {
+  buttonById("phone").disabled = buttonById("echo").disabled = true;
+  await tryPhone(show).catch((error) => show("failed", messageOf(error)));
+  buttonById("phone").disabled = buttonById("echo").disabled = false;
+}
+
+// It has only what the page shows and the browser's name: no link, key or address.
+function save() {
+  const text = JSON.stringify({ browser: navigator.userAgent, results }, null, 2);
+  const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
+  Object.assign(document.createElement("a"), { href, download: "lanternhall-check.json" }).click();
+}
+
 byId("check").onclick = check;
+byId("phone").onclick = phone;
+byId("save").onclick = save;
 byId("echo").onclick = echo;
