@@ -10,6 +10,7 @@ using Kind = MediaRecord::Kind;
 using Type = CallEvent::Type;
 
 constexpr size_t kLargestPacket = 1500;
+constexpr Duration kPicturesWait = 16ms;
 
 }  // namespace
 
@@ -22,22 +23,19 @@ HeaderExtensions extensions_to_page() {
 }
 
 void MediaPort::on_event(Time now, const CallEvent& event) {
-  const auto pass_on = [&](Kind kind, Track track) {
-    append_record(message_, {kind, track, 0, event.name, event.packet});
-  };
   switch (event.type) {
     case Type::kAudio:
-      return pass_on(Kind::kRtp, Track::kAudio);
+      return add(now, {Kind::kRtp, Track::kAudio, 0, event.name, event.packet});
     case Type::kVideo:
-      return pass_on(Kind::kRtp, Track::kVideo);
+      return add_picture(now, Track::kVideo, event);
     case Type::kScreen:
-      return pass_on(Kind::kRtp, Track::kScreen);
+      return add_picture(now, Track::kScreen, event);
     case Type::kSenderReport:
-      return pass_on(Kind::kSenderReport, {});
+      return add(now, {Kind::kSenderReport, {}, 0, event.name, event.packet});
     case Type::kKeyframeWanted:
-      return append_record(message_, {Kind::kKeyframe, Track::kVideo, event.index});
+      return add(now, {Kind::kKeyframe, Track::kVideo, event.index});
     case Type::kScreenKeyframeWanted:
-      return append_record(message_, {Kind::kKeyframe, Track::kScreen});
+      return add(now, {Kind::kKeyframe, Track::kScreen});
     case Type::kSend:
       status_.camera_kbps = participant_.layers_kbps(Track::kVideo);
       status_.screen_kbps = participant_.layers_kbps(Track::kScreen);
@@ -53,17 +51,33 @@ void MediaPort::on_event(Time now, const CallEvent& event) {
   }
 }
 
+void MediaPort::add(Time due, const MediaRecord& record) {
+  due_ = std::min(due_, due);
+  append_record(message_, record);
+}
+
+// Each message wakes the page's Worker, which costs more than what is in it. So packets wait for
+// the end of their frame, and the frames of a gallery go together, once for each of a screen's.
+void MediaPort::add_picture(Time now, Track track, const CallEvent& event) {
+  const bool ends_a_frame = rtp::parse(event.packet).value_or(rtp::Packet{}).marker;
+  ends_a_frame_ |= ends_a_frame;
+  add((ends_a_frame ? frames_taken_ : now) + kPicturesWait,
+      {Kind::kRtp, track, 0, event.name, event.packet});
+}
+
 void MediaPort::add_status(Time now) {
   status_due_ = now + MediaStatus::kInterval;
   const auto stamp = static_cast<uint64_t>(now.time_since_epoch().count());
-  append_record(message_, {.kind = Kind::kStatus, .number = stamp, .bytes = serialise(status_)});
+  add(now, {.kind = Kind::kStatus, .number = stamp, .bytes = serialise(status_)});
   for (const auto& [track, size] : std::exchange(broken_, {})) {
-    append_record(message_, {Kind::kKeyframe, track, size});
+    add(now, {Kind::kKeyframe, track, size});
   }
 }
 
 Bytes MediaPort::take_message(Time now) {
   if (now >= status_due_) add_status(now);
+  due_ = kNever;
+  if (std::exchange(ends_a_frame_, false)) frames_taken_ = now;
   return std::exchange(message_, {});
 }
 

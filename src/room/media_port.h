@@ -20,11 +20,13 @@ class MediaPort {
   // Packets and sender reports ask nothing of the participant, so they may come from inside it.
   void on_event(Time now, const CallEvent& event);
   void receive(Time now, ByteView message);
-  // What there is for the page, which may be nothing. Call it again by deadline().
+  // What there is for the page, which may be nothing. It can wait until deadline().
   Bytes take_message(Time now);
-  Time deadline() const { return status_due_; }
+  Time deadline() const { return std::min(status_due_, due_); }
 
  private:
+  void add(Time due, const MediaRecord& record);
+  void add_picture(Time now, Track track, const CallEvent& event);
   void add_status(Time now);
 
   Participant& participant_;
@@ -32,6 +34,9 @@ class MediaPort {
   Time status_due_ = kLongAgo;
   std::set<std::pair<Track, uint64_t>> broken_;  // pictures of which packets were dropped
   Bytes message_;
+  Time due_ = kNever;  // of that
+  Time frames_taken_ = kLongAgo;
+  bool ends_a_frame_ = false;
 };
 
 }  // namespace lanternhall::room

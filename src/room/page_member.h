@@ -26,7 +26,9 @@ class PageMember final : private CallSession::Listener, private Participant {
   std::optional<std::string> next_view(Time now, bool page_is_ready = true);
   // The same two for sound and picture. The second may give nothing.
   void receive_media(Time now, ByteView message);
-  Bytes next_media(Time now) { return media_.take_message(now); }
+  Bytes next_media(Time now) {
+    return now < media_.deadline() ? Bytes() : media_.take_message(now);
+  }
   Time next_deadline() const { return std::min(session_.next_deadline(), media_.deadline()); }
 
  private:

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "room/recording_participant.h"
+#include "rtp/packet.h"
 
 namespace lanternhall::room {
 namespace {
@@ -53,6 +54,26 @@ TEST_F(Port, PassesOnNothingThatTheLibraryWouldThrowAt) {
   send(Track::kScreen, 1);
   send(Track::kAudio, 0, 1501);
   EXPECT_THAT(ada.sent, ElementsAre());
+}
+
+TEST_F(Port, SoundAndALoneCamerasFramesAreDueAtOnceAndAGalleryGoesTogether) {
+  const auto wait_after = [&](CallEvent::Type type, bool marker) {
+    CallEvent event;
+    event.type = type;
+    event.packet = rtp::serialise({.marker = marker, .payload_type = 96});
+    port.on_event(now, event);
+    return std::max(port.deadline(), now) - now;
+  };
+  read();
+  EXPECT_EQ(wait_after(CallEvent::Type::kVideo, false), 16ms);
+  EXPECT_EQ(wait_after(CallEvent::Type::kVideo, true), 0ms);
+  read();
+  now += 4ms;
+  EXPECT_EQ(wait_after(CallEvent::Type::kVideo, true), 12ms);
+  EXPECT_EQ(wait_after(CallEvent::Type::kAudio, false), 0ms);
+  read();
+  now += 33ms;
+  EXPECT_EQ(wait_after(CallEvent::Type::kVideo, true), 0ms);
 }
 
 }  // namespace
