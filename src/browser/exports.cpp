@@ -84,8 +84,13 @@ struct Worker {
   PageClock clock;
   std::vector<Bytes> arguments;  // of the coming call
   std::optional<Tab> tab;
+  std::optional<Time> began;  // the present call
 
-  Time now() { return clock.read(from_ms(js_steady_ms()), from_ms(js_wall_ms())); }
+  Time now() {
+    const Time time = clock.read(from_ms(js_steady_ms()), from_ms(js_wall_ms()));
+    began = began.value_or(time);
+    return time;
+  }
   std::string text(size_t index) const {
     return {arguments[index].begin(), arguments[index].end()};
   }
@@ -104,8 +109,9 @@ uint8_t* LANTERNHALL_EXPORT(argument)(size_t size) {
 double LANTERNHALL_EXPORT(finish)() {
   worker.arguments.clear();
   const Time now = worker.now();
+  const Time due = worker.tab->end_turn(std::exchange(worker.began, {}).value_or(now), now);
   // A timer stands still while the machine sleeps, so a long one would end late.
-  return to_ms(std::clamp(worker.tab->next_deadline(), now, now + 1s) - now);
+  return to_ms(std::min(due, now + 1s) - now);
 }
 
 // With the server's host name, and its list of groups.

@@ -49,6 +49,7 @@ void PageCarrier::on_ticket(link::Link& link, ByteView ticket) {
 
 bool PageCarrier::send(const Address& to, ByteView datagram, Cargo /*cargo*/, uint8_t /*hops*/) {
   const Time now = parts_.context.now;
+  count_datagram();
   return servers_.send(now, to, datagram) || connections_.send(now, to, datagram);
 }
 

@@ -31,6 +31,8 @@ class PageCarrier final : public link::Carrier {
   void on_timer() override { connections_.on_timer(parts_.context.now); }
   Time deadline() const override { return connections_.deadline(); }
   std::string_view trouble() const override { return connections_.trouble(); }
+  void count_datagram() { ++datagrams_; }
+  uint32_t take_datagram_count() { return std::exchange(datagrams_, 0); }
 
  private:
   link::CarrierParts parts_;
@@ -38,6 +40,7 @@ class PageCarrier final : public link::Carrier {
   Address own_;
   link::TicketPost post_;
   Connections connections_;
+  uint32_t datagrams_ = 0;
   // As the card says.
   bool depends_on_turn_ = false;
   Nat nat_ = Nat::kCone;

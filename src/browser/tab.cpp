@@ -346,8 +346,27 @@ void Tab::on_media_message(Time now, ByteView message) {
 void Tab::on_device(Time now, bool is_phone, bool is_hidden) {
   if (stage_ != Stage::kRunning) return;
   last_resort_from_ = is_hidden ? now + kHiddenForLong : kNever;
-  session().peer(now).set_last_resort(now, is_phone);
+  is_phone_or_hidden_ = is_phone;
+  review_last_resort(now);
   settle(now);
+}
+
+void Tab::review_last_resort(Time now) {
+  session().peer(now).set_last_resort(now, is_phone_or_hidden_ || processor_.stalls());
+}
+
+Time Tab::end_turn(Time began, Time now) {
+  const Time due = std::max(next_deadline(), now);
+  if (stage_ != Stage::kRunning ||
+      !processor_.on_turn({began, now, carrier_->take_datagram_count(), due}))
+    return due;
+  session().peer(now).set_processor(now, processor_.datagrams_per_second());
+  review_last_resort(now);
+  browser_.page.report(line_of({{"event", "processor"},
+                                {"datagrams_per_second", processor_.datagrams_per_second()},
+                                {"stalls", processor_.stalls()}}));
+  settle(now);
+  return std::max(next_deadline(), now);
 }
 
 void Tab::on_closing(Time now) {
@@ -420,6 +439,7 @@ void Tab::on_frame(Time now, ConnectionId id, std::span<uint8_t> payload) {
   if (carrier_->connections().is_attempt(id)) on_connected(now, id);
   const std::optional<Address> from = carrier_->connections().on_received(id);
   if (!from) return;
+  carrier_->count_datagram();
   session().handle_datagram(now, *from, payload);
   settle(now);
 }
@@ -437,7 +457,8 @@ void Tab::handle_timeout(Time now) {
   }
   if (now >= last_resort_from_) {
     last_resort_from_ = kNever;
-    session().peer(now).set_last_resort(now, true);
+    is_phone_or_hidden_ = true;
+    review_last_resort(now);
   }
   session().handle_timeout(now);
   settle(now);

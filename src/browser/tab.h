@@ -1,5 +1,6 @@
 #pragma once
 
+#include "browser/carrier/processor_gauge.h"
 #include "browser/earlier_visits.h"
 #include "browser/page_carrier.h"
 #include "room/page_member.h"
@@ -87,6 +88,8 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_frame(Time now, ConnectionId id, std::span<uint8_t> payload);
 
   void handle_timeout(Time now);
+  // Call this after each input, which took from `began` until now. It gives next_deadline().
+  Time end_turn(Time began, Time now);
   Time next_deadline() const;
 
  private:
@@ -124,6 +127,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void report_candidates(ConnectionId id, const Ticket& ticket);
   void fail(std::string_view why);
   void in_carrier(Time now, const std::function<void(Connections&)>& input);
+  void review_last_resort(Time now);
   void settle(Time now);
   CallSession& session() { return member_->session(); }
 
@@ -140,6 +144,8 @@ class Tab final : private Platform, private PageStore::Listener {
   EarlierVisits visits_;        // until it joins
   std::string moderator_here_;  // whom a new name leaves behind
   Time last_resort_from_ = kNever;
+  bool is_phone_or_hidden_ = false;
+  ProcessorGauge processor_;
   bool page_is_ready_ = true;
   bool warned_of_audio_ = false;
   Invite invite_;

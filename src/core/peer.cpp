@@ -352,6 +352,10 @@ void Peer::set_last_resort(Time now, bool last_resort) {
   parts_->handle(now, [&] { parts_->links.revise_details(); });
 }
 
+void Peer::set_processor(Time now, uint32_t datagrams_per_second) {
+  parts_->handle(now, [&] { parts_->context.datagrams_per_second = datagrams_per_second; });
+}
+
 void Peer::leave(Time now) {
   parts_->handle(now, [&] { parts_->log.begin_leaving(); });
 }

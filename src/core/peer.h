@@ -52,8 +52,12 @@ class Peer {
   void expect_voice();
   // Meanwhile all devices count as off.
   void set_away(Time now, bool away, Time since = kNever);
-  // For a phone or a hidden tab: it then relays or hosts only when nobody else can.
+  // For a phone, or a tab that is hidden or stalls: it then relays or hosts only when nobody else
+  // can.
   void set_last_resort(Time now, bool last_resort);
+  // So many, sent and received together, would fill the processor. It then offers no more room than
+  // it can feed.
+  void set_processor(Time now, uint32_t datagrams_per_second);
   // Hands over, then ends in PeerState::kLeft within 3 s, unless its leave is extended.
   void leave(Time now);
   const OwnDeparture& departure() const;

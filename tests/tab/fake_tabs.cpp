@@ -22,6 +22,9 @@ FakeTab::FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name,
                               [this](ConnectionId id, size_t track) { tab_->on_blank(id, track); },
                               [this](ConnectionId id, Bytes frame) {
                                 input([&](Tab& tab, Time now) { tab.on_frame(now, id, frame); });
+                              },
+                              [this](ConnectionId id) {
+                                input([&](Tab& tab, Time now) { tab.on_model(now, id); });
                               }}),
       site_(site),
       profile_(profile) {
@@ -36,7 +39,7 @@ void FakeTab::input(const std::function<void(Tab&, Time)>& work) {
   if (!tab_) return;
   const Time now = site_.internet.time.now();
   work(*tab_, now);
-  const Time due = std::max(tab_->next_deadline(), now + 1ms);
+  const Time due = std::max(tab_->end_turn(now - turn_takes(), now), now + 1ms);
   if (due >= timer_) return;
   timer_ = due;
   later(due - now, [this, due](Tab& tab, Time then) {

@@ -51,6 +51,8 @@ class FakeTab final : private WebSocket, private Database, private Page {
   nlohmann::json latest = nlohmann::json::object();  // of each other field that it has posted
   size_t views = 0;
   Duration draws_in{};
+  // As its own clock tells it. Nothing is held up.
+  std::function<Duration()> turn_takes = [] { return Duration{}; };
   std::vector<std::string> chat_lines;
   std::vector<std::string> warnings;
   std::string all_lines;  // as JSON

@@ -132,6 +132,7 @@ void FakeWebRtc::make_blanks(ConnectionId id) {
     if_open_after(20ms, id, [=, this](End& end) {
       if (track == 0) make_blanks(id);
       if (end.resting || !has_audio) return;
+      if (copies && track == 0) return inputs_.model(id);
       ++end.blanks[track];
       ++blanks_made;
       inputs_.blank(id, track);
@@ -145,7 +146,8 @@ void FakeWebRtc::discard(ConnectionId id, size_t track) {
 }
 
 void FakeWebRtc::send(ConnectionId id, size_t track, ByteView datagram) {
-  discard(id, track);
+  if (!copies) discard(id, track);
+  bytes_sent += datagram.size();
   const End& ours = ends_.at(id);
   if (ours.severed || internet_.random.chance(internet_.loss)) return;
   ours.other->if_open_after(10ms, ours.others_id,

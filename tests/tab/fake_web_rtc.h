@@ -46,6 +46,7 @@ class FakeWebRtc final : public WebRtc {
     std::function<void(ConnectionId)> connected;
     std::function<void(ConnectionId, size_t)> blank;
     std::function<void(ConnectionId, Bytes)> frame;
+    std::function<void(ConnectionId)> model = {};
   };
 
   FakeWebRtc(FakeInternet& internet, Inputs inputs);
@@ -67,6 +68,8 @@ class FakeWebRtc final : public WebRtc {
   size_t open_now() const { return ends_.size(); }
   size_t opened = 0;
   size_t blanks_made = 0;
+  size_t bytes_sent = 0;
+  bool copies = false;  // of one frame, as Chromium does
   bool has_network = true;
   bool has_udp = true;  // without it, only TURN gets through
   size_t opened_with_turn = 0;

@@ -44,6 +44,51 @@ TEST_F(Meeting, LosesAHostThatStaysHiddenButNotOneThatLooksAway) {
   EXPECT_TRUE(all_chat(tabs, 1s));
 }
 
+TEST_F(Meeting, LosesAHostThatKeepsStallingButNotOneThatStallsOnce) {
+  Tabs tabs = gather(3);
+  FakeTab& host = *take_host(tabs);
+  const auto stall_for = [&](Duration length) {
+    host.turn_takes = [this, next = time.now(), end = time.now() + length]() mutable {
+      if (time.now() < next || time.now() > end) return 0ms;
+      next = time.now() + 700ms;
+      return 80ms;
+    };
+    time.run_for(20s);
+  };
+  stall_for(1s);
+  EXPECT_EQ(tabs[0]->view["host"], host.view["name"]);
+  stall_for(20s);
+  EXPECT_NE(tabs[0]->view["host"], host.view["name"]);
+  EXPECT_TRUE(all_chat(tabs, 1s));
+}
+
+TEST_F(Meeting, LosesAHostWhoseProcessorIsFarSlowerThanTheOthers) {
+  Tabs tabs;
+  for (const char* name : {"ada", "bo", "cy"}) {
+    FakeTab& tab = *tabs.emplace_back(&open(name));
+    tab.web_rtc.copies = true;
+    tab.turn_takes = [] { return 170us; };
+    ASSERT_TRUE(time.run_until([&] { return tab.is_connected(); }, 10s));
+    link = tab.link();
+  }
+  time.run_for(1min);
+  FakeTab& host = *take_host(tabs);
+  host.turn_takes = [] { return 250us; };
+  time.run_for(2min);
+  EXPECT_EQ(tabs[0]->view["host"], host.view["name"]);
+  host.turn_takes = [] { return 2ms; };
+  time.run_for(2min);
+  EXPECT_NE(tabs[0]->view["host"], host.view["name"]);
+}
+
+TEST_F(Meeting, OfTabsThatSendBlanksStopsMeasuringItsUplinks) {
+  const FakeTab& guest = *gather(3).back();
+  time.run_for(1min);
+  const size_t before = guest.web_rtc.bytes_sent;
+  time.run_for(5min);
+  EXPECT_LT(guest.web_rtc.bytes_sent - before, 500'000U);
+}
+
 TEST_F(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
   const Tabs tabs = gather(4);
   const Time began = time.now();

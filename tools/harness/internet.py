@@ -66,6 +66,13 @@ class Machine(Network):
         command = [*self._entry, "sh", "-ec", f"PATH=$PATH:/usr/sbin:/sbin\n{script}"]
         subprocess.run(command, input=text, text=True, check=True)
 
+    def limit_uplink(self, mbps: int) -> None:
+        self.run(f"tc qdisc replace dev wan root tbf rate {mbps}mbit burst 6k latency 100ms")
+
+    def bytes_sent(self) -> int:
+        lines = Path(f"/proc/{self.pid}/net/dev").read_text().splitlines()
+        return next(int(words[9]) for words in map(str.split, lines) if words[0] == "wan:")
+
     def add_host(self) -> Host:
         self._hosts += 1
         return Host(self._hosts, self.address, f"127.2.0.{self._hosts}")

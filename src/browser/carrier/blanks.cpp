@@ -69,6 +69,7 @@ bool Blanks::send(ByteView datagram) {
 
 bool Blanks::spare(size_t datagrams) {
   if (has_model_) return true;
+  if (datagrams > kMostOfATrack * held_.size()) return false;
   const bool has_them = stock() >= datagrams + kReserve;
   if (has_them) padding_ = datagrams;
   rest_above(kMostOfATrack);

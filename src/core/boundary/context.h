@@ -25,7 +25,8 @@ struct Context {
   bool capped = false;       // the application limits the rate of what it receives
   bool last_resort = false;  // as in Profile
   DataUse data_use = DataUse::kNormal;
-  bool holds_log = false;  // any of the call's
+  uint32_t datagrams_per_second = 0;  // that would fill its processor, if it knows
+  bool holds_log = false;             // any of the call's
   Place place;
   Time thawed_at = kLongAgo;
 

@@ -7,9 +7,7 @@
 namespace lanternhall::flow {
 namespace {
 
-// Cable operators have sold boosts of 5 MB.
-constexpr size_t kDeepestBucketBytes = 6'000'000;
-constexpr size_t kMostBytes = 2 * kDeepestBucketBytes;
+constexpr size_t kMostBytes = 2 * Soak::kDeepestBucketBytes;
 constexpr Duration kLongest = 5s;
 // No bucket has shown by then, so it is a cautious share that has been proved.
 constexpr double kBeyondProved = 2.5;

@@ -14,6 +14,8 @@ namespace lanternhall::flow {
 class Soak {
  public:
   static constexpr size_t kCars = 48;
+  // Cable operators have sold boosts of 5 MB.
+  static constexpr size_t kDeepestBucketBytes = 6'000'000;
   static constexpr size_t kMostTimekeepers = 6;
 
   struct Timekeeper {

@@ -364,6 +364,10 @@ void Congestion::revise_budget() {
   constexpr uint32_t kMostRoomOfALastResortKbps = 8000;
   if (context_.last_resort)
     budget_.room_kbps = std::min(budget_.room_kbps, kMostRoomOfALastResortKbps);
+  // A feed has 6 kbit for each datagram that it costs, and half the processor is left for repairs.
+  constexpr uint32_t kKbitForEachDatagram = 3;
+  if (const uint32_t datagrams = context_.datagrams_per_second; datagrams > 0)
+    budget_.room_kbps = std::min(budget_.room_kbps, kKbitForEachDatagram * datagrams);
 }
 
 }  // namespace lanternhall::link

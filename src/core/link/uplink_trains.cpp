@@ -193,6 +193,9 @@ void UplinkTrains::begin_soak() {
   std::vector<const Link*> fit;
   for (const auto& link : directory_.links()) {
     if (!directory_.in_touch(*link) || !link->route.direct() || link->unanswered > 0) continue;
+    // A browser that needs a blank frame for each datagram could never outlast a bucket.
+    if (!sender_.takes_padding(*link, flow::Soak::kDeepestBucketBytes / flow::kTrainWireBytes))
+      continue;
     const Contact& contact = directory_.contact(*link);
     const bool wide = contact.limit_kbps == kNoLimit && contact.profile.lag_ms == 0;
     if (wide && sender_.may_time_trains(*link) && (timed_on_lan_ || is_outside(*link)))
