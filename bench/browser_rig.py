@@ -25,11 +25,14 @@ _SPEECH = ("Good evening, everyone. The first item is the roof of the hall, whic
 
 @contextmanager
 def meeting(loss: float | None, round_trip_ms: float = ROUND_TRIP_MS) -> Iterator[TabCall]:
-    """With None the network adds nothing. Otherwise the server's TCP is delayed and lost too."""
+    """With None the network adds nothing. Otherwise the server's TCP is delayed and lost too.
+
+    The page comes from loopback, since a browser takes Brotli only from there or by HTTPS."""
     with (tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
           with_lan(ImpairedNetwork()) as network,
-          TabCall(Path(folder), network, listen=LAN_ADDRESS, host_name=LAN_ADDRESS) as call):
-        rule = f"iptables --append INPUT --protocol tcp --destination {LAN_ADDRESS} --jump NFQUEUE"
+          TabCall(Path(folder), network, listen="0.0.0.0", host_name=LAN_ADDRESS,
+                  page_name="127.0.0.1") as call):
+        rule = "iptables --append INPUT --protocol tcp --match multiport --ports 8080 -j NFQUEUE"
         assert network.spawn(["sh", "-c", f"PATH=$PATH:/usr/sbin; {rule}"]).wait() == 0
         if loss is not None:
             network.impair(loss=loss, delay_ms=round_trip_ms / 2)
