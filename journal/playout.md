@@ -35,7 +35,7 @@ its resampler. Nobody has listened to either: the tests check a tone for clicks,
 - **Arrivals are timed by the mix's own clock**, not the machine's. Firefox's mock sound card runs at two thirds of its stated rate,
   and the buffer followed it by stretching alone, with nothing concealed.
 - **The mix is made in the Worker**, not in the AudioWorklet. That costs a queue of 20 ms or more. In the worklet it would need a second
-  instance of the module, and lip sync across two threads. It was not built, and is the next step if the delay of sound matters more.
+  instance of the module, and lip sync across two threads. It has [since been built](cost-of-a-tab.md).
 - **The picture may lead its sound by 80 ms.** Exact sync would hold every frame for the sound's packet, buffer and card.
 - **Only every second droppable frame is marked as a sync frame**, since in Safari the others need their predecessor.
 - **G.722 is decoded by 100 lines of our own**, bit for bit as ffmpeg does. The browser used to play it, and WebCodecs does not.

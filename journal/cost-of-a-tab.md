@@ -1,0 +1,72 @@
+# What a tab costs, and how soon it speaks
+
+A real tab was 60 ms behind an SFU on a clean path, used more than a core to watch nine people, and took 14 s to show a picture on a thin line. It also took children by its uplink alone. All figures are from headless Chromium 156 with no GPU, on virtual cores. Those of single runs are from a crowded machine, where the same run differs by up to 30%.
+
+## Sound waited in three queues
+
+The microphone passed the AudioContext's input queue, the jitter buffer was in the media Worker, and its mix waited in a cushion of 25 to 30 ms that covered the Worker's own delays. The jitter buffer and the cushion each kept a margin for the same stalls.
+
+| change | mouth to ear, ms |
+| --- | --- |
+| Before | 238 |
+| The Worker reads the microphone's track (an earlier trial) | 206 to 212 |
+| And the mixer runs in the AudioWorklet | 162, beside Janus's 167 in the same rig |
+
+The last row's rig differs from the first two's by about 17 ms, going by Janus. The comparison at the end has old and new in one rig.
+
+The worklet runs a second instance of the media module, which the Worker has compiled, so nothing more is downloaded. Splicing and lip sync stay in the Worker. Each packet goes to the mixer with its capture time, and every 30 ms the mixer says when the latest one will leave. Decoding each packet in the Worker as it came was not built: concealment and stretching must be decided at the moment of playing, by whoever holds the decoder.
+
+Two things broke. The echo watch had relied on knowing the mix before it was played, and now hears of it up to 30 ms afterwards, so it compares an older part of the recording. And a card that takes 340 ms at once makes packets seem later than the jitter buffer will wait, which concealed 3% of the sound. That was so before too, but the test had counted only the cushion. The buffer's limit now grows by the card's burst.
+
+Firefox has no way to read an audio track in a Worker, so it gains only the mixer.
+
+## Pictures
+
+Where the Worker can write a track, cameras go from the decoder to a `<video>` without the page's thread. Screens stay on canvases: a still slide gives no next frame, and a `<video>` that is moved or paused would stay black.
+
+Each datagram of video also woke the media Worker. A frame's packets now wait for its last, and a gallery's frames go together every 16 ms. A lone camera's frames are 33 ms apart, and so never wait.
+
+Asking for hardware codecs changes nothing, since browsers already prefer hardware where they have it for VP8. Most phones and Macs have it only for H.264. Sending that needs every viewer to be able to decode it, which a call would have to agree on, and no machine here could show the gain. It is not built.
+
+## Where a relay's time goes
+
+A relay of eight with copied frames handled 4,060 datagrams a second, of 927 bytes on average, for 79% of a core.
+
+| thread | % of a core | µs a datagram |
+| --- | --- | --- |
+| The member's Worker | 25 | 62 |
+| The network process | 22 | 54 |
+| WebRTC's own | 22 | 53 |
+| The renderer's IPC | 7 | 18 |
+
+Within the Worker, the browser's calls for making and writing a frame took 55%, software AES-GCM 28% and the core 14%. So the cipher was the only part of ours worth changing, and SIMD or LTO in the core could gain 3 points at most. A link now uses libsodium's ChaCha20-Poly1305 if either end is a page. One bit of the datagram's number says which, so nothing is negotiated, and two programs keep their hardware AES.
+
+The datagrams are nearly full, so the rest can be halved only by sending fewer bytes or larger packets. Packets of 1,400 bytes would save a quarter of them. But the source packetizes once for every path, and a browser fragments what is too large and so passes any probe. That needs each hop to repack frames, and was not built.
+
+## A tab's own measure of its processor
+
+A loop of fixed work at the start would measure the processor, but not what else runs on it. So the Worker times its real turns. The plain ratio of time to datagrams was 150 µs for a leaf and 93 for a relay on the same machine, since waking costs about as much as three datagrams. An idle tab would then never have been trusted with the children that could prove it. With each turn counted as three more datagrams, idle tabs read 8,000 to 27,000 a second, and real relays have been seen to carry 10,000.
+
+The reading caps the room that the tab offers, at half of what it could carry. The planner and the choice of host already go by that room, so they needed no change. A tab that is held up for 50 ms in four of ten seconds counts as a last resort, like a phone. In a call of three real tabs, on cores that tests were also using, both Chromiums said so, and the root moved to the third within 5 s.
+
+## The uplink's measurement
+
+With copied frames, a Chromium on 300 Mbit/s finished its soak at the second try, was rated 40 Mbit/s, and took over from a host on 8 Mbit/s after 15 s. That cost 21 MB of padding, once. On cores that a build was filling it did not take over in 80 s, which is right for a tab that is short of a processor.
+
+With blanks a soak can never finish: it must pass 6 MB in 5 s, and two tracks hold 0.5 MB and bring 0.1 MB a second. It was tried again every 64 s for good, and a fake tab sent 8.1 MB in five idle minutes. Growing to 32 tracks would hold enough, but those stay for the life of the connection, and still carry only 14 Mbit/s in Firefox. So no soak begins on such a connection, and the tab is rated as before.
+
+## The download
+
+| the member's module | kB with Brotli |
+| --- | --- |
+| `-O2` | 1,005 |
+| `-Os` with LTO, whose link takes over a minute | 905 |
+| That, and `wasm-opt -Oz` | 886 |
+| `-Oz` for everything, with no locale | 774 |
+| `-Oz` but for ciphers and codecs, which was chosen | 789 |
+
+Browsers take Brotli only by HTTPS or from loopback, so the earlier trials had measured gzip.
+
+At 1.6 Mbit/s and round trips of 150 ms, the first picture then took 11.0 s. The page's 71 scripts and styles took until 2.7 s, in rounds of six requests. The two modules took 6.1 s more, and joining 2.1 s.
+
+Preloading the module from the HTML gave 8.8 s, and was not kept. The scripts then wait in the module's queue, so the preview came at 4.9 s. That loses for anyone who spends over 4 s on their name and permissions, which a first visitor does. Bundling the scripts would win both ways, but they find their Workers by their own addresses, and `lanternhall-meet` replaces one of them.
