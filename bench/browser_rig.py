@@ -50,8 +50,8 @@ def start_with_a_program(call: TabCall, **options: object) -> Peer:
 
 
 def switch_off(*devices: str) -> str:
-    return "".join(f"document.querySelector('#{each}[aria-pressed=true]')?.click();"
-                   for each in devices)
+    return ", ".join(f"document.querySelector('#{each}[aria-pressed=true]')?.click()"
+                     for each in devices)
 
 
 def janus(call: TabCall, name: str, *tabs: Tab) -> BrowserRoom:
