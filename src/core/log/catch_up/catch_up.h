@@ -66,7 +66,7 @@ class CatchUp {
 
   // The keeper's log is not read again until it has changed.
   void note_keepers_log_examined() { examined_ = keepers_end(); }
-  void examine_keepers_log_again() { examined_ = {}; }
+  void examine_keepers_log_again() { examined_ = decltype(examined_)(); }
   bool has_examined_keepers_log() const { return examined_ == keepers_end(); }
 
  private:
