@@ -41,7 +41,6 @@ longer when it was written again. No buffer of the product was that tight, but a
 would have ended the member. Giving the fuzzer a larger buffer would have hidden that. Now `extensions` always needs its list, and
 `trailing_extensions` leaves an empty one out in both directions.
 
-## Not done yet
+## What came next
 
-Sides do not yet tell each other which rules and extensions they know, and a host always writes its own newest rules. Nothing tests a
-call of two different releases that are meant to work together.
+[Rolling upgrades](rolling-upgrades.md) tells how sides say what they know, and how two releases are tested together.

@@ -6,8 +6,10 @@ MACHINE := build-machine
 # Without it, mmdebstrap uses Debian's own mirror.
 MIRROR ?=
 
-operating-test: deb $(MACHINE)/disk.img
+operating-test: deb $(MACHINE)/disk.img build/rivals/usr/bin/promtool
 	$(call need,test operating)
+	$(release) -DLANTERNHALL_TESTS=ON
+	$(call compile,build,--target impair)
 	$(call pytest,build) --timeout 3600 tests/operating/follow_the_page.py \
 	  tests/operating/try_the_samples.py $(ARGS)
 
@@ -15,3 +17,8 @@ operating-test: deb $(MACHINE)/disk.img
 $(MACHINE)/disk.img: | deb
 	$(call need,operating)
 	tools/make-machine $(MACHINE) build/lanternhall_*.deb $(MIRROR)
+
+# Unpacked, because installing the package would start a system service.
+build/rivals/usr/bin/promtool:
+	mkdir -p build/rivals
+	cd build/rivals && apt-get download prometheus && dpkg-deb --extract prometheus_*.deb .

@@ -12,6 +12,7 @@ const video = find(document, "#mirror video", HTMLVideoElement);
 
 // The server says so long before the user has pressed Join.
 call.on("event", ({ event }) => {
+  if (event === "sends_statistics") byId("statistics").hidden = false;
   if (event !== "wants_token" || !backend.startsMeeting || document.body.dataset.screen === "meeting") return;
   tokenBox.hidden = byId("token-label").hidden = false;
 });

@@ -49,6 +49,9 @@ class GatewayClient {
   void set_url(std::string_view url) { url_ = url; }
   void send(Time now, const gateway::Datagram& datagram);
   void send(Time now, const gateway::Signal& signal);
+  void send(const gateway::Statistic& statistic) {
+    if (is_up()) socket_.send(server_, gateway::encode(statistic));
+  }
   // The page's address may have changed, which a TCP connection would not survive.
   void reconnect(Time now);
 

@@ -52,6 +52,9 @@ class Servers {
   // where the call's members stand by, while all is well and the receiver answers. Any other goes
   // through each socket that is open.
   void send(Time now, const gateway::Signal& signal);
+  void send(size_t server, const gateway::Statistic& statistic) {
+    clients_.at(server).send(statistic);
+  }
 
   // As in GatewayClient.
   bool is_up(size_t server) const { return clients_.at(server).is_up(); }

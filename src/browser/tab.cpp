@@ -128,6 +128,7 @@ void Tab::on_welcome(Time now, const gateway::Welcome& welcome, bool was_missed)
       session().peer(now).move_rendezvous(now, place, addresses[place]);
   }
   if (welcome.wants_token) browser_.page.report(line_of({{"event", "wants_token"}}));
+  if (welcome.wants_statistics) browser_.page.report(line_of({{"event", "sends_statistics"}}));
   // During an upgrade, the other servers may differ for a while.
   servers_version_ = std::max(servers_version_.value_or(0), welcome.version);
   load_once_welcomed();
@@ -267,6 +268,7 @@ void Tab::report(const Event& event) {
     }
   };
   std::visit(one, event);
+  if (std::holds_alternative<JoinRefused>(event)) statistics_.on_refused();
 }
 
 void Tab::report_candidates(ConnectionId id, const Ticket& ticket) {
@@ -285,6 +287,7 @@ void Tab::settle(Time now) {
   const PeerState state = session().peer().state();
   servers_.set_in_trouble(now, state == PeerState::kJoining || state == PeerState::kRecovering ||
                                    state == PeerState::kDisconnected);
+  statistics_.review(now, state, servers_);
   store_->add(member_->take_unsaved_lines());
   store_->run();
   if (const std::optional<std::string> view = member_->next_view(now, page_is_ready_)) {
@@ -389,6 +392,7 @@ void Tab::on_socket_message(Time now, size_t server, ByteView bytes) {
   const std::optional<gateway::Message> message = servers_.on_message(now, server, bytes);
   if (!message) return;
   const auto* welcome = std::get_if<gateway::Welcome>(&*message);
+  if (welcome != nullptr) statistics_.on_welcome(server, *welcome);
   if (welcome != nullptr && !was_up) on_welcome(now, *welcome, was_missed);
   if (stage_ != Stage::kRunning) return;
   if (had_failed && servers_.is_up(server))

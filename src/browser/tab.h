@@ -3,6 +3,7 @@
 #include "browser/carrier/processor_gauge.h"
 #include "browser/earlier_visits.h"
 #include "browser/page_carrier.h"
+#include "browser/statistics.h"
 #include "room/page_member.h"
 
 namespace lanternhall::browser {
@@ -152,6 +153,7 @@ class Tab final : private Platform, private PageStore::Listener {
   std::optional<Secret> linked_identity_;  // of a moderator's link
   Result<std::vector<Group>> groups_;
   Servers servers_;
+  Statistics statistics_;
   std::optional<PageStore> store_;
   PageCarrier* carrier_ = nullptr;  // the member's peer owns it
   std::optional<room::PageMember> member_;

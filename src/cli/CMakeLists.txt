@@ -6,7 +6,6 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(lanternhall ${sources})
 set_target_properties(lanternhall PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_compile_options(lanternhall PRIVATE ${lanternhall_warnings})
-target_compile_definitions(lanternhall PRIVATE LANTERNHALL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(lanternhall PRIVATE
   absl::strings
   CLI11::CLI11

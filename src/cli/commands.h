@@ -12,6 +12,8 @@ void add_events_command(CLI::App& app);
 void add_rendezvous_command(CLI::App& app, int& exit_code);
 void add_groups_command(CLI::App& app);
 void add_records_command(CLI::App& app);
+void add_suspend_command(CLI::App& app);
+void add_finalise_command(CLI::App& app);
 void add_stops_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_export_page_command(CLI::App& app);

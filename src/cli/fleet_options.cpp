@@ -6,6 +6,7 @@
 
 #include "cli/checks.h"
 #include "cli/report_options.h"
+#include "core/base/release.h"
 #include "scenario/draws.h"
 #include "sim/fleet/shell_word.h"
 
@@ -49,7 +50,7 @@ int FleetOptions::run(sim::Fleet fleet) const {
   const std::vector<uint64_t> all = std::exchange(fleet.calls, {});
   for (size_t turn = shard; turn < all.size(); turn += shards) fleet.calls.push_back(all[turn]);
   fleet.plan.shares = shards;
-  fleet.plan.release = LANTERNHALL_VERSION;
+  fleet.plan.release = to_string(this_release());
   fleet.plan.inputs = scenario::digest_with(fleet.plan.inputs, all);
   sim::FleetOutcome outcome = sim::run_fleet(fleet, threads, places);
   outcome.run.shares = {shard};

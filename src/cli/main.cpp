@@ -7,6 +7,7 @@
 
 #include "arguments/call_arguments.h"
 #include "cli/commands.h"
+#include "core/base/release.h"
 #include "session/text.h"
 
 namespace {
@@ -23,7 +24,7 @@ void occupy_standard_descriptors() {
 
 int run(int argc, char** argv) {
   CLI::App app{"Group calls with no media server.", "lanternhall"};
-  app.set_version_flag("--version", LANTERNHALL_VERSION);
+  app.set_version_flag("--version", to_string(lanternhall::this_release()));
   app.require_subcommand(0, 1);  // so that a mistyped one is named in the error
 
   int exit_code = 0;
@@ -33,6 +34,8 @@ int run(int argc, char** argv) {
   lanternhall::add_rendezvous_command(app, exit_code);
   lanternhall::add_groups_command(app);
   lanternhall::add_records_command(app);
+  lanternhall::add_suspend_command(app);
+  lanternhall::add_finalise_command(app);
   lanternhall::add_stops_command(app);
   lanternhall::add_backup_command(app);
   lanternhall::add_export_page_command(app);

@@ -1,9 +1,32 @@
+#include <sodium/utils.h>
+
 #include "cli/checks.h"
 #include "cli/commands.h"
 #include "console/operator_socket.h"
+#include "core/log/replica/keeper_link.h"
 #include "runtime/keeper/stop_length.h"
+#include "session/invite.h"
 
 namespace lanternhall {
+namespace {
+
+// From a link or an invite, or as `lanternhall records` prints it.
+keeper::RecordId record_in(std::string_view text) {
+  keeper::RecordId record{};
+  if (text.size() == 2 * record.size() &&
+      sodium_hex2bin(record.data(), record.size(), text.data(), text.size(), nullptr, nullptr,
+                     nullptr) == 0)
+    return record;
+  const Result<Invite> invite = read_invite(text);
+  if (!invite) throw std::runtime_error(invite.why());
+  PeerConfig config;
+  config.suite = &real_suite();
+  config.beacon = beacon_of(*invite);
+  config.deed = invite->deed;
+  return control::record_of(config);
+}
+
+}  // namespace
 
 void add_records_command(CLI::App& app) {
   constexpr uint64_t kMostDays = 100'000;
@@ -20,6 +43,34 @@ void add_records_command(CLI::App& app) {
   command.add_flag("--remove", query->removes, "Remove them for good, from all three servers")
       ->needs(idle);
   command.callback([folder, query] { print_records(*folder, *query); });
+}
+
+void add_suspend_command(CLI::App& app) {
+  struct Options {
+    std::string folder;
+    std::string call;
+    bool lifts = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(
+      "suspend", "End a call's meeting at a running rendezvous and let nobody in, erasing nothing");
+  add_text(command, "--state-dir", "DIR", options->folder, "That server's folder")->required();
+  command.add_option("link", options->call, "Any link or invite of the call, or its record")
+      ->type_name("LINK")
+      ->required();
+  command.add_flag("--lift", options->lifts, "Let the call meet again");
+  command.callback([options] {
+    suspend(options->folder, {record_in(options->call), options->lifts});
+  });
+}
+
+void add_finalise_command(CLI::App& app) {
+  const auto folder = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand(
+      "finalise", "Finish an upgrade, once every server runs this release. It cannot be undone");
+  command.alias("finalize");
+  add_text(command, "--state-dir", "DIR", *folder, "The folder of any one server")->required();
+  command.callback([folder] { finalise(*folder); });
 }
 
 void add_stops_command(CLI::App& app) {

@@ -41,6 +41,11 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
           "Start calls only for those who have a token from this file, which has one on each line")
       ->type_name("FILE")
       ->check(CLI::ExistingFile.description(""));
+  CLI::Option* webhook = add_text(command, "--webhook", "URL", options.webhook,
+                                  "Post meetings' starts, joins, leaves and ends there");
+  webhook->needs(add_text(command, "--webhook-secret-file", "FILE", options.webhook_secret_file,
+                          "The secret with which those are signed, in base64")
+                     ->needs(webhook));
   command
       .add_option("--max-stored-calls", options.max_stored_calls,
                   "Refuse new calls once it stores this many")
@@ -116,6 +121,10 @@ void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option
       .add_option("--groups-file", options.groups_file,
                   "All groups of servers that share the page. It is read again when it changes")
       ->type_name("FILE")
+      ->needs(http);
+  command
+      .add_flag("--no-statistics", options.no_statistics,
+                "Do not ask pages for anonymous counts of their joins and gaps")
       ->needs(http);
   CLI::Option* turn =
       command

@@ -9,6 +9,7 @@
 #include "cli/fleet_options.h"
 #include "cli/report_options.h"
 #include "cli/scenario_options.h"
+#include "core/base/release.h"
 #include "swarm/swarm.h"
 
 namespace lanternhall {
@@ -36,7 +37,7 @@ int play(SwarmOptions& options) {
     throw std::runtime_error(
         "a swarm has no browsers, so only `sim` plays a scenario with \"pages\"");
   swarm.scale = options.source.scale;
-  swarm.release = LANTERNHALL_VERSION;
+  swarm.release = to_string(this_release());
   if (!options.machines.empty()) {
     swarm.machines = swarm::read_machine_list(options.machines);
     if (options.crossing.machines > 0) swarm.crossing = options.crossing;

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "console/metrics.h"
 #include "runtime/net/addresses.h"
 #include "runtime/os/files.h"
@@ -16,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kRetryEvery = 500ms;
+constexpr Duration kReadTokensEvery = 1s;
 constexpr uintmax_t kBytesToStart = 1'000'000;
 
 void tell(const std::string& words) {
@@ -29,31 +28,10 @@ std::runtime_error unusable(const fs::path& folder, const std::exception& error)
   return std::runtime_error(printable(words));
 }
 
-std::vector<std::string> tokens_in(const std::string& file) {
-  constexpr size_t kShortest = 12;
-  std::ifstream lines(file);
-  std::vector<std::string> tokens;
-  size_t number = 1;
-  for (std::string line; std::getline(lines, line); ++number) {
-    const std::string_view token = trimmed(line);
-    if (token.find_first_not_of("#-=*") == std::string_view::npos) continue;  // or a ruled line
-    if (!is_utf8(token) || token.find('\0') != std::string_view::npos)
-      throw std::runtime_error("--token-file must be saved as UTF-8");
-    if (token.size() < kShortest || token.find_first_of(" \t\r") != std::string_view::npos) {
-      throw std::runtime_error(fmt::format(
-          "line {} of --token-file needs at least {} characters, and no space", number, kShortest));
-    }
-    tokens.emplace_back(token);
-  }
-  if (tokens.empty()) throw std::runtime_error("--token-file cannot be read, or holds no token");
-  return tokens;
-}
-
 keeper::ServiceOptions service_options(const KeeperOptions& given) {
   keeper::ServiceOptions options{.key_file = given.key_file, .placement = given.placement};
   options.limits.new_calls_per_hour = given.new_calls_per_hour;
   options.limits.records = given.max_stored_calls;
-  if (!given.token_file.empty()) options.limits.tokens = tokens_in(given.token_file);
   options.limits.chat_days = given.keep_chat_days;
   if (given.max_state_mb > 0) options.max_bytes = given.max_state_mb * 1'000'000;
   return options;
@@ -108,6 +86,13 @@ KeeperProgram::KeeperProgram(EventLoop& loop, ServerThreads& threads, const Keep
       path_(options.state_dir.empty() ? default_folder(threads.address(), is_passing)
                                       : fs::path(options.state_dir)),
       is_passing_(is_passing && options.state_dir.empty()) {
+  if (!options.webhook.empty())
+    receiver_ = Webhook::Receiver::read(options.webhook, options.webhook_secret_file);
+  options_.reports_activity = receiver_.has_value();
+  if (!options.token_file.empty()) {
+    options_.limits.tokens = token_file_.emplace(options.token_file).tokens();
+    token_reader_.set(loop.now() + kReadTokensEvery);
+  }
   if (!options.servers.empty()) {
     const PartnerNames& names =
         partners_.emplace(loop, options.servers, options.position, threads.address());
@@ -123,6 +108,7 @@ void KeeperProgram::open() {
     if (!folder_) folder_.emplace(path_).set_inheritable(is_passing_);
     if (folder_) opened_ = &service_.emplace(loop_, threads_, *folder_, options_, tell);
     if (service_ && partners_) partners_->keep_informed(*service_);
+    if (service_ && receiver_) webhook_.emplace(*receiver_, *service_, tell);
     if (waits_for_room_) tell("the keeper can write again");
   } catch (const keeper::Copied& error) {
     // Members who need only to be introduced can go on meanwhile.
@@ -148,9 +134,21 @@ void KeeperProgram::open() {
   }
 }
 
+void KeeperProgram::read_tokens() {
+  token_reader_.set(loop_.now() + kReadTokensEvery);
+  if (service_ && token_file_ && token_file_->refresh(tell))
+    service_->set_tokens(token_file_->tokens());
+}
+
+std::optional<Release> KeeperProgram::finalised() const {
+  const keeper::Service* service = opened_;
+  return service != nullptr ? std::optional(service->finalised()) : std::nullopt;
+}
+
 KeeperProgram::~KeeperProgram() {
   if (!is_passing_ || !service_ || !folder_) return;
   if (service_->status().counters.records > 0) return;
+  webhook_.reset();
   commands_.reset();
   service_.reset();
   std::error_code ignored;
@@ -173,6 +171,10 @@ std::string KeeperProgram::metrics() const {
       figure("", "serving", "1 while it has caught up and its disk works", serves ? 1 : 0),
       figure("", "short_of_room", "1 while it refuses new calls for want of room",
              is_short ? 1 : 0),
+      figure("", "partners_missing", "Other servers of the three that it does not hear",
+             options_.servers.empty() ? 0 : keeper::kMaxServers - 1 - status.heard.count()),
+      figure("", "awaits_finalising", "1 from an upgrade until the operator finalises it",
+             finalised().value_or(this_release()) < this_release() ? 1 : 0),
       figure("", "records", "Calls whose logs it holds", total.records),
       figure("", "loaded_records", "Of those, the ones in memory", total.loaded_records),
       figure("", "connections", "Members connected", total.connections),
@@ -195,6 +197,10 @@ std::string KeeperProgram::metrics() const {
       figure("", "refused_tokens_total", "Of those, for want of a token", total.refused_tokens),
       figure("", "shed_total", "Requests put off by a full queue or a quota", total.shed),
       figure("", "shed_writes_total", "Of those, the writes of hosts", total.shed_writes),
+      figure("", "webhook_events_total", "Events that the webhook's receiver has taken",
+             webhook_ ? webhook_->delivered() : 0),
+      figure("", "webhook_failing", "1 while that receiver takes none",
+             webhook_ && webhook_->is_failing() ? 1 : 0),
       figure("", "forgotten_total", "Times that it learned of lost writes", total.times_forgotten),
   };
   return exposition("lanternhall_rendezvous_keeper_", figures);

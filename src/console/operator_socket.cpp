@@ -25,11 +25,17 @@ struct BackupQuery {
   static void fields(auto& /*self*/, auto& /*codec*/) {}
 };
 
+struct FinaliseQuery {
+  Release installed;
+
+  static void fields(auto& self, auto& codec) { codec(self.installed); }
+};
+
 struct Command {
   // A server of an earlier release must not take any command for a RecordsQuery.
   static constexpr uint32_t kMark = 0x4c48'4f50;
 
-  std::variant<RecordsQuery, StopsQuery, BackupQuery> query;
+  std::variant<RecordsQuery, StopsQuery, BackupQuery, SuspendQuery, FinaliseQuery> query;
   uint32_t mark = kMark;
 
   static void fields(auto& self, auto& codec) {
@@ -64,6 +70,10 @@ Descriptor listen_in(const fs::path& folder) {
   return fd;
 }
 
+std::string hex_of(const keeper::RecordId& record) {
+  return fmt::format("{:02x}", fmt::join(record, ""));
+}
+
 // The server's answer to one caller.
 class Answer {
  public:
@@ -96,9 +106,10 @@ class Answer {
 
   void to(const RecordsQuery& query) {
     service_.list(query.idle_days * 24h, query.removes, [&](const keeper::Listing& one) {
-      return say(line_of({{"record", fmt::format("{:02x}", fmt::join(one.record, ""))},
+      return say(line_of({{"record", hex_of(one.record)},
                           {"idle_days", one.idle / 24h},
                           {"in_use", one.is_in_use},
+                          {"suspended", one.is_suspended},
                           {"entries", one.entries},
                           {"bytes", one.bytes},
                           {"removed", query.removes}}));
@@ -115,6 +126,20 @@ class Answer {
            {"seems", keeper::stop_length_text(stop.seems)},
            {"lasted", stop.lasted ? Json(keeper::stop_length_text(*stop.lasted)) : Json()}}));
     }
+  }
+
+  void to(const SuspendQuery& query) {
+    service_.set_suspended(query.record, !query.lifts);
+    say(line_of({{"record", hex_of(query.record)}, {"suspended", !query.lifts}}));
+  }
+
+  void to(const FinaliseQuery& query) {
+    if (query.installed != this_release()) {
+      throw std::runtime_error(fmt::format("the server runs {}, and not {}. Restart it first",
+                                           to_string(this_release()), to_string(query.installed)));
+    }
+    service_.finalise();
+    say(line_of({{"finalised", to_string(service_.finalised())}}));
   }
 
   // The pieces add up to a row of blobs, each of which is a BackupPart.
@@ -224,6 +249,10 @@ void print_records(const fs::path& folder, const RecordsQuery& query) {
 }
 
 void print_stops(const fs::path& folder, const StopsQuery& query) { print_answer(folder, {query}); }
+
+void suspend(const fs::path& folder, const SuspendQuery& query) { print_answer(folder, {query}); }
+
+void finalise(const fs::path& folder) { print_answer(folder, {FinaliseQuery{this_release()}}); }
 
 void back_up(const fs::path& folder, const fs::path& key_file, const fs::path& to) {
   try {

@@ -23,6 +23,13 @@ struct StopsQuery {
   static void fields(auto& self, auto& codec) { codec(self.stop, self.lasted); }
 };
 
+struct SuspendQuery {
+  keeper::RecordId record{};
+  bool lifts = false;
+
+  static void fields(auto& self, auto& codec) { codec(self.record, self.lifts); }
+};
+
 // The server's end. It answers one caller at a time, from a thread of its own.
 class OperatorSocket {
  public:
@@ -45,6 +52,10 @@ class OperatorSocket {
 void print_records(const std::filesystem::path& folder, const RecordsQuery& query);
 // Prints a JSON line for each stop.
 void print_stops(const std::filesystem::path& folder, const StopsQuery& query);
+// Prints a JSON line once a quorum has stored it.
+void suspend(const std::filesystem::path& folder, const SuspendQuery& query);
+// Likewise, once all servers have. They must run this program's release.
+void finalise(const std::filesystem::path& folder);
 // The server may be running or stopped. Only a stopped one needs `key_file`, and only if its key is
 // outside its folder.
 void back_up(const std::filesystem::path& folder, const std::filesystem::path& key_file,

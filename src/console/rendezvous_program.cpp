@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "console/metrics.h"
@@ -11,6 +12,7 @@
 #include "json/json_events.h"
 #include "runtime/os/entropy.h"
 #include "session/groups.h"
+#include "web/listening.h"
 #include "web/site.h"
 
 namespace lanternhall {
@@ -19,7 +21,13 @@ namespace {
 constexpr Duration kSweepEvery = 1s;
 
 std::string metrics_of(const RendezvousCounters& total) {
+  constexpr uint32_t kParts = Release::kParts;
+  const uint32_t release = this_release().after_first + Release::kFirst;
   const std::array figures{
+      figure("", "version_major", "The first number of the release that runs",
+             release / kParts / kParts),
+      figure("", "version_minor", "The second", release / kParts % kParts),
+      figure("", "version_patch", "The third", release % kParts),
       figure("", "calls", "Calls held", total.calls),
       figure("", "requests_total", "Datagrams received", total.requests),
       figure("", "lookups_total", "Searches for a call", total.lookups),
@@ -54,6 +62,26 @@ std::string metrics_of(const web::ServerCounters& total) {
   return exposition("lanternhall_rendezvous_", figures);
 }
 
+std::string statistics_of(const web::ServerCounters& total) {
+  using enum gateway::Statistic::Kind;
+  const auto count = [&](auto... kinds) {
+    return (total.statistics[static_cast<size_t>(kinds)] + ...);
+  };
+  const std::array figures{
+      figure("", "joins_total", "Pages that got into their meeting", count(kJoined)),
+      figure("", "joins_refused_total", "Pages that were refused", count(kJoinRefused)),
+      figure("", "joins_failed_total", "Pages that could not connect within 5 s of joining",
+             count(kJoinFailed)),
+      figure("", "gaps_total", "Times that a page lost its meeting",
+             count(kShortGap, kGapOver1s, kGapOver5s, kGapOver30s)),
+      figure("", "gaps_over_1s_total", "Of those, for over 1 s",
+             count(kGapOver1s, kGapOver5s, kGapOver30s)),
+      figure("", "gaps_over_5s_total", "Of those, for over 5 s", count(kGapOver5s, kGapOver30s)),
+      figure("", "gaps_over_30s_total", "Of those, for over 30 s", count(kGapOver30s)),
+  };
+  return exposition("lanternhall_rendezvous_page_", figures);
+}
+
 std::vector<std::string> allowed_origins_of(const RendezvousOptions& options) {
   std::vector<std::string> origins;
   for (const std::string& url : options.allowed_origins) {
@@ -69,6 +97,7 @@ web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound
                           const KeeperProgram& keeper) {
   web::Greeting greeting{.udp_port = bound.port,
                          .wants_token = keeper.wants_token(),
+                         .wants_statistics = !options.no_statistics,
                          .urls = options.urls,
                          .place = keeper.place(),
                          .page_url = as_origin(options.page_url),
@@ -86,21 +115,27 @@ web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound
     std::getline(std::ifstream(options.turn_secret_file), secret);
   secret.resize(secret.find_last_not_of(" \t\r") + 1);
   greeting.check();
+  if (!options.https.empty() && greeting.page_url.starts_with("http:"))
+    throw std::runtime_error("with --https, --page-url and --urls must begin with https://");
   greeting.locate_turn();
   return greeting;
 }
 
+std::optional<web::Sites::Archive> page_archive_of(const KeeperProgram& keeper) {
+  if (!keeper.finalised()) return std::nullopt;
+  return web::Sites::Archive{std::filesystem::path(keeper.folder()) / "pages",
+                             [&keeper] { return keeper.finalised().value_or(this_release()); }};
+}
+
 web::ServerOptions gateway_options(const RendezvousOptions& options, const web::Greeting& greeting,
                                    const KeeperProgram& keeper) {
-  return {.address = parse_address(options.http),
-          .https_address =
-              options.https.empty() ? std::nullopt : std::optional(parse_address(options.https)),
-          .certificate = options.certificate,
+  return {.certificate = options.certificate,
           .challenge_folder = options.challenge_dir,
           .socket = options.http_socket,
           .page_folder =
               options.page_dir.empty() ? web::default_page_folder().string() : options.page_dir,
           .groups_file = options.groups_file,
+          .page_archive = page_archive_of(keeper),
           .greeting = greeting,
           .allowed_origins = allowed_origins_of(options),
           .max_connections = options.max_connections,
@@ -113,16 +148,40 @@ web::ServerOptions gateway_options(const RendezvousOptions& options, const web::
               }};
 }
 
+// The service may bind low ports, and gives that right up before it reads from any.
+std::optional<web::Ports> take_ports(const RendezvousOptions& options) {
+  constexpr uint16_t kFirstHighPort = 1024;
+  std::optional<web::Ports> ports;
+  if (!options.http.empty()) {
+    ports.emplace(parse_address(options.http), options.https.empty()
+                                                   ? std::nullopt
+                                                   : std::optional(parse_address(options.https)));
+  }
+  const auto is_low = [](const std::string& address) {
+    const uint16_t port = address.empty() ? 0 : parse_host_port(address).port;
+    return port > 0 && port < kFirstHighPort;
+  };
+  // These two are bound only once threads are running.
+  if (!is_low(options.listen) && !is_low(options.metrics)) web::give_up_low_ports();
+  return ports;
+}
+
+// To a server with no terminal, SIGHUP is a habit that means "read your files again". It does that
+// by itself.
+void ignore_hangup_without_terminal() {
+  if (!std::ifstream("/dev/tty")) std::signal(SIGHUP, SIG_IGN);
+}
+
 class RendezvousProgram {
  public:
-  explicit RendezvousProgram(const RendezvousOptions& options)
+  RendezvousProgram(const RendezvousOptions& options, const std::optional<web::Ports>& ports)
       : threads_(parse_address(options.listen), options.threads),
         server_(real_suite(), random_secret(), threads_.of_shard(0), options.max_calls, kShards),
         keeper_(loop_, threads_, options.keeper, parse_host_port(options.listen).port == 0) {
-    if (!options.http.empty()) {
+    if (ports) {
       const web::Greeting greeting = greeting_of(options, threads_.address(), keeper_);
       web_.emplace(
-          gateway_options(options, greeting, keeper_),
+          *ports, gateway_options(options, greeting, keeper_),
           [this](const Address& page, const Address& source, ByteView datagram) {
             return threads_.of(datagram).post(page, source, datagram);
           },
@@ -134,10 +193,18 @@ class RendezvousProgram {
       if (!greeting.url_for_links().empty()) url_ = greeting.url_for_links();
     }
     if (options.metrics.empty()) return;
-    metrics_.emplace(loop_, parse_address(options.metrics), [this] {
-      return metrics_of(server_.counters()) + keeper_.metrics() +
-             (web_ ? metrics_of(web_->counters()) : "");
-    });
+    metrics_.emplace(
+        loop_, parse_address(options.metrics), [this, counts = !options.no_statistics] {
+          std::string text = metrics_of(server_.counters()) + keeper_.metrics();
+          if (web_) text += metrics_of(web_->counters());
+          if (web_ && counts) text += statistics_of(web_->counters());
+          if (const auto expiry = web_ ? web_->certificate_expiry() : std::nullopt) {
+            text += exposition("lanternhall_rendezvous_",
+                               std::array{figure("", "certificate_expiry_timestamp_seconds",
+                                                 "When its certificate expires", *expiry / 1s)});
+          }
+          return text;
+        });
   }
 
   void announce(bool json) const {
@@ -216,7 +283,8 @@ class RendezvousProgram {
 void run_rendezvous(const RendezvousOptions& options) {
   if (options.keeper.restore) return order_restore(options.keeper, parse_address(options.listen));
   if (options.keeper.moved) return accept_move(options.keeper, parse_address(options.listen));
-  RendezvousProgram program(options);
+  ignore_hangup_without_terminal();
+  RendezvousProgram program(options, take_ports(options));
   program.announce(options.json);
   program.run();
 }

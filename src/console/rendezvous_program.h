@@ -28,6 +28,7 @@ struct RendezvousOptions {
   size_t max_calls = RendezvousServer::kDefaultMaxCalls;
   size_t threads = ServerThreads::default_count();
   KeeperOptions keeper;
+  bool no_statistics = false;
   bool json = false;
 };
 

@@ -22,11 +22,16 @@ class Certificate {
   void refresh();
   // The server's end of a new connection, or null while there is no certificate. For any thread.
   TlsSession new_session() const;
+  // In Unix time. Nothing while there is none. For any thread.
+  std::optional<Duration> expiry() const;
 
  private:
+  void read_if_changed();
+
   std::filesystem::path file_;
   Tell tell_;
   std::optional<std::string> text_;  // as it was last read
+  bool has_expired_ = false;         // as the operator was last told
   mutable std::mutex mutex_;
   std::shared_ptr<SSL_CTX> context_;
 };

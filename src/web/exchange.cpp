@@ -81,7 +81,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (request.target() == "/ws" && beast::websocket::is_upgrade(request)) return upgrade(request);
     if (request.target() == kGroupsPath && request.method() == http::verb::get)
       return write(groups_response(), keeps_alive);
-    Response response = respond(request, gateway_.site, options.trouble);
+    Response response = respond(request, gateway_.sites.serving(request.target()), options.trouble);
     share_with(options.allowed_origins, request, response);
     write(std::move(response), keeps_alive);
   }

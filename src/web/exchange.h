@@ -16,7 +16,7 @@ enum class Entrance : uint8_t {
 // What all of a gateway's connections share. Any thread may use it.
 struct Gateway {
   ServerOptions options;
-  Site site;
+  Sites sites;
   Quota quota;
   Pages pages;
   GroupsFile groups{options.groups_file, options.greeting, options.tell};

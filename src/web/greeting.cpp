@@ -109,8 +109,10 @@ void Greeting::locate_turn() {
 }
 
 Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
-  gateway::Welcome welcome{
-      .udp_port = udp_port, .wants_token = wants_token, .place = static_cast<uint8_t>(place)};
+  gateway::Welcome welcome{.udp_port = udp_port,
+                           .wants_token = wants_token,
+                           .place = static_cast<uint8_t>(place),
+                           .wants_statistics = wants_statistics};
   for (size_t server = 0; server < servers.size(); ++server) {
     welcome.servers.push_back({servers[server], urls[server]});
   }

@@ -17,6 +17,7 @@ struct Greeting {
 
   uint16_t udp_port = 0;
   bool wants_token = false;
+  bool wants_statistics = false;
   std::vector<std::string> servers;  // the keeper's three, or none
   std::vector<std::string> urls;     // where browsers find each, or a lone server if known
   size_t place = 0;                  // its own, in both

@@ -28,6 +28,8 @@ constexpr Duration kBurst = 4s;
 constexpr size_t kMostQueuedBytes = size_t{128} * 1024;
 // A page gets at most 100 signals a second from native members, which is no use for media.
 constexpr Duration kNativeSignalCost = 10ms;
+// So that one page cannot outweigh many in the counts.
+constexpr Duration kStatisticCost = 2s;
 constexpr size_t kMostNativesKnown = 64;
 
 }  // namespace
@@ -143,6 +145,8 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
     }
     ++pages_.counters_.messages;
     pages_.counters_.bytes_received += bytes.size();
+    // A page may be of a later release than its server.
+    if (socket_.got_binary() && is_known(page_) && gateway::is_of_later_kind(bytes)) return read();
     const auto message = socket_.got_binary() ? gateway::decode(bytes) : std::nullopt;
     if (!message || std::holds_alternative<gateway::Hello>(*message) == is_known(page_))
       return refuse();
@@ -162,6 +166,15 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
 
   void handle(const gateway::Ping& ping) {
     send(gateway::encode(ping));
+    read();
+  }
+
+  void handle(const gateway::Statistic& statistic) {
+    const auto kind = static_cast<size_t>(statistic.kind);
+    const Duration burst = kStatisticCost * int64_t{gateway::Statistic::kMostAtOnce};
+    if (pages_.greeting_.wants_statistics && kind < gateway::Statistic::kKinds &&
+        statistics_.take(heard_at_, kStatisticCost, burst))
+      ++pages_.counters_.statistics[kind];
     read();
   }
 
@@ -232,6 +245,7 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   RateLimit allowance_;
   RateLimit control_frames_;
   RateLimit native_signals_;
+  RateLimit statistics_;
   std::vector<Address> natives_;  // the latest last
   beast::flat_buffer incoming_;
   std::list<Bytes> queue_;  // an empty deque would take 600 bytes

@@ -34,6 +34,7 @@ class Pages {
     std::atomic<uint64_t> signals = 0;
     std::atomic<uint64_t> dropped = 0;
     std::atomic<uint64_t> malformed = 0;
+    std::array<std::atomic<uint64_t>, gateway::Statistic::kKinds> statistics{};
   };
 
   Pages(Greeting greeting, OnDatagram on_datagram, SendUdp send_udp)

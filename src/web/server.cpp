@@ -30,6 +30,10 @@ size_t room_for_connections() {
   return files.rlim_max - std::min(files.rlim_max / 2, rlim_t{kSpareDescriptors});
 }
 
+std::string cannot_serve(const std::string& protocol, const Address& local) {
+  return "cannot serve " + protocol + " on " + to_string(local);
+}
+
 // One worker's watch on a listening socket.
 class Acceptor {
  public:
@@ -74,18 +78,23 @@ size_t default_max_connections() {
   return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGE_SIZE) / 2 / kBytesOfAConnection;
 }
 
+Ports::Ports(const Address& for_http, const std::optional<Address>& for_https)
+    : http(bind_to(for_http, cannot_serve("HTTP", for_http))) {
+  if (for_https) https = bind_to(*for_https, cannot_serve("HTTPS", *for_https));
+}
+
 class Server::Parts {
  public:
-  Parts(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
-      : gateway{options, Site(options.page_folder),
+  Parts(const Ports& ports, const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
+      : gateway{options, Sites(options.page_folder, options.page_archive, options.tell),
                 Quota(std::min(options.max_connections, room_for_connections()),
                       options.max_connections_per_address),
                 Pages(options.greeting, std::move(on_datagram), std::move(send_udp))},
         workers_(options.threads) {
-    const Entrance plain = options.https_address ? Entrance::kBesideHttps : Entrance::kPlain;
-    address = listen(options.address, "HTTP", plain);
-    if (options.https_address) {
-      https_address = listen(*options.https_address, "HTTPS", Entrance::kSecure);
+    const Entrance plain = ports.https ? Entrance::kBesideHttps : Entrance::kPlain;
+    address = listen(ports.http, "HTTP", plain);
+    if (ports.https) {
+      https_address = listen(*ports.https, "HTTPS", Entrance::kSecure);
       gateway.https_port = https_address->port;
       certificate_.emplace(options.certificate, options.tell);
     }
@@ -106,10 +115,13 @@ class Server::Parts {
   Address address;
   std::optional<Address> https_address;
 
+  std::optional<Duration> certificate_expiry() const {
+    return certificate_ ? certificate_->expiry() : std::nullopt;
+  }
+
  private:
-  Address listen(const Address& local, const std::string& protocol, Entrance entrance) {
-    const Descriptor listener =
-        listen_on(local, "cannot serve " + protocol + " on " + to_string(local));
+  Address listen(const Descriptor& listener, const std::string& protocol, Entrance entrance) {
+    start_listening(listener, cannot_serve(protocol, address_of(listener)));
     accept_from(listener, entrance);
     return address_of(listener);
   }
@@ -157,8 +169,10 @@ class Server::Parts {
   Alarm refresher_{workers_.front().context()};
 };
 
-Server::Server(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
-    : parts_(std::make_unique<Parts>(options, std::move(on_datagram), std::move(send_udp))) {}
+Server::Server(const Ports& ports, const ServerOptions& options, OnDatagram on_datagram,
+               SendUdp send_udp)
+    : parts_(std::make_unique<Parts>(ports, options, std::move(on_datagram), std::move(send_udp))) {
+}
 
 Server::~Server() = default;
 
@@ -170,20 +184,24 @@ const Address& Server::address() const { return parts_->address; }
 
 const std::optional<Address>& Server::https_address() const { return parts_->https_address; }
 
+std::optional<Duration> Server::certificate_expiry() const { return parts_->certificate_expiry(); }
+
 ServerCounters Server::counters() const {
   const Gateway& gateway = parts_->gateway;
   const Pages::Counters& pages = gateway.pages.counters();
-  return {.pages = pages.connected,
-          .connections = gateway.connections,
-          .requests = gateway.requests,
-          .refused_full = gateway.refused_full,
-          .refused_origin = gateway.refused_origin,
-          .messages = pages.messages,
-          .bytes_received = pages.bytes_received,
-          .bytes_sent = pages.bytes_sent,
-          .signals = pages.signals,
-          .dropped = pages.dropped,
-          .malformed = pages.malformed};
+  ServerCounters total{.pages = pages.connected,
+                       .connections = gateway.connections,
+                       .requests = gateway.requests,
+                       .refused_full = gateway.refused_full,
+                       .refused_origin = gateway.refused_origin,
+                       .messages = pages.messages,
+                       .bytes_received = pages.bytes_received,
+                       .bytes_sent = pages.bytes_sent,
+                       .signals = pages.signals,
+                       .dropped = pages.dropped,
+                       .malformed = pages.malformed};
+  std::ranges::copy(pages.statistics, total.statistics.begin());
+  return total;
 }
 
 }  // namespace lanternhall::web

@@ -7,21 +7,31 @@
 
 #include "core/base/wire.h"
 #include "core/gateway/protocol.h"
+#include "runtime/os/descriptor.h"
 #include "web/greeting.h"
+#include "web/sites.h"
 
 namespace lanternhall::web {
 
 // A town hall's audience behind one NAT, each with a WebSocket and the page's downloads.
 inline constexpr size_t kConnectionsPerAddress = 4096;
 
+// The server's TCP ports, which are bound and do not listen yet.
+struct Ports {
+  // Throws std::system_error, naming the cause.
+  Ports(const Address& for_http, const std::optional<Address>& for_https);
+
+  Descriptor http;
+  std::optional<Descriptor> https;
+};
+
 struct ServerOptions {
-  Address address;  // for plain HTTP
-  std::optional<Address> https_address;
-  std::filesystem::path certificate;       // for that. See Certificate
+  std::filesystem::path certificate;       // for HTTPS. See Certificate
   std::filesystem::path challenge_folder;  // see challenges.h. It may be empty
   std::filesystem::path socket;            // for a proxy on this machine. It may be empty
   std::filesystem::path page_folder;
   std::filesystem::path groups_file;  // it may be empty
+  std::optional<Sites::Archive> page_archive;
   Greeting greeting;
   // Other sites, whose pages may open a WebSocket, load the page's files and frame the page.
   std::vector<std::string> allowed_origins;
@@ -50,6 +60,7 @@ struct ServerCounters {
   uint64_t signals = 0;
   uint64_t dropped = 0;
   uint64_t malformed = 0;
+  std::array<uint64_t, gateway::Statistic::kKinds> statistics{};
 };
 
 // The gateway, which serves the page and its WebSocket. Any thread may use it.
@@ -68,7 +79,8 @@ class Server {
   using SendUdp = std::function<bool(const Address& to, ByteView datagram)>;
 
   // Throws std::runtime_error, naming the cause.
-  Server(const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp);
+  Server(const Ports& ports, const ServerOptions& options, OnDatagram on_datagram,
+         SendUdp send_udp);
   ~Server();
 
   // Dropped if that page is not connected. It is the rendezvous's or keeper's own, or a native
@@ -77,6 +89,8 @@ class Server {
   const Address& address() const;
   const std::optional<Address>& https_address() const;
   ServerCounters counters() const;
+  // In Unix time. Nothing while it has no certificate.
+  std::optional<Duration> certificate_expiry() const;
 
  private:
   class Parts;

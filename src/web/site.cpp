@@ -90,6 +90,8 @@ Site::Site(const fs::path& folder) {
       file.brotli = read(packed);
     files_.emplace("/" + entry.path().lexically_relative(folder).generic_string(), std::move(file));
   }
+  // A later release names this one's page in the same way when it serves it, so this must not
+  // change.
   std::string contents;
   for (const auto& [path, file] : files_) contents += path + file.tag;
   base_ = fmt::format("/r/{}/", hash_of(contents));
@@ -130,6 +132,22 @@ void Site::write_to(const fs::path& folder) const {
     if (!documents_.contains(path)) write_each_form(base_.substr(1) + path.substr(1), file);
   }
   for (const auto& [path, file] : documents_) write_each_form(path.substr(1), file);
+}
+
+void Site::copy_to(const fs::path& folder) const {
+  std::map<fs::path, const std::string*> wanted;
+  for (const auto& [path, file] : files_) {
+    wanted[folder / path.substr(1)] = &file.plain;
+    if (!file.brotli.empty()) wanted[folder / (path.substr(1) + ".br")] = &file.brotli;
+  }
+  fs::create_directories(folder);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
+    if (!entry.is_regular_file()) continue;
+    const auto found = wanted.find(entry.path());
+    const bool is_right = found != wanted.end() && read(entry.path()) == *found->second;
+    is_right ? void(wanted.erase(found)) : void(fs::remove(entry.path()));
+  }
+  for (const auto& [path, text] : wanted) write(path, *text);
 }
 
 fs::path default_page_folder() {

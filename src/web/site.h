@@ -32,6 +32,8 @@ class Site {
   const File* find_original(std::string_view target) const;
   // For a static host. Files of other releases that are already there stay, for open pages.
   void write_to(const std::filesystem::path& folder) const;
+  // Makes the folder one from which the same Site can be read.
+  void copy_to(const std::filesystem::path& folder) const;
 
  private:
   using Files = std::map<std::string, File, std::less<>>;

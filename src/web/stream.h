@@ -86,10 +86,10 @@ class Stream {
 
   template <class Attempt, class Handler>
   auto repeat(Attempt attempt, Handler&& handler) {
-    auto step = [this, attempt, has_waited = false, done = std::optional<Outcome>()](
+    auto step = [this, attempt, has_waited = false, is_done = false, outcome = Outcome()](
                     auto& self, error_code error = {}) mutable {
-      if (done) return self.complete(done->error, done->bytes);
-      const Outcome outcome = error ? Outcome{.error = error} : attempt();
+      if (is_done) return self.complete(outcome.error, outcome.bytes);
+      outcome = error ? Outcome{.error = error} : attempt();
       const bool is_first = !std::exchange(has_waited, true);
       if (outcome.wait == Wait::kAllowance) return pause_->async_wait(std::move(self));
       if (outcome.wait != Wait::kNone) {
@@ -98,7 +98,7 @@ class Stream {
       }
       if (!is_first) return self.complete(outcome.error, outcome.bytes);
       // Asio's rule is that no handler runs inside the call that was given it.
-      done = outcome;
+      is_done = true;
       asio::post(get_executor(), std::move(self));
     };
     return asio::async_compose<Handler, void(error_code, size_t)>(step, handler, socket_);

@@ -4,19 +4,19 @@
 """
 
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import BUILD, ROOT, broken_promises
+from harness import BUILD, broken_promises
 from harness.tabs import TabCall
 from tests.operating.authority import SETTINGS, start_authority
 from tests.operating.machines import DOMAIN, Machine, Site
-from tests.operating.manual import GROWING
+from tests.operating.manual import GROWING, steps_in_manual
+from tests.upgrade.next_release import NEXT, THIS, next_program, write_next_page
 
-STEPS = {
-    section.partition("\n")[0]: "".join(commands).replace("meet.example.org", DOMAIN)
-    for section in re.split(r"^##+ ", (ROOT / "docs/operating.md").read_text(), flags=re.M)
-    if (commands := re.findall(r"```sh\n(.*?)```", section, re.S))}
+STEPS = {heading: commands.replace("meet.example.org", DOMAIN)
+         for heading, commands in steps_in_manual().items()}
 SERVICE = "lanternhall-rendezvous"
 
 
@@ -24,10 +24,10 @@ class Operator:
     def __init__(self) -> None:
         self.untried = set(STEPS) - GROWING
 
-    def follow(self, machine: Machine, *headings: str) -> None:
-        for heading in headings:
-            machine.run(STEPS[heading])
-            self.untried.discard(heading)
+    def follow(self, machine: Machine, *headings: str, link: str = "") -> str:
+        self.untried -= set(headings)
+        return "".join(machine.run(STEPS[heading].replace(f"https://{DOMAIN}/#LINK", link))
+                       for heading in headings)
 
     def install(self, machine: Machine) -> None:
         machine.wait_for_boot()
@@ -35,6 +35,19 @@ class Operator:
         machine.run(f"cat >{package.name}", package.read_bytes())
         self.follow(machine, "Install")
         machine.run("cat >>/etc/letsencrypt/cli.ini", f"\n{SETTINGS}".encode())
+
+
+def next_package(folder: Path) -> Path:
+    (package,) = BUILD.glob("lanternhall_*.deb")
+    files, made = folder / "package", folder / f"lanternhall_{NEXT}.deb"
+    subprocess.run(["dpkg-deb", "--raw-extract", package, files], check=True)
+    subprocess.run(["strip", "-o", files / "usr/bin/lanternhall", next_program()], check=True)
+    write_next_page(files / "usr/share/lanternhall/page")
+    control = files / "DEBIAN/control"
+    control.write_text(control.read_text().replace(f"Version: {THIS}", f"Version: {NEXT}"))
+    (files / "DEBIAN/md5sums").unlink()
+    subprocess.run(["dpkg-deb", "--root-owner-group", "-Zgzip", "--build", files, made], check=True)
+    return made
 
 
 def assert_serves_the_page(site: Site, authority: Path) -> None:
@@ -48,6 +61,8 @@ def assert_confined(machine: Machine) -> None:
     status = machine.run(f"cat /proc/{pid}/status")
     for line in "NoNewPrivs:\t1", "Seccomp:\t2", "CapBnd:\t0000000000000400":  # low ports
         assert line in status
+    threads = machine.run(f"cat /proc/{pid}/task/*/status")
+    assert set(re.findall(r"^Cap(?:Prm|Eff|Amb):\t(\w+)", threads, re.M)) == {"0" * 16}
     assert "Uid:\t0" not in status
     machine.run("install -d -o lanternhall /srv/own")
     refusal = machine.run(f"! nsenter --target {pid} --mount touch /srv/own/file 2>&1")
@@ -99,14 +114,24 @@ def test_from_an_empty_machine_to_three_servers(tmp_path: Path) -> None:
         operator.follow(b, "Copy the key", "Name the servers", "Get a certificate",
                         "Wait for a server")
 
+        package = next_package(tmp_path)
         for server in a, b, c:
+            server.run(f"rm lanternhall_*.deb; cat >{package.name}", package.read_bytes())
             lines = [peer.chat() for peer in call.live()]
-            operator.follow(server, "Upgrade", "Wait for a server")
+            operator.follow(server, "Upgrade one server", "Wait for a server")
             for line in lines:
                 line.acked()
+        assert NEXT in operator.follow(c, "Finalise")
+        assert f"version_minor {NEXT.split('.')[1]}\n" in operator.follow(a, "Watch it")
+        assert_serves_the_page(site, authority)
+        assert_goes_on(call)
+        operator.follow(c, "Decide who may start meetings", "Wait for a server")
+        assert_confined(c)
 
         # The first server now needs the replacement for a majority.
         c.destroy()
         assert_goes_on(call)
         assert broken_promises(call) == []
+        operator.follow(b, "Suspend an abusive call", link=call.invite)
+        assert call.peers["organiser"].run.process.wait(60) == 1
     assert not operator.untried

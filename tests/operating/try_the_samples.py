@@ -1,4 +1,4 @@
-"""Runs Debian's certbot, Caddy and coturn with the package's samples, in `make operating-test`."""
+"""Runs Debian's certbot, Caddy, coturn and promtool on the samples, in `make operating-test`."""
 
 import os
 import re
@@ -6,11 +6,13 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
+from urllib.request import urlopen
 
-from harness import PROGRAM, ROOT, ImpairedNetwork, wait_until
+from harness import BUILD, PROGRAM, ROOT, ImpairedNetwork, wait_until
 from tests.operating.authority import SETTINGS, start_authority
 from tests.operating.follow_the_page import STEPS
 from tests.operating.machines import ADDRESSES, DOMAIN, Site
+from tests.web.test_gateway import serving
 
 SAMPLES = ROOT / "packaging/samples"
 
@@ -90,3 +92,13 @@ def test_coturn_opens_port_443_with_only_the_rights_that_the_sample_gives(
                    f"--db={tmp_path / 'db'}", "--log-file=stdout",
                    f"--static-auth-secret={os.urandom(16).hex()}"])
     wait_until(lambda: listens(network, 443) and listens(network, 3478), "both ports")
+
+
+def test_prometheus_takes_the_metrics_and_raises_the_alerts(tmp_path: Path) -> None:
+    promtool = BUILD / "rivals/usr/bin/promtool"
+    cases = ROOT / "tests/operating/alerts_test.yml"
+    subprocess.run([promtool, "test", "rules", cases], check=True)
+    (tmp_path / "index.html").touch()
+    with serving(tmp_path) as server:
+        metrics = urlopen(f"http://{server['metrics']}/metrics").read()
+    subprocess.run([promtool, "check", "metrics"], input=metrics, check=True)

@@ -269,6 +269,7 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
     for (const Server& one : servers_) {
       if (servers_.size() > 1) welcome.servers.push_back({one.name, one.url});
     }
+    welcome.wants_statistics = wants_statistics;
     if (has_turn) {
       welcome.turn.emplace();
       for (const std::string& url : turn_urls) welcome.turn->urls.push_back(url);
@@ -282,6 +283,8 @@ void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
     } else {
       server.keeper.handle_datagram(internet.time.now(), from.greeted_as, datagram->bytes);
     }
+  } else if (const auto* statistic = std::get_if<gateway::Statistic>(&*message)) {
+    statistics.push_back(statistic->kind);
   } else if (std::holds_alternative<gateway::Ping>(*message)) {
     pass(from.place, from.greeted_as, *message);
   } else if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {

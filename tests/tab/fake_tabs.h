@@ -127,6 +127,8 @@ class FakeSite {
   size_t serves_page = 0;  // where the page's name leads first
   uint8_t version = gateway::kVersion;
   bool has_turn = false;
+  bool wants_statistics = true;
+  std::vector<gateway::Statistic::Kind> statistics;
   std::vector<std::string> turn_urls{"turn:example.org"};
   std::vector<std::pair<Time, size_t>> dialled;          // each attempt at a socket, with its place
   std::array<size_t, gateway::kMostServers> messages{};  // that each server has had from tabs

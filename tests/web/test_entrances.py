@@ -1,16 +1,19 @@
 """The ways into the gateway beside plain HTTP: TLS, a Unix socket, and an authority's challenge."""
 
 import asyncio
+import re
+import signal
 import socket
 import ssl
 import subprocess
+import time
 from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
 from websockets.client import unix_connect
 
-from harness import wait_until
+from harness import ROOT, ImpairedNetwork, wait_until
 from tests.web.test_gateway import (HELLO, MODULE, PATIENCE, SIGNAL, VERSION, WELCOME, Server,
                                     address_of, command, fetch, metric, page, run, serving)
 
@@ -145,3 +148,39 @@ def test_a_challenge_is_answered_or_passed_to_each_other_server_once(folder: Pat
             f"http://{name}.example{CHALLENGES}/other?asked=0" for name in "bc"}
         assert next_for("?asked=1") == f"http://c.example{CHALLENGES}/other?asked=01"
         assert fetch(server, f"{CHALLENGES}/other?asked=21").status == 404
+
+
+def test_a_certificates_expiry_is_a_metric_and_is_told_once_it_has_passed(
+        folder: Path, tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
+    file = tmp_path / "pem"
+    issue(file)
+    with serving(folder, *secure(file)) as server:
+        days = (metric(server, "certificate_expiry_timestamp_seconds") - time.time()) / 86400
+        assert 29 < days <= 30 and "expired" not in capfd.readouterr().err
+        key = subprocess.check_output(["openssl", "pkey", "-in", file])
+        words = ["openssl", "x509", "-in", str(file), "-key", str(file), "-days", "-1"]
+        file.with_suffix(".new").write_bytes(subprocess.check_output(words) + key)
+        file.with_suffix(".new").rename(file)
+        wait_until(lambda: "the certificate has expired" in capfd.readouterr().err, "a warning")
+        assert metric(server, "certificate_expiry_timestamp_seconds") < time.time()
+
+
+def test_a_server_keeps_no_right_to_low_ports_and_outlives_a_hangup(
+        network: ImpairedNetwork, folder: Path) -> None:
+    server = network.spawn(["setsid", *command(folder, "--listen", "127.0.0.1:0", "--http",
+                                               "127.0.0.1:80")], stdout=subprocess.PIPE)
+    assert server.stdout and b"127.0.0.1:80" in server.stdout.readline()
+    threads = "".join(map(Path.read_text, Path(f"/proc/{server.pid}/task").glob("*/status")))
+    sets = re.findall(r"^CapPrm:\t(\w+)", threads, re.M)
+    assert len(sets) > 1 and not any(int(bits, 16) & 1 << 10 for bits in sets)
+    server.send_signal(signal.SIGHUP)
+    with pytest.raises(subprocess.TimeoutExpired):
+        server.wait(1)
+
+
+def test_the_sample_alerts_name_only_metrics_that_exist(folder: Path, tmp_path: Path) -> None:
+    alerts = (ROOT / "packaging/samples/alerts.yml").read_text()
+    issue(tmp_path / "pem")
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        values = [metric(server, name) for name in re.findall(r"_rendezvous_(\w+)", alerts)]
+    assert len(values) > 10

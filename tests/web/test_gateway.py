@@ -21,7 +21,8 @@ from websockets.exceptions import ConnectionClosed, InvalidStatusCode
 
 from harness.programs import PROGRAM
 
-HELLO, WELCOME, DATAGRAM, SIGNAL, PING = (bytes([kind]) for kind in range(5))
+HELLO, WELCOME, DATAGRAM, SIGNAL, PING, STATISTIC = (bytes([kind]) for kind in range(6))
+WANTS_STATISTICS = b"\3\x50\1\1"  # a list with extension 80
 VERSION = b"\3"
 PATIENCE = 30
 MODULE = b"\0asm" + bytes(range(256)) * 4000
@@ -89,7 +90,7 @@ async def page(server: Server, token: bytes, **options: Any) -> WebSocketClientP
     await connection.send(HELLO + VERSION + token * 32)
     udp_port = int(server["address"].rpartition(":")[2])
     welcome = WELCOME + VERSION + udp_port.to_bytes(2, "little") + b"\0\0\0\0"
-    assert await connection.recv() == welcome
+    assert await connection.recv() in (welcome, welcome + WANTS_STATISTICS)
     return connection
 
 
@@ -212,6 +213,54 @@ def test_only_a_whole_origin_can_be_allowed(folder: Path, origin: str) -> None:
     assert ended.returncode == 1 and b"--allow-origin takes whole origins" in ended.stderr
 
 
+def test_a_page_of_a_later_release_may_send_kinds_and_fields_that_are_unknown(
+        server: Server) -> None:
+    async def story() -> None:
+        ada = await page(server, b"a")
+        for message in b"\xc8 later", STATISTIC + b"\xc8", PING + b"\3\1\1\1":
+            await ada.send(message)
+        assert await ada.recv() == PING
+        await ada.close()
+
+    run(story)
+
+
+def send_statistics(server: Server, kinds: list[int]) -> None:
+    async def story() -> None:
+        ada = await page(server, b"a")
+        for message in *(STATISTIC + bytes([kind]) for kind in kinds), PING:
+            await ada.send(message)
+        assert await ada.recv() == PING
+        await ada.close()
+
+    run(story)
+
+
+def test_pages_joins_and_gaps_are_counted_within_a_limit(server: Server) -> None:
+    send_statistics(server, [0, 1, 1, 2, 2, 2, 3, 4, 5, 6])
+    names = ("joins", "joins_refused", "joins_failed", "gaps", "gaps_over_1s", "gaps_over_5s",
+             "gaps_over_30s")
+    assert [metric(server, f"page_{name}_total") for name in names] == [1, 2, 3, 4, 3, 2, 1]
+    send_statistics(server, [0] * 500)
+    assert 17 <= metric(server, "page_joins_total") < 50
+
+
+@pytest.mark.parametrize("options", [[], ["--no-statistics"]])
+def test_the_operator_can_switch_statistics_off(folder: Path, options: list[str]) -> None:
+    with serving(folder, *options) as server:
+        async def story() -> None:
+            async with connect(f"ws://{server['http']}/ws") as ada:
+                await ada.send(HELLO + VERSION + bytes(32))
+                welcome = await ada.recv()
+                assert isinstance(welcome, bytes)
+                assert (WANTS_STATISTICS[1:] in welcome[8:]) != bool(options)
+
+        run(story)
+        send_statistics(server, [0])
+        text = urlopen(f"http://{server['metrics']}/metrics").read()
+        assert (b"page_joins_total" in text) != bool(options)
+
+
 def test_a_signal_names_its_true_sender(server: Server) -> None:
     async def story() -> None:
         ada, bo = await page(server, b"a"), await page(server, b"b")
@@ -262,7 +311,7 @@ def test_a_page_reaches_the_rendezvous_under_its_own_address(server: Server) -> 
 
 
 @pytest.mark.parametrize("message, code", [
-    (b"", 1007), ("text", 1007), (b"\x09", 1007), (HELLO + VERSION + bytes(32), 1007),
+    (b"", 1007), ("text", 1007), (STATISTIC, 1007), (HELLO + VERSION + bytes(32), 1007),
     (SIGNAL + b"\1\0\1\x7f\0\0\1" + bytes(2000), 1007), (DATAGRAM + bytes(5000), 1009),
 ], ids=["empty", "text", "unknown", "second hello", "long signal to UDP", "too large"])
 def test_a_bad_message_ends_only_its_own_connection(server: Server, message: bytes | str,

@@ -78,6 +78,7 @@ struct Welcome {
   ShortList<Server, kMostServers> servers;  // empty if it is alone
   uint8_t place = 0;                        // its own, among those
   std::optional<Turn> turn;
+  bool wants_statistics = false;
 
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.version);
@@ -85,6 +86,7 @@ struct Welcome {
     codec.fixed(self.udp_port);
     codec(self.wants_token, self.servers, self.place, self.turn);
     codec.require(self.servers.empty() || self.place < self.servers.size());
+    codec.trailing_extensions(extension<80>(self.wants_statistics));
   }
 };
 
@@ -118,12 +120,34 @@ struct Ping {
   static void fields(auto& /*self*/, auto& /*codec*/) {}
 };
 
-using Message = std::variant<Hello, Welcome, Datagram, Signal, Ping>;
+// Something that has happened to a page, for the server to count. See docs/metrics.md.
+struct Statistic {
+  enum class Kind : uint8_t {
+    kJoined,
+    kJoinRefused,
+    kJoinFailed,
+    kShortGap,
+    kGapOver1s,
+    kGapOver5s,
+    kGapOver30s,
+  };
+  static constexpr size_t kKinds = 7;  // a server ignores later ones
+  static constexpr size_t kMostAtOnce = 16;
+
+  Kind kind{};
+
+  static void fields(auto& self, auto& codec) { codec(self.kind); }
+};
+
+using Message = std::variant<Hello, Welcome, Datagram, Signal, Ping, Statistic>;
 
 // Payloads must be within kMaxPayloadBytes.
 Bytes encode(const Message& message);
 // Gives views into `bytes`.
 std::optional<Message> decode(ByteView bytes);
+inline bool is_of_later_kind(ByteView bytes) {
+  return !bytes.empty() && bytes[0] >= std::variant_size_v<Message>;
+}
 
 // A native member sends and gets signals by UDP. It also asks there where the server's page is.
 

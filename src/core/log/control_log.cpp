@@ -27,7 +27,9 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
   replica_.keeper.wall_clock = [this] { return replica_.wall_clock(); };
   if (!failure().empty()) return;
   if (stored.snapshot.covers > 0 && !restore(stored.snapshot)) {
-    replica_.store.note_damage("its snapshot cannot be read");
+    Ledger::has_later_rules(stored.snapshot, transport)
+        ? replica_.store.note_later_rules()
+        : replica_.store.note_damage("its snapshot cannot be read");
     return;
   }
   replica_.keeper.objects = [this](const Seat& candidate, uint32_t supporters) {
@@ -50,7 +52,7 @@ void ControlLog::start() {
   Entry first{.kind = EntryKind::kCouncil,
               .seating = {.council = with({}, kKeepersSeat), .policy = config.council}};
   if (config.deed != DeedId::kNone) {
-    first.rules = Rules::kLatest;  // earlier rules' snapshots have no room for it
+    first.rules = rules_of(Release{});  // earlier rules' snapshots have no room for it
     first.deed = {config.owner.value_or(replica_.transport.self().key), replica_.id()};
   }
   store.append(store.term(), encode(first));
@@ -266,6 +268,8 @@ void ControlLog::run_roles() {
   poll_departure();
   Alarm unused;
   replica_.keeper.poll(unused);
+  if (replica_.keeper.has_read_later_rules())
+    return stop(Standing::kRefused, explain(Verdict::kOutdated), false);
   if (leader()) leader()->replication().advance_commit();
   apply_committed();
   if (stopped()) return;

@@ -147,7 +147,8 @@ AppendReply Follower::progress() {
           .voice = replica_.context.voice,
           .rest = replica_.attendance.unreleased_rest(),
           .owes_transfer = transfers_.is_owed_as_root(),
-          .is_tab = replica_.context.config.is_tab};
+          .is_tab = replica_.context.config.is_tab,
+          .release = this_release()};
 }
 
 }  // namespace lanternhall::control

@@ -26,6 +26,8 @@ void ControlLog::follow_keeper() {
   const keeper::Client& client = leader()->replication().keeper();
   if (client.view().standing == keeper::Standing::kRemoved)
     return stop(Standing::kRefused, explain(Verdict::kCallRemoved), false);
+  if (client.view().standing == keeper::Standing::kSuspended)
+    return stop(Standing::kRefused, explain(Verdict::kCallSuspended), false);
   // A meeting that is under way among members goes on without the servers.
   if (client.refusal() == keeper::Refusal::kNeedsToken && leader()->replication().members().empty())
     return stop(Standing::kRefused, explain(Verdict::kNeedsToken), false);

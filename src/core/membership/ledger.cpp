@@ -72,6 +72,11 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kOtherPart:
       return "an identity either only relays or never does, so join with another name and state "
              "folder";
+    case Verdict::kCallSuspended:
+      return "the server's operator has suspended this call";
+    case Verdict::kOutdated:
+      return "this call needs a later release of Lanternhall. Upgrade the program, or reload the "
+             "page";
     case Verdict::kMeetingOver:
       return "the meeting has ended";
     case Verdict::kRepeated:
@@ -764,7 +769,8 @@ void Ledger::read_additions(Reader& in) {
   if (ordered_door_ > DoorState::kLocked) in.fail();
   if ((door & kRulesFollow) == 0) return;
   Decoder{in}(rules_, sitting_, meeting_ended_);
-  if (rules_ == Rules::kFirst || rules_ > Rules::kLatest || sitting_ > Sitting::kLapsed) in.fail();
+  if (rules_ == Rules::kFirst || rules_ > rules_of(this_release()) || sitting_ > Sitting::kLapsed)
+    in.fail();
   suspended_.resize(in.varint_up_to(SuspendedLimits::kMostMeetings));
   for (SuspendedLimits& limits : suspended_) limits.read(in);
   warrants_.read(in);
@@ -784,27 +790,33 @@ void Ledger::read_additions(Reader& in) {
   if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }
 
-bool Ledger::restore(const StoredSnapshot& snapshot) {
-  Ledger restored(*verifier_);
+bool Ledger::read(const StoredSnapshot& snapshot) {
   Reader in(snapshot.bytes);
-  Decoder{in}(restored.summary_, restored.last_index_, restored.secret_, restored.invite_code_);
+  Decoder{in}(summary_, last_index_, secret_, invite_code_);
   while (in.remaining() > 0 && Reader(in).fixed<MemberId>() != kNobody) {
     auto account = read_as<Account>(in);
     account.member.name = in.text();
-    const bool fresh = restored.accounts_.emplace(account.member.id, account).second;
+    const bool fresh = accounts_.emplace(account.member.id, account).second;
     if (!fresh || account.member.name.size() > kMaxNameBytes) in.fail();
-    restored.publish(account);
+    publish(account);
   }
-  if (in.remaining() > 0) restored.read_additions(in);
-  restored.applied_ = snapshot.covers;
-  const Summary& summary = restored.summary_;
-  if (!in.ok() || in.remaining() > 0 || summary.end.position != snapshot.covers ||
-      summary.seating.council.empty() || summary.council_position == 0 ||
-      summary.council_position > snapshot.covers) {
-    return false;
-  }
+  if (in.remaining() > 0) read_additions(in);
+  applied_ = snapshot.covers;
+  return in.ok() && in.remaining() == 0 && summary_.end.position == snapshot.covers &&
+         !council().empty() && summary_.council_position > 0 &&
+         summary_.council_position <= snapshot.covers;
+}
+
+bool Ledger::restore(const StoredSnapshot& snapshot) {
+  Ledger restored(*verifier_);
+  if (!restored.read(snapshot)) return false;
   *this = std::move(restored);
   return true;
+}
+
+bool Ledger::has_later_rules(const StoredSnapshot& snapshot, const Verifier& verifier) {
+  Ledger partial(verifier);
+  return !partial.read(snapshot) && partial.rules_ > rules_of(this_release());
 }
 
 }  // namespace lanternhall::control

@@ -56,6 +56,8 @@ enum class Verdict : uint8_t {
   kReopened,
   kOnlyRelays,
   kOtherPart,
+  kOutdated,
+  kCallSuspended,
 };
 
 std::string_view explain(Verdict verdict);
@@ -148,6 +150,8 @@ class Ledger {
   StoredSnapshot snapshot(Term term) const;
   // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
   bool restore(const StoredSnapshot& snapshot);
+  // It was made under rules that only a later release knows, so restore() refuses it.
+  static bool has_later_rules(const StoredSnapshot& snapshot, const Verifier& verifier);
   // What a peer misses that skips from here to there.
   Forgotten gap_to(const Ledger& later) const {
     return {last_index_ + 1, later.last_index_, later.proceedings_.first_index > last_index_};
@@ -320,6 +324,8 @@ class Ledger {
   MemberId forget_longest_gone();
   void write_additions(Writer& out) const;
   void read_additions(Reader& in);
+  // False if it is malformed, and the ledger then holds a part of it.
+  bool read(const StoredSnapshot& snapshot);
 
   const Verifier* verifier_;
   std::map<MemberId, Account> accounts_;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "core/keeper/server/commons.h"
 #include "core/keeper/wire/channel.h"
 #include "runtime/keeper/shard.h"
 #include "runtime/os/entropy.h"
@@ -29,6 +28,7 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
       tell_(std::move(tell)),
       max_bytes_(options.max_bytes),
       has_partners_(!options.servers.empty()),
+      place_(options.server),
       key_file_(options.key_file.empty() ? folder.default_key() : options.key_file),
       writer_(
           folder.database(),
@@ -56,6 +56,8 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
     tell_of_stops();
     review_room();
     review_stalls();
+    review_release();
+    if (finalised() < this_release() && !began_empty_) tell_(unfinished_upgrade());
     purge();
   } catch (...) {
     stop();
@@ -92,6 +94,23 @@ void Service::move_server(size_t server, const Address& address) {
       [&](size_t shard) { shards_[shard]->server().move_server(server, address); });
 }
 
+void Service::set_tokens(const std::vector<std::string>& tokens) {
+  threads_.for_each_shard([&](size_t shard) { shards_[shard]->server().set_tokens(tokens); });
+}
+
+Service::ActivityBatches Service::read_activity() {
+  ActivityBatches batches;
+  threads_.for_each_shard([&](size_t shard) {
+    batches[shard] = shards_[shard]->server().read_activity(shards_[shard]->now());
+  });
+  return batches;
+}
+
+void Service::acknowledge_activity(const ActivityBatches& batches) {
+  threads_.for_each_shard(
+      [&](size_t shard) { shards_[shard]->server().acknowledge_activity(batches[shard].through); });
+}
+
 void Service::tell_of_wait() {
   tell_(
       status().counters.of_other_versions > 0
@@ -122,6 +141,13 @@ Service::Status Service::status() const {
     total.condition = most > Condition::kServing ? most : least;
     total.counters.add(one.counters);
     total.heard |= one.heard;
+    for (size_t server = 0; server < kMaxServers; ++server) {
+      const std::optional<Releases>& said = one.partners[server];
+      if (!said) continue;
+      const Releases so_far = total.partners[server].value_or(*said);
+      total.partners[server] = {std::min(so_far.running, said->running),
+                                std::max(so_far.finalised, said->finalised)};
+    }
     if (total.read_failure.empty()) total.read_failure = one.read_failure;
     total.polled_at = std::min(total.polled_at, one.polled_at);
   }
@@ -163,6 +189,9 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
     writer_.mark_commits_on_disk();
   }
   if (!is_copy_) writer_.adopt();
+  began_empty_ = !owner;
+  if (began_empty_ && !has_partners_) writer_.finalise(this_release());
+  commons_->finalised = writer_.finalised();
   if (owner != key) writer_.set_owner(key);
   // So that each thread spends the same share of its time on them, however many shards it has.
   Limits limits = options.limits;
@@ -183,7 +212,8 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
           .is_copy = is_copy_ && !restore,
           .custody = custody,
           .limits = limits,
-          .commons = std::make_shared<Commons>()};
+          .reports_activity = options.reports_activity,
+          .commons = commons_};
 }
 
 void Service::purge() {
@@ -215,7 +245,7 @@ void Service::review_stalls() {
 }
 
 void Service::review_condition() {
-  const auto [condition, counters, cause, polled_at, heard] = status();
+  const auto [condition, counters, cause, polled_at, heard, partners] = status();
   if (condition == Condition::kDamaged) {
     throw std::runtime_error(fmt::format("{} cannot be read: {}. {}", folder_.database().native(),
                                          cause.empty() ? "it is damaged" : cause, kCureForDamage));
@@ -256,6 +286,11 @@ void Service::review_condition() {
         "them, move keeper.db and keeper.db-wal away, put the former key back, and give the same "
         "--servers as before");
   }
+  if (condition == Condition::kOutdated) {
+    throw std::runtime_error(fmt::format(
+        "the other servers were finalised at a later release than {}. Install theirs here",
+        to_string(this_release())));
+  }
   if (condition == Condition::kForeign) {
     throw std::runtime_error(fmt::format(
         "{} was begun without --servers, and the other servers have stores of their own. Delete "
@@ -263,6 +298,7 @@ void Service::review_condition() {
         folder_.database().native()));
   }
   if (condition == Condition::kServing) patience_.set(kNever);
+  if (condition == Condition::kServing) review_release();
   if (condition == Condition::kServing && std::exchange(is_copy_, false)) {
     writer_.adopt_soon();
     if (!has_partners_) tell_("the keeper has started on a backup, so its calls must be reopened");

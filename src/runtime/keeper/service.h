@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "core/keeper/server/commons.h"
 #include "core/keeper/server/server.h"
 #include "runtime/keeper/backup.h"
 #include "runtime/keeper/folder.h"
@@ -17,6 +18,7 @@ struct ServiceOptions {
   uint64_t placement = 0;
   uint64_t max_bytes = UINT64_MAX;
   Limits limits;
+  bool reports_activity = false;
 };
 
 // A lone server's folder is a copy, and only the operator knows whether it is the latest.
@@ -46,6 +48,7 @@ class Service {
     std::string read_failure;
     Time polled_at = kNever;         // of the shard that has waited longest
     std::bitset<kMaxServers> heard;  // by any
+    std::array<std::optional<Releases>, kMaxServers> partners;  // of those, once they have said
   };
 
   // Throws std::runtime_error, naming the cause. So does the loop, once the disk is found damaged.
@@ -68,7 +71,22 @@ class Service {
   // Gives the store as it is at one moment, while the server goes on.
   void back_up(const BackupSink& sink);
 
+  // Returns once a quorum has stored it. Throws if there is no such call.
+  void set_suspended(const RecordId& record, bool is_suspended);
+  // Gives up going back to an earlier release, at all three servers. Throws unless all run this
+  // one.
+  void finalise();
+
+  // See ActivityReader.
+  using ActivityBatches = std::array<ActivityBatch, kShards>;
+  ActivityBatches read_activity();
+  void acknowledge_activity(const ActivityBatches& batches);
+
+  // From any thread. See Commons.
+  Release finalised() const { return commons_->finalised; }
+
   // As in Server.
+  void set_tokens(const std::vector<std::string>& tokens);
   void move_server(size_t server, const Address& address);
 
   // Before a stop, while the threads still hand it datagrams. See Server::retire().
@@ -95,6 +113,11 @@ class Service {
   void tell_of_wait();
   // Of those whose length the operator has yet to state. It repeats only what has changed.
   void tell_of_stops();
+  // Which partner keeps this release from being finalised, and why. Empty if none does.
+  std::string obstacle_to_finalising(const Status& now) const;
+  std::string unfinished_upgrade() const;
+  void finalise_soon(Release release);
+  void review_release();
   void review_stalls();
   void purge();
   void review_room();
@@ -107,7 +130,10 @@ class Service {
   Tell tell_;
   uint64_t max_bytes_;
   bool has_partners_;
+  size_t place_;
   bool is_copy_ = false;
+  bool began_empty_ = false;
+  const std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   std::filesystem::path key_file_;
   Secret secret_{};
   uint32_t last_stop_id_ = 0;
@@ -128,6 +154,7 @@ class Service {
   int read_stalls_ = 0;
   Timer stall_review_{loop_, [this] { review_stalls(); }};
   Timer room_review_{loop_, [this] { review_room(); }};
+  Timer release_review_{loop_, [this] { review_release(); }};
   Timer purger_{loop_, [this] { purge(); }};
   Timer patience_;
 };

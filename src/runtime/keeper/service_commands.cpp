@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRemovedWithin = 20s;
 constexpr Duration kSyncedWithin = 20s;
+constexpr Duration kReviewReleaseEvery = 500ms;
 
 std::string shell_word(const std::filesystem::path& folder) {
   std::string text = std::filesystem::absolute(folder);
@@ -157,6 +158,86 @@ void Service::tell_of_stops() {
         earlier == 1 ? "an earlier stop" : fmt::format("{} earlier stops", earlier), command));
   }
   if (!latest.empty() && std::exchange(told_of_stop_, latest) != latest) tell_(latest);
+}
+
+void Service::set_suspended(const RecordId& record, bool is_suspended) {
+  if (status().condition != Condition::kServing)
+    throw std::runtime_error("the server has yet to catch up with the others");
+  const size_t own = shard_of(record);
+  Shard& shard = *shards_[own];
+  bool is_stored = false;
+  threads_.for_each_shard([&](size_t index) {
+    if (index == own) is_stored = shard.server().set_suspended(shard.now(), record, is_suspended);
+  });
+  if (!is_stored) throw std::runtime_error("this server stores no such call");
+  const auto is_done = [&](size_t index) {
+    return index != own || shard.server().has_quorum_for_suspension(shard.now(), record);
+  };
+  if (await_shards(kSyncedWithin, is_done)) return;
+  throw std::runtime_error(
+      !has_partners_ || cannot_write_
+          ? "the server cannot write, so a restart may undo this. Repeat it once it can"
+          : "neither of the other servers has confirmed it. They follow once they are back");
+}
+
+std::string Service::obstacle_to_finalising(const Status& now) const {
+  for (size_t server = 0; has_partners_ && server < kMaxServers; ++server) {
+    const std::optional<Releases>& partner = now.partners[server];
+    if (server == place_ || (partner && partner->running >= this_release())) continue;
+    return partner
+               ? fmt::format("server {} of --servers still runs {}. Upgrade it first", server + 1,
+                             to_string(partner->running))
+               : fmt::format("server {} of --servers does not answer. Start or replace it first",
+                             server + 1);
+  }
+  return now.condition == Condition::kServing ? "" : "the server has yet to catch up";
+}
+
+std::string Service::unfinished_upgrade() const {
+  return fmt::format(
+      "the store and the page stay those of release {}, so you can still go back. Once every "
+      "server "
+      "runs {}, run: lanternhall finalise --state-dir {}",
+      to_string(finalised()), to_string(this_release()), shell_word(folder_.path()));
+}
+
+void Service::finalise_soon(Release release) {
+  writer_.finalise_soon(release, [this](Release stored) {
+    if (commons_->finalised.exchange(stored) == stored) return;
+    handle_.post(
+        [this, stored] { tell_("the keeper is finalised at release " + to_string(stored)); });
+  });
+}
+
+void Service::review_release() {
+  release_review_.set(loop_.now() + kReviewReleaseEvery);
+  const Status now = status();
+  Release wanted = finalised();
+  for (const std::optional<Releases>& partner : now.partners) {
+    if (partner) wanted = std::max(wanted, partner->finalised);
+  }
+  // Three new servers have no earlier release to go back to.
+  if (began_empty_ && now.counters.records == 0 && obstacle_to_finalising(now).empty())
+    wanted = this_release();
+  if (wanted > finalised() && wanted <= this_release()) finalise_soon(wanted);
+}
+
+void Service::finalise() {
+  if (finalised() < this_release()) {
+    if (const std::string obstacle = obstacle_to_finalising(status()); !obstacle.empty())
+      throw std::runtime_error(obstacle);
+    finalise_soon(this_release());
+  }
+  const auto is_done = [this](size_t /*shard*/) {
+    return finalised() == this_release() &&
+           std::ranges::all_of(status().partners, [](const std::optional<Releases>& partner) {
+             return !partner || partner->finalised >= this_release();
+           });
+  };
+  if (await_shards(kSyncedWithin, is_done)) return;
+  throw std::runtime_error(finalised() < this_release()
+                               ? "the server cannot write. Repeat this once it can"
+                               : "another server has yet to store it, and follows once it can");
 }
 
 void Service::back_up(const BackupSink& sink) {

@@ -50,8 +50,10 @@ class Service::Shard {
 
   void publish() {
     Status status{server_.condition(), server_.counters(), storage_.read_failure(), loop_.now()};
-    for (size_t server = 0; server < kMaxServers; ++server)
+    for (size_t server = 0; server < kMaxServers; ++server) {
       status.heard[server] = server_.hears(server);
+      status.partners[server] = server_.releases_of(server);
+    }
     const std::lock_guard lock(mutex_);
     if (status.condition != status_.condition ||
         status.counters.times_forgotten != status_.counters.times_forgotten)

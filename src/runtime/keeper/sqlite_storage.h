@@ -41,6 +41,15 @@ class SqliteWriter {
   bool is_copy() { return keeper::is_copy(database_, file_); }
   bool is_backup() { return keeper::is_backup(database_); }
   void adopt() { keeper::adopt(database_, file_); }
+  Release finalised() { return finalised_at(database_); }
+  void finalise(Release release) { keeper::finalise(database_, release); }
+  // From any thread. `on_done` runs on the writer's, unless the disk fails.
+  void finalise_soon(Release release, const std::function<void(Release)>& on_done) {
+    run([this, release, on_done] {
+      finalise(release);
+      on_done(finalised());
+    });
+  }
   void adopt_soon() {
     run([this] { adopt(); });
   }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "core/keeper/wire/encoding.h"
 #include "runtime/keeper/commit_mark.h"
 #include "runtime/keeper/page_scrubber.h"
 #include "runtime/os/files.h"
@@ -52,23 +53,30 @@ void rebuild_if_old(Database& store, const fs::path& file) {
   }
 }
 
-void set_file_fact(Database& store, ByteView body) {
+void set_fact(Database& store, int64_t fact, ByteView body) {
   store
       .prepare(
           "INSERT INTO facts VALUES(?, ?) "
           "ON CONFLICT DO UPDATE SET body = excluded.body WHERE body != excluded.body")
-      .bind(kFileFact)
+      .bind(fact)
       .bind(body)
       .step();
 }
 
-std::optional<Bytes> file_fact(Database& store) {
+std::optional<Bytes> fact_in(Database& store, int64_t fact) {
   Database::Statement query = store.prepare("SELECT body FROM facts WHERE fact = ?");
-  if (!query.bind(kFileFact).step()) return std::nullopt;
+  if (!query.bind(fact).step()) return std::nullopt;
   return Bytes(query.blob(0).begin(), query.blob(0).end());
 }
 
+void set_format(Database& store, int64_t format) {
+  store.execute(fmt::format("PRAGMA user_version = {}", format).c_str());
+}
+
 }  // namespace
+
+// No release since 0.6.0 has changed it. One that does must give earlier releases theirs here.
+int64_t format_of(Release /*release*/) { return 4; }
 
 // Rows are only appended, so a commit touches a few pages however many calls it is for.
 void create_tables(Database& store, int64_t format) {
@@ -87,11 +95,16 @@ void create_tables(Database& store, int64_t format) {
 int64_t check_format(Database& store, const fs::path& file) {
   if (store.integer("PRAGMA application_id") != kApplicationId)
     throw std::runtime_error(fmt::format("{} is not a keeper's", file.filename().native()));
+  if (const Release needed = finalised_at(store); needed > this_release()) {
+    throw std::runtime_error(
+        fmt::format("it was finalised at release {}, and this is {}. Install the later one again",
+                    to_string(needed), to_string(this_release())));
+  }
   const int64_t version = store.integer("PRAGMA user_version");
-  if (version < kOldestFormat || version > kFormatVersion) {
+  if (version < kOldestFormat || version > format_of(this_release())) {
     throw std::runtime_error(fmt::format(
         "it has format {}, and this release reads only {} to {}. Use the release that wrote it",
-        version, kOldestFormat, kFormatVersion));
+        version, kOldestFormat, format_of(this_release())));
   }
   return version;
 }
@@ -107,28 +120,44 @@ Database open_store(const fs::path& file, bool is_restored) {
   scrub_written_pages(store);
   if ((is_restored || is_new || is_backup(store)) && fs::remove(CommitMark::path_beside(file)))
     sync_to_disk(file.parent_path());
-  if (is_new) create_tables(store);
+  if (is_new) create_tables(store, format_of(Release{}));
   if (is_restored) store.execute("REINDEX heads");
   check_heads(store);
-  if (store.integer("PRAGMA user_version") != kFormatVersion)
-    store.execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
+  // Releases before 0.6.0 cannot work beside this one, so their stores wait for no finalising.
+  if (store.integer("PRAGMA user_version") < format_of(Release{}))
+    set_format(store, format_of(Release{}));
   rebuild_if_old(store, file);
   return store;
 }
 
+Release finalised_at(Database& store) {
+  const std::optional<Bytes> fact = fact_in(store, kReleaseFact);
+  const std::optional<Release> release = fact ? decode<Release>(*fact) : Release{};
+  if (!release) throw Damaged("its release cannot be read");
+  return *release;
+}
+
+void finalise(Database& store, Release release) {
+  if (release <= finalised_at(store)) return;
+  store.execute("BEGIN IMMEDIATE");
+  set_fact(store, kReleaseFact, encode(release));
+  set_format(store, format_of(release));
+  store.execute("COMMIT");
+}
+
 bool is_copy(Database& store, const fs::path& file) {
-  const std::optional<Bytes> fact = file_fact(store);
+  const std::optional<Bytes> fact = fact_in(store, kFileFact);
   return fact && fact != identity_of(file);
 }
 
 bool is_backup(Database& store) {
-  return std::ranges::equal(file_fact(store).value_or(Bytes{}), kBackupMark);
+  return std::ranges::equal(fact_in(store, kFileFact).value_or(Bytes{}), kBackupMark);
 }
 
 void mark_as_backup(Database& store) {
-  set_file_fact(store, Bytes(kBackupMark.begin(), kBackupMark.end()));
+  set_fact(store, kFileFact, Bytes(kBackupMark.begin(), kBackupMark.end()));
 }
 
-void adopt(Database& store, const fs::path& file) { set_file_fact(store, identity_of(file)); }
+void adopt(Database& store, const fs::path& file) { set_fact(store, kFileFact, identity_of(file)); }
 
 }  // namespace lanternhall::keeper

@@ -1,16 +1,19 @@
 #pragma once
 
+#include "core/base/release.h"
 #include "runtime/state/database.h"
 
 // Opening a keeper's database, and judging whether it is the one that the last run left.
 namespace lanternhall::keeper {
 
-inline constexpr int kFormatVersion = 4;
+// Of a store that was finalised at that release.
+int64_t format_of(Release release);
 
 // The other facts are the shards' metas.
 inline constexpr int64_t kOwnerFact = -1;
 inline constexpr int64_t kFileFact = -2;
 inline constexpr int64_t kCommitsFact = -3;
+inline constexpr int64_t kReleaseFact = -4;
 
 // The key of a row in the table `journal` begins with its shard.
 inline constexpr int kRowBits = 48;
@@ -24,10 +27,15 @@ constexpr uint64_t row_of_key(uint64_t key) { return key % (uint64_t{1} << kRowB
 Database open_store(const std::filesystem::path& file, bool is_restored);
 
 // For a new, empty database.
-void create_tables(Database& store, int64_t format = kFormatVersion);
+void create_tables(Database& store, int64_t format);
 // Gives its format. Throws std::runtime_error unless it is a keeper's store that this release
 // reads.
 int64_t check_format(Database& store, const std::filesystem::path& file);
+
+// The earliest release that can still use the store. See Commons::finalised.
+Release finalised_at(Database& store);
+// Raises that, and gives the store that release's format, in one commit.
+void finalise(Database& store, Release release);
 
 // It was last used as another file, so a later state of it may exist or have existed.
 bool is_copy(Database& store, const std::filesystem::path& file);

@@ -86,8 +86,11 @@ void Appender::open(Opening opening) {
   if (opening.snapshot && before_.index == 0) offer(std::move(*opening.snapshot));
   while (snapshot_) push_snapshot_part();
   const auto append_all = [this](std::vector<Entry>& entries) {
-    for (Entry& entry : entries)
-      append({entry.term, std::move(entry.body), {}, entry.text_bytes, entry.written});
+    for (Entry& entry : entries) {
+      std::erase_if(entry.changes,
+                    [](const Change& change) { return change.kind != Change::Kind::kPresence; });
+      append(std::move(entry));
+    }
   };
   append_all(opening.entries);
   for (Sequel& sequel : opening.sequels) {

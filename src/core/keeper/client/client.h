@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/base/release.h"
 #include "core/keeper/wire/authority.h"
 #include "core/keeper/wire/encoding.h"
 
@@ -32,7 +33,7 @@ struct ClientConfig {
 struct Entry {
   Term term = 0;
   Bytes body;                   // at most kMaxEntryBytes, and half of that with changes
-  std::vector<Change> changes;  // at most three. Readers are not given them
+  std::vector<Change> changes;  // at most five. Readers are not given them
   // So many at the end of `body` are the text of chat. A reader gets the body without them if they
   // are from before its first meeting, were deleted or have expired.
   size_t text_bytes = 0;
@@ -99,6 +100,7 @@ struct View {
   bool is_dormant = false;                    // see Report. A quorum says so
   bool is_closed = false;                     // see Report
   Withheld withheld;                          // from this member
+  Release finalised;                          // see Commons
 };
 
 enum class Office : uint8_t {

@@ -170,6 +170,7 @@ void AccessList::apply_unchecked(const Change& change) {
       deleted_through_ = change.position;
       return;
     case Change::Kind::kRecall:
+    case Change::Kind::kPresence:
       return;
     case Change::Kind::kForget:
       if (role < Role::kModerator)

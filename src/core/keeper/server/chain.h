@@ -144,9 +144,20 @@ struct Hosting {
   }
 };
 
+// While the operator has suspended a call, the server tells that to everyone and does nothing else
+// for it. Each suspension or lifting counts one up, and a server takes over a partner's higher
+// count.
+struct Suspension {
+  uint32_t changes = 0;
+
+  bool is_on() const { return changes % 2 == 1; }
+  friend auto operator<=>(const Suspension&, const Suspension&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.changes); }
+};
+
 struct Row {
   RecordId record{};
-  std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns, Hosting> body;
+  std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns, Hosting, Suspension> body;
 
   static void fields(auto& self, auto& codec) { codec(self.record, self.body); }
 };

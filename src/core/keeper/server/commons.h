@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "core/base/rate_limit.h"
+#include "core/base/release.h"
 #include "core/base/shards.h"
 #include "core/keeper/wire/types.h"
 
@@ -29,6 +30,9 @@ struct Commons {
   std::array<std::atomic<Run>, kShards> eras{};
   std::array<std::atomic<Run>, kShards> outlived{};
   std::atomic<bool> distrusted = false;
+  // The operator has given up going back to any release before this one, and the disk says so. A
+  // later release stores and sends nothing that this one could not read.
+  std::atomic<Release> finalised;
 };
 
 }  // namespace lanternhall::keeper

@@ -87,6 +87,7 @@ Standing Desk::standing_by_list(Visitor& visitor, const AccessList& access) cons
 
 Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
   if (record && record->is_removed()) return Standing::kRemoved;
+  if (record && record->is_suspended()) return Standing::kSuspended;
   if (!record || !record->has_log()) return Standing::kNoRecord;
   const bool forgot = record->log().summary.founding.era != context_.era();
   const Standing listed = standing_by_list(visitor, record->access());
@@ -121,6 +122,7 @@ Receipt Desk::receipt_for(const Visitor& visitor, const Record& record) const {
 void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Report::Answer answer) {
   Report report{serial, context_.runs, standing_of(visitor, record)};
   report.answer = answer;
+  report.finalised = context_.commons->finalised;
   report.is_behind = context_.is_behind;
   report.link_was_replaced = record && report.standing == Standing::kShutOut &&
                              record->access().key_for(visitor.shown).has_value();

@@ -17,6 +17,7 @@ void Record::hear(size_t server, const Copy& theirs) {
   } else if (is_removed() && theirs.tip > head_.removed) {
     set_fate({});
   }
+  if (theirs.suspension > head_.suspension) set_suspension(theirs.suspension);
   copies_[server] = theirs;
   confirm_deletion();
 }
@@ -24,7 +25,8 @@ void Record::hear(size_t server, const Copy& theirs) {
 Copy Record::own_copy() const {
   const bool is_synced = batch_ <= journal_.durable_batch();
   if (head_.removed && !awaits_removal()) return {.tip = *head_.removed, .is_removed = true};
-  return {tip(), head_.deleted, is_synced && promises().promised == tip().reign};
+  return {tip(), head_.deleted,    is_synced && promises().promised == tip().reign,
+          false, head_.suspension, hears_host()};
 }
 
 // The order stands later than the last line that it erases. Nothing if only an opening tells of it.

@@ -86,7 +86,7 @@ struct Meta {
       codec.trailing_extensions(Calendar::stops_extension(self.meta.calendar),
                                 Calendar::dated_rows_extension(self.meta.calendar),
                                 extension<70>(self.meta.placements),
-                                extension<71>(self.meta.placed));
+                                extension<71>(self.meta.placed), extension<80>(self.meta.reported));
     }
   };
 
@@ -112,7 +112,8 @@ struct Meta {
   std::array<bool, kMaxServers> pledges{};  // those of partners that it holds
   Custodies custodies;
   Placements placements;
-  uint64_t placed = 0;  // this server's placement, once both partners have stored it
+  uint64_t placed = 0;            // this server's placement, once both partners have stored it
+  std::optional<RowId> reported;  // see ActivityReader. Nothing without a webhook
   // Until it has served beside a partner.
   bool is_restored = false;
   bool began_alone = false;  // so its era is no sign of a loss

@@ -79,6 +79,7 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
     taken_ = stored().copied;
     catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
     unanswered_.reset();
+    releases_.reset();
     vouches_ = false;
     known_at_ = kLongAgo;
     era_ = 0;
@@ -114,6 +115,7 @@ void Partner::on(const Follow& follow) {
     journal.commit_meta().distrusted = true;
   }
   examined_ = true;
+  releases_ = {follow.release, follow.finalised};
   known_custody_ = follow.your_custody;
   if (!follow.is_resuming) note_custody(follow.custody);
   if (follow.third != 0) third().end_runs_other_than(follow.third);
@@ -209,7 +211,8 @@ void Partner::follow(Alarm& alarm) {
     asked_ = taken_;
     const Meta& meta = context_.journal.meta();
     link_.send(Follow{taken_, stored().seen, third_, context_.config.custody,
-                      meta.custodies.of[index()], context_.is_resuming});
+                      meta.custodies.of[index()], context_.is_resuming, this_release(),
+                      context_.commons->finalised});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
     const bool is_pledging = is_heard() && pledge().binds() &&
                              !(pledge().is_given() && pledge().is_held() && third().is_silent());

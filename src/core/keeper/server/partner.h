@@ -29,6 +29,8 @@ class Partner {
   bool is_heard() const { return run() != 0 && !is_silent(); }
   const Posture& posture() const { return link_.their_posture(); }
   bool serves() const { return posture().serves && era_ == context_.era(); }
+  // Nothing until its present run has said.
+  const std::optional<Releases>& releases() const { return releases_; }
   // It has calls of its own, which this server's era would cost their seats.
   bool refuses_this_disk() const;
   void set_own_posture(const Posture& posture);
@@ -85,6 +87,7 @@ class Partner {
   Copier copier_{context_, link_};
   Run era_ = 0;
   uint64_t placement_ = context_.journal.meta().placements.of[link_.partner()];
+  std::optional<Releases> releases_;
   uint64_t known_custody_ = 0;
   bool is_relayed_ = false;  // the last message
   Pledge::Number told_pledge_ = 0;

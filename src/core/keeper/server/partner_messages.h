@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/release.h"
 #include "core/keeper/server/pledge.h"
 #include "core/keeper/server/record.h"
 
@@ -20,10 +21,13 @@ struct Follow {
   uint64_t custody = 0;  // see ServerConfig
   uint64_t your_custody = 0;
   bool is_resuming = false;  // so it may be on a machine that the server had left
+  Release release;           // that the asker runs
+  Release finalised;         // see Commons
 
   static void fields(auto& self, auto& codec) {
     codec(self.after, self.seen, self.third, self.is_resuming);
     codec.fixed(self.custody, self.your_custody);
+    codec.extensions(extension<80>(self.release), extension<81>(self.finalised));
   }
 };
 

@@ -33,8 +33,7 @@ Refusal Quotas::take_new_call(const Address& source, const RecordId& record, uin
   const auto permits = [&](const std::string& token) {
     return permit == permit_for(context_.suite, token, record);
   };
-  if (!limits.tokens.empty() && std::ranges::none_of(limits.tokens, permits))
-    return Refusal::kNeedsToken;
+  if (!limits.tokens.empty() && std::ranges::none_of(tokens_, permits)) return Refusal::kNeedsToken;
   uint64_t records = context_.journal.meta().records;
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (shard != context_.shard) records += context_.commons->records[shard];

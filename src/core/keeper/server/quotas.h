@@ -11,6 +11,7 @@ class Quotas {
   explicit Quotas(ServerContext& context) : context_(context) {}
 
   void set_short_of_room(bool is_short) { short_of_room_ = is_short; }
+  void set_tokens(std::vector<std::string> tokens) { tokens_ = std::move(tokens); }
 
   Refusal take_new_call(const Address& source, const RecordId& record, uint64_t permit);
   // These are false if the request must wait.
@@ -26,6 +27,7 @@ class Quotas {
 
   ServerContext& context_;
   bool short_of_room_ = false;
+  std::vector<std::string> tokens_ = context_.config.limits.tokens;
   Secret key_ = context_.suite.derive(context_.config.secret, "lanternhall 1 rations");
 };
 

@@ -13,6 +13,7 @@ void Record::replay(RowId id, const Row& row) {
   if (const auto* deletion = std::get_if<Deletion>(&row.body)) apply(*deletion);
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
   if (const auto* hosting = std::get_if<Hosting>(&row.body)) head_.hosting = *hosting;
+  if (const auto* suspension = std::get_if<Suspension>(&row.body)) head_.suspension = *suspension;
   const auto* item = std::get_if<ItemRow>(&row.body);
   if (!item) return;
   head_.last_item = id;
@@ -46,6 +47,17 @@ void Record::set_promises(const Promises& promises) {
   if (promises.host.reign != head_.promises.host.reign) hosts_draft_.reset();
   head_.promises = promises;
   append_row({id_, promises});
+}
+
+void Record::set_suspension(Suspension suspension) {
+  head_.suspension = suspension;
+  append_row({id_, suspension});
+}
+
+bool Record::has_quorum_for_suspension() const {
+  return batch_ <= journal_.durable_batch() &&
+         (journal_.meta().servers == 1 ||
+          std::ranges::count(copies_, head_.suspension, &Copy::suspension) > 0);
 }
 
 bool Record::has(const Draft& draft, const Link& link) const {

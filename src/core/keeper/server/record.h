@@ -15,6 +15,16 @@ struct Head {
     static void fields(auto& self, auto& codec) { codec(self.before, self.next, self.done); }
   };
 
+  // The fields since store 4. A head of store 3 ends before them.
+  template <class Whole>
+  struct Extensions {
+    Whole& head;
+
+    static void fields(auto& self, auto& codec) {
+      codec.trailing_extensions(extension<80>(self.head.suspension));
+    }
+  };
+
   RowId through = 0;
   uint64_t bytes = 0;  // of all those rows
   Promises promises;
@@ -31,6 +41,7 @@ struct Head {
   RowId to_spend = 0;          // the next item to look at, for parts of earlier snapshots
   uint64_t spend_before = 0;   // the index of a snapshot that a quorum holds whole
   Hosting hosting;
+  Suspension suspension;
 
   // The row with which `minute` was last set.
   RowId last_use() const { return last_item != 0 ? last_item : through; }
@@ -39,7 +50,8 @@ struct Head {
     codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,
           self.to_erase);
     if (added(codec, self.last_item, self.charged, self.sweep, self.removed, self.to_spend,
-              self.hosting, self.spend_before, self.log.summary.access.additions))
+              self.hosting, self.spend_before, self.log.summary.access.additions,
+              Extensions<std::remove_reference_t<decltype(self)>>{self}))
       return;
     if constexpr (requires { self.charged = 0; }) {
       self.last_item = self.log.node.row;
@@ -55,10 +67,12 @@ struct Copy {
   Position deleted = 0;  // see Head
   bool counts = false;   // toward a quorum: it is synced, and no later reign was promised
   bool is_removed = false;
+  Suspension suspension;
+  bool hears_host = false;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.tip, self.deleted);
-    codec.flags(self.counts, self.is_removed);
+    codec(self.tip, self.deleted, self.suspension);
+    codec.flags(self.counts, self.is_removed, self.hears_host);
   }
 };
 
@@ -113,6 +127,7 @@ class Record {
   Position withheld_from(MemberId member) const;
 
   Copy own_copy() const;
+  const Copy& copy_at(size_t server) const { return copies_[server]; }
   // Follows that server's removal, or takes back one that its log disproves.
   void hear(size_t server, const Copy& theirs);
   // Has the text of the log's last deletion erased, if a quorum is known to hold that.
@@ -128,6 +143,9 @@ class Record {
   // Nobody may learn of it yet, since it is taken back if the disk fails.
   bool awaits_removal() const { return is_removed() && fate_batch_ > journal_.durable_batch(); }
   bool is_removed_by_quorum() const;
+  void set_suspension(Suspension suspension);
+  bool is_suspended() const { return head_.suspension.is_on(); }
+  bool has_quorum_for_suspension() const;
   // See migrate_store_2().
   void take_stock(RowId last_item, uint64_t bytes);
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "core/keeper/server/activity.h"
 #include "core/keeper/server/earlier_store.h"
 #include "core/keeper/server/elections.h"
 #include "core/keeper/server/trust.h"
@@ -26,6 +27,10 @@ std::optional<Condition> refusal_of(const Meta& meta, const ServerContext& conte
     return Condition::kMisplaced;
   if (context.is_lone() && !config.has_new_key) return Condition::kNeedsNewKey;
   return std::nullopt;
+}
+
+bool has_outgrown_this_release(const Partner& partner) {
+  return partner.releases() && partner.releases()->finalised > this_release();
 }
 
 // The minutes since an opening's lines were first written. A server that has lost them has only
@@ -104,6 +109,7 @@ class Server::Parts {
     if (!context.is_lone() && placement() > context.config.placement && journal.meta_is_durable())
       return Condition::kMoved;
     if (former_partners_.count() > 1) return Condition::kOutnumbered;
+    if (std::ranges::any_of(partners_, has_outgrown_this_release)) return Condition::kOutdated;
     if (journal.durable_batch() == 0) return Condition::kStarting;
     return trust.may_answer() && trust.is_stored() && !trust.is_stranded() ? Condition::kServing
                                                                            : Condition::kCatchingUp;
@@ -135,6 +141,7 @@ class Server::Parts {
     share_with_other_shards();
     learn_from_other_shards();
     for (Partner& partner : partners_) partner.poll(alarm);
+    activity.poll();
     trust.review(alarm);
     for (Partner& partner : partners_) partner.follow(alarm);
     if (!journal.meta().distrusted) elections_.poll(alarm);
@@ -165,6 +172,11 @@ class Server::Parts {
     });
   }
 
+  std::optional<Releases> releases_of(size_t index) const {
+    const auto partner = std::ranges::find(partners_, index, &Partner::index);
+    return partner != partners_.end() && partner->is_heard() ? partner->releases() : std::nullopt;
+  }
+
   ServerContext context;
   Journal& journal = context.journal;
   const RowId first_rows = journal.meta().last;
@@ -172,6 +184,7 @@ class Server::Parts {
   Connections connections{context, quotas};
   Alarm alarm;
   Trust trust{context, partners_};
+  ActivityReader activity{context, partners_};
 
  private:
   // Others read these with each datagram, so they are written only if they differ.
@@ -314,7 +327,8 @@ class Server::Parts {
   Progress on_append(Visitor& visitor, const Append& append, std::optional<Duration> sent) {
     using enum Progress::State;
     const Reign& reign = append.reign;
-    if (const Record* known = record_of(visitor); known && known->is_removed())
+    if (const Record* known = record_of(visitor);
+        known && (known->is_removed() || known->is_suspended()))
       return {reign, kUnclaimed};
     if (append.certificate && may_be_outlived(*append.certificate, record_of(visitor)))
       return {reign, kBehind};
@@ -421,7 +435,8 @@ std::optional<Listing> Server::listing_after(Time now, const RecordId& record) {
                  head.bytes,
                  std::chrono::floor<std::chrono::minutes>(idle),
                  parts_->connections.has_any(*next),
-                 head.removed.has_value()};
+                 head.removed.has_value(),
+                 head.suspension.is_on()};
 }
 
 void Server::remove(Time now, const RecordId& record) {
@@ -440,6 +455,19 @@ bool Server::withdraw_removal(Time now, const RecordId& record) {
   return !found || !found->is_removed();
 }
 
+bool Server::set_suspended(Time now, const RecordId& record, bool is_suspended) {
+  Record* found = parts_->context.records.find(record, now);
+  if (!found || !found->has_log() || found->is_removed()) return false;
+  if (found->is_suspended() != is_suspended)
+    found->set_suspension({found->head().suspension.changes + 1});
+  return true;
+}
+
+bool Server::has_quorum_for_suspension(Time now, const RecordId& record) {
+  const Record* found = parts_->context.records.find(record, now);
+  return found && found->has_quorum_for_suspension();
+}
+
 uint64_t Server::try_disk() {
   parts_->journal.hurry();
   return parts_->journal.open_batch();
@@ -455,6 +483,14 @@ void Server::move_server(size_t server, const Address& address) {
 }
 
 bool Server::hears(size_t partner) const { return parts_->hears(partner); }
+
+std::optional<Releases> Server::releases_of(size_t partner) const {
+  return parts_->releases_of(partner);
+}
+
+void Server::set_tokens(std::vector<std::string> tokens) {
+  parts_->quotas.set_tokens(std::move(tokens));
+}
 
 void Server::retire(Time now) {
   parts_->set_time(now);
@@ -473,6 +509,13 @@ void Server::state_stop(Time now, uint32_t id, Duration length) {
 }
 
 uint64_t Server::placement() const { return parts_->placement(); }
+
+ActivityBatch Server::read_activity(Time now) {
+  parts_->set_time(now);
+  return condition() == Condition::kServing ? parts_->activity.read() : ActivityBatch{};
+}
+
+void Server::acknowledge_activity(RowId through) { parts_->activity.acknowledge(through); }
 
 Condition Server::condition() const { return parts_->condition(); }
 

@@ -4,11 +4,13 @@
 #include <string>
 #include <vector>
 
+#include "core/base/release.h"
 #include "core/base/shards.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/keeper/server/calendar.h"
 #include "core/keeper/server/storage.h"
 #include "core/keeper/wire/encoding.h"
+#include "core/keeper/wire/types.h"
 
 namespace lanternhall::keeper {
 
@@ -58,6 +60,7 @@ struct ServerConfig {
   // loss of another, and afterwards another may lose power. See journal/pledges.md.
   Duration pledge_after = 1min;
   Limits limits;
+  bool reports_activity = false;  // see ActivityReader
   // A server may be kShards of these, each with its own journal and entropy. All must be
   // constructed before any is used.
   std::optional<size_t> shard;
@@ -104,6 +107,30 @@ struct Listing {
   Duration idle{};  // since it was last written
   bool is_in_use = false;
   bool is_removed = false;
+  bool is_suspended = false;
+};
+
+// Something that has happened to a call's meeting.
+struct Activity {
+  enum class Kind : uint8_t { kStarted, kJoined, kLeft, kEnded, kSilent };
+
+  Kind kind{};
+  RecordId record{};
+  LogEnd at;
+  MemberId member = kNobody;
+  uint64_t time_ms = 0;  // see Presence
+};
+
+struct ActivityBatch {
+  std::vector<Activity> activities;
+  RowId through = 0;
+  bool more_follow = false;
+};
+
+// What a server says of itself to its partners.
+struct Releases {
+  Release running;
+  Release finalised;  // see Commons
 };
 
 enum class Condition : uint8_t {
@@ -118,6 +145,7 @@ enum class Condition : uint8_t {
   kSuperseded,   // a partner was restored, and goes on alone
   kMoved,        // the server has a higher placement on another machine
   kOutnumbered,  // it was restored to go on alone, but its partners still serve
+  kOutdated,     // a partner was finalised at a later release
 };
 
 // One server of a keeper. It stores calls' sealed logs, votes for their hosts, and never leads. It
@@ -147,9 +175,14 @@ class Server {
   // While the disk is nearly full it takes no new calls, and little from the largest old ones.
   void set_short_of_room(bool is_short);
 
+  // In place of Limits::tokens, which must have had some. With none, nobody may start a call.
+  void set_tokens(std::vector<std::string> tokens);
+
   // That server's name has come to stand for another address.
   void move_server(size_t server, const Address& address);
   bool hears(size_t partner) const;
+  // Nothing unless it hears that one.
+  std::optional<Releases> releases_of(size_t partner) const;
 
   // The next record by its id.
   std::optional<Listing> listing_after(Time now, const RecordId& record);
@@ -158,6 +191,9 @@ class Server {
   bool is_removed_by_quorum(Time now, const RecordId& record);
   // Takes back a removal that the disk has not confirmed. False if it is too late for that.
   bool withdraw_removal(Time now, const RecordId& record);
+  // Here and at the other servers. False if it holds no such call. See Suspension.
+  bool set_suspended(Time now, const RecordId& record, bool is_suspended);
+  bool has_quorum_for_suspension(Time now, const RecordId& record);
   // Writes a batch, though it may have nothing to say.
   uint64_t try_disk();
   bool has_synced(uint64_t batch) const;
@@ -166,6 +202,10 @@ class Server {
   // See Calendar.
   std::vector<Stop> stops() const;
   void state_stop(Time now, uint32_t id, Duration length);
+
+  // See ActivityReader.
+  ActivityBatch read_activity(Time now);
+  void acknowledge_activity(RowId through);
 
   // Call this before a stop, and give it a moment. It can then start again beside one partner.
   void retire(Time now);

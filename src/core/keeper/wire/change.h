@@ -25,6 +25,20 @@ struct WrappedKey {
   static void fields(auto& self, auto& codec) { codec.fixed(self.tag, self.masked); }
 };
 
+// What an entry does to the meeting, for the operator's webhook. It has no bearing on access.
+struct Presence {
+  bool started = false;
+  bool joined = false;
+  bool left = false;
+  bool ended = false;
+  uint64_t time_ms = 0;  // by the host's clock, or 0
+
+  static void fields(auto& self, auto& codec) {
+    codec.flags(self.started, self.joined, self.left, self.ended);
+    codec(self.time_ms);
+  }
+};
+
 // The part of an entry that servers can read: what it does to the call's access list. A server
 // stores the entry but ignores a change that lacks the endorsement which it needs.
 struct Change {
@@ -42,6 +56,7 @@ struct Change {
     kForget,   // a guest of long ago, who is a stranger again
     kRecall,   // a former guest whom an opening of release 0.5.0 left out, or at last nobody.
                // Endorsed by any member, whose word counts only as far back as it may read itself
+    kPresence,
   };
 
   Kind kind = Kind::kAdmit;
@@ -52,6 +67,7 @@ struct Change {
   std::optional<Endorsement> endorsement;
   Secret secret{};        // for kLink. It is never sent
   Position position = 0;  // for kRecall and kDelete, and for kMeeting in an opening
+  Presence presence;
 
   static Change admit(MemberId member) { return {Kind::kAdmit, member}; }
   static Change leave(MemberId member) { return {Kind::kLeave, member}; }
@@ -76,8 +92,9 @@ struct Change {
     if (self.kind == Kind::kMeeting || self.kind == Kind::kDelete || self.kind == Kind::kRecall)
       codec(self.position);
     if (self.kind == Kind::kLink) codec(self.wrapped);
+    if (self.kind == Kind::kPresence) codec(self.presence);
     codec(self.endorsement);
-    codec.require(self.kind <= Kind::kRecall && self.door <= Door::kLocked);
+    codec.require(self.kind <= Kind::kPresence && self.door <= Door::kLocked);
   }
 };
 

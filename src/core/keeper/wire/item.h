@@ -9,7 +9,7 @@ namespace lanternhall::keeper {
 
 // An encoded item, with its text, fits in any message that carries items.
 inline constexpr size_t kMaxItemBytes = 1006;
-inline constexpr size_t kMaxChangesPerEntry = 4;
+inline constexpr size_t kMaxChangesPerEntry = 6;
 inline constexpr size_t kMaxChangesPerListing = kMaxItemBytes / sizeof(MemberId);
 
 // Names an item and, by its hash, all that came before it. The empty chain has index 0.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/release.h"
 #include "core/keeper/wire/item.h"
 
 // What a client and a server say inside a connection.
@@ -261,6 +262,7 @@ struct Report {
   Withheld withheld;
   // For one who is shut out: its link was the call's once, and is not just newer than this log.
   bool link_was_replaced = false;
+  Release finalised;  // see Commons
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
@@ -271,6 +273,7 @@ struct Report {
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder, self.withheld);
     if (self.standing == Standing::kBanned) codec(self.kicker);
     if (self.standing == Standing::kShutOut) codec(self.link_was_replaced);
+    codec.trailing_extensions(extension<80>(self.finalised));
   }
 };
 

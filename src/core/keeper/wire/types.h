@@ -92,6 +92,7 @@ enum class Standing : uint8_t {
   kMustWait,   // not listed, and a moderator must admit it
   kBanned,
   kRemoved,    // by the operator
+  kSuspended,  // likewise, but nothing is erased
   kInDoubt,    // kept out by a list that may be out of date, until the call is reopened
   kForgotten,  // it may read, but the keeper may have lost events, so the call must be reopened
   kAdmitted,

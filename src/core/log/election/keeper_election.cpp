@@ -55,9 +55,10 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
     obstacle_ = Obstacle::kNone;
     members_.end_waiting_as_stranger();
   }
-  if (const keeper::Client* client = replica_.keeper.client();
-      client && client->view().standing == keeper::Standing::kRemoved)
-    return Verdict::kCallRemoved;
+  if (const keeper::Client* client = replica_.keeper.client()) {
+    if (client->view().standing == keeper::Standing::kRemoved) return Verdict::kCallRemoved;
+    if (client->view().standing == keeper::Standing::kSuspended) return Verdict::kCallSuspended;
+  }
   // By value, since a step may change the state.
   Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
   if (catch_up_.has_applied_lost_leaves()) return Verdict::kReopened;

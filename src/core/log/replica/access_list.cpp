@@ -68,10 +68,21 @@ std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const
 }  // namespace
 
 std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
+  const auto present = [&] { return ledger.roster().members().size(); };
+  const auto is_meeting = [&] { return ledger.in_session() && present() > 0; };
+  const auto [before, was_meeting] = std::pair(present(), is_meeting());
   const Outcome outcome = ledger.apply(entry);
   std::vector<Change> changes = changes_by(entry, outcome, ledger, suite);
   if (outcome.forgotten != kNobody) changes.push_back(Change::forget(outcome.forgotten));
   if (ledger.meeting_began() == ledger.applied()) changes.push_back(Change::meeting());
+  if (present() == before && is_meeting() == was_meeting) return changes;
+  changes.push_back({.kind = Change::Kind::kPresence,
+                     .member = outcome.subject,
+                     .presence = {.started = is_meeting() && !was_meeting,
+                                  .joined = present() > before,
+                                  .left = present() < before,
+                                  .ended = was_meeting && !is_meeting(),
+                                  .time_ms = entry.time_ms}});
   return changes;
 }
 

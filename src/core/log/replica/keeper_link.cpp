@@ -1,5 +1,7 @@
 #include "core/log/replica/keeper_link.h"
 
+#include "core/membership/ledger.h"
+
 namespace lanternhall::control {
 
 keeper::RecordId record_of(const PeerConfig& config) {
@@ -98,11 +100,14 @@ void KeeperLink::send(const Address& to, ByteView datagram) {
 }
 
 void KeeperLink::on_snapshot(const keeper::Snapshot& snapshot) {
+  has_read_later_rules_ |=
+      Ledger::has_later_rules({snapshot.covers.position, snapshot.bytes}, transport_);
   if (snapshot.follows_gap) before_gaps_.push_back(std::move(reading_));
   reading_ = {.snapshot = snapshot, .after = snapshot.covers.position};
 }
 
 void KeeperLink::on_entry(Position position, Term term, ByteView body) {
+  has_read_later_rules_ |= names_later_rules(body);
   const bool follows =
       position > reading_.after && position <= reading_.after + reading_.entries.size() + 1;
   if (!follows) reading_ = {.after = position - 1};

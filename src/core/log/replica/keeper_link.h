@@ -71,6 +71,8 @@ class KeeperLink final : private keeper::Client::Listener {
   void poll(Alarm& alarm);
   const Reading& reading() const { return reading_; }
   Reading take_reading();
+  // The log cannot be followed by this release.
+  bool has_read_later_rules() const { return has_read_later_rules_; }
   // What came before that, each up to a gap. All of it is committed.
   std::deque<Reading>& before_gaps() { return before_gaps_; }
 
@@ -102,6 +104,7 @@ class KeeperLink final : private keeper::Client::Listener {
   Time heard_at_ = kLongAgo;
   Reading reading_;
   std::deque<Reading> before_gaps_;
+  bool has_read_later_rules_ = false;
 };
 
 }  // namespace lanternhall::control

@@ -110,11 +110,16 @@ struct AppendReply {
   uint64_t rest = 0;           // numbers a rest that waits for Append::released
   bool owes_transfer = false;  // it is unfit, but was crowned for a request
   bool is_tab = false;
+  Release release;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.fitness, self.voice, self.rest, self.is_tab);
+          self.try_after, self.notice, self.fitness, self.voice, self.rest);
+    // These are frequent, so an empty list takes no byte.
+    bool is_extended = self.release != Release{};
+    codec.flags(self.is_tab, is_extended);
     if (self.fitness != Fitness::kFit) codec(self.owes_transfer);
+    if (is_extended) codec.extensions(extension<80>(self.release));
   }
 };
 
@@ -137,6 +142,7 @@ struct Knock {
   std::optional<Rejoin> rejoin;
   std::optional<LogMark> only_after;  // it joins no log that lacks this entry
   bool relay_only = false;
+  Release release;
 
   bool shows(const Secret& its_secret_pass) const {
     return secret_pass == its_secret_pass || folders_pass == its_secret_pass;
@@ -144,7 +150,7 @@ struct Knock {
   static void fields(auto& self, auto& codec) {
     codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.folders_pass,
           self.rejoin, self.only_after);
-    codec.extensions(extension<55>(self.relay_only));
+    codec.extensions(extension<55>(self.relay_only), extension<80>(self.release));
   }
 };
 

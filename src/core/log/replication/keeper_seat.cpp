@@ -206,7 +206,13 @@ void KeeperSeat::open_history(Position through) {
   Salvaged log = std::exchange(replica_.older_entries.salvaged, {});
   date_entries(log);
   Ledger& ledger = ledger_.emplace(replica_.ledger());
-  while (ledger.applied() < through) ledger.apply(replica_.store.entry_at(ledger.applied() + 1));
+  // The opening's list stands for all other changes.
+  std::map<Position, keeper::Change> presences;
+  while (ledger.applied() < through) {
+    for (const keeper::Change& change : next_entry(ledger, {}).changes) {
+      if (change.kind == keeper::Change::Kind::kPresence) presences[ledger.applied()] = change;
+    }
+  }
 
   keeper::Opening opening{.afresh = !goes_on_from_base(log)};
   std::vector<keeper::Sequel>& sequels = opening.sequels;
@@ -218,6 +224,7 @@ void KeeperSeat::open_history(Position through) {
     if (position <= ledger.deleted_through())
       entry.body.resize(entry.body.size() - std::exchange(entry.text_bytes, 0));
     entry.written = held.written;
+    if (presences.contains(position)) entry.changes = {presences.at(position)};
     (sequels.empty() ? opening.entries : sequels.back().entries).push_back(std::move(entry));
   }
   for (keeper::Sequel& sequel : sequels) {

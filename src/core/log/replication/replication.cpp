@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/log/replica/text_gate.h"
+#include "core/log/replication/rules_in_common.h"
 
 namespace lanternhall::control {
 namespace {
@@ -181,7 +182,7 @@ void Replication::order_take_over(MemberId member) {
 void Replication::append(Entry entry) {
   LogStore& store = replica_.store;
   if (entry.kind == EntryKind::kCouncil) {
-    entry.rules = Rules::kLatest;
+    entry.rules = std::max(entry.rules, rules_of(Release{}));
     entry.seating.tag = tag_of(term_, replica_.seat().boot);
   } else {
     entry.time_ms = replica_.wall_clock() / 1ms;
@@ -298,6 +299,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->fitness = member->lacks_keeper ? Fitness::kFit : reply.fitness;
   member->owes_transfer = reply.owes_transfer;
   member->is_tab = reply.is_tab;
+  member->release = reply.release;
   member->voice = reply.voice;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
@@ -366,6 +368,8 @@ void Replication::poll(Alarm& alarm) {
     same.seating.keeper = *key;
     append(same);
   }
+  if (const std::optional<Rules> rules = rules_to_raise_to(replica_, *this))
+    append({.kind = EntryKind::kCouncil, .seating = replica_.store.seating(), .rules = *rules});
   keeper_.poll(sendable_to_keeper(), alarm);
   const Position was_durable = std::exchange(durable_at_last_poll_, replica_.store.durable());
   for (Progress& member : members_) {

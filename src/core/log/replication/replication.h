@@ -42,6 +42,7 @@ struct Progress {
   bool owes_transfer = false;
   bool lacks_keeper = false;
   bool is_tab = false;
+  Release release;                 // the earliest, until it has replied
   std::optional<Voice> voice;      // once it has replied
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Position overdue = 0;            // an entry that it has been slow to store, until it has that

@@ -92,6 +92,9 @@ void Entry::head(Entry& self, Decoder& in) {
   extensions(self, in);
 }
 
+// No release since 0.6.0 has added any. One that does must give earlier releases theirs here.
+Rules rules_of(Release /*release*/) { return Rules::kLatest; }
+
 bool bears_on_orders(const Entry& entry) {
   return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
          entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
@@ -118,11 +121,16 @@ std::optional<Entry> decode(ByteView bytes) {
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.seating.council.empty()) &&
                      entry.seating.policy <= CouncilPolicy::kServers &&
-                     entry.rules <= Rules::kLatest &&
+                     entry.rules <= rules_of(this_release()) &&
                      entry.unknown_extensions.bytes.size() <= kMostUnknownBytes;
   // Padded numbers could make an entry too long to be sent on.
   if (!valid || encode(entry).size() != bytes.size()) return std::nullopt;
   return entry;
+}
+
+bool names_later_rules(ByteView bytes) {
+  Reader in(bytes);
+  return read_as<Entry>(in).rules > rules_of(this_release()) && in.ok();
 }
 
 Entry decode_trusted(ByteView bytes) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/base/deed.h"
+#include "core/base/release.h"
 #include "core/log/store/seating.h"
 
 namespace lanternhall::control {
@@ -134,6 +135,9 @@ enum class Rules : uint8_t {
   kThird,
   kLatest = kThird,
 };
+
+// The latest that a release knows, as far as this one can tell.
+Rules rules_of(Release release);
 
 inline constexpr Secret kDoorShut{};
 
@@ -274,6 +278,8 @@ bool bears_on_orders(const Entry& entry);
 Bytes encode(const Entry& entry);
 // Nothing unless the bytes are exactly one entry, within the limits on its fields.
 std::optional<Entry> decode(ByteView bytes);
+// For bytes that decode() refuses: they name rules that only a later release knows.
+bool names_later_rules(ByteView bytes);
 // For bytes that decode() has accepted before.
 Entry decode_trusted(ByteView bytes);
 // Either may lack its text, which comes last.

@@ -39,6 +39,10 @@ void LogStore::note_damage(const std::string& what) {
   failure_ = "the state folder is damaged: " + what;
 }
 
+void LogStore::note_later_rules() {
+  failure_ = "a later release of Lanternhall has written this call's log, so upgrade to join";
+}
+
 void LogStore::load(const StoredState& stored) {
   const bool is_new = stored.header.empty() && !stored.holds_log();
   const std::optional<OldHeader> old = is_new ? std::nullopt : load_header(stored.header);
@@ -54,6 +58,7 @@ void LogStore::load(const StoredState& stored) {
     const Term term = in.varint_up_to(term_);
     const ByteView body = in.rest();
     if (!in.ok() || term < term_at(last()) || !decode(body)) {
+      if (names_later_rules(body)) return note_later_rules();
       return note_damage("log entry " + std::to_string(last() + 1) + " cannot be read");
     }
     append(term, body);

@@ -16,6 +16,7 @@ class LogStore {
   // Why what was stored cannot be read, or empty. The store must then not be used.
   const std::string& failure() const { return failure_; }
   void note_damage(const std::string& what);
+  void note_later_rules();
 
   Term term() const { return term_; }
   MemberId voted_for() const { return voted_for_; }

@@ -38,6 +38,8 @@ bool JoinPolicy::any_uncommitted(EntryKind kind) const {
 std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock& knock) {
   const Seat run{from.id, from.boot};
   if (const RefusedRun* refused = replica_.ledger().refused(run)) return TurnedAway{refused->why};
+  if (rules_of(knock.release) < replica_.whole_ledger().rules())
+    return TurnedAway{Verdict::kOutdated};
   Progress* member = replication_.find(from.id);
   const bool is_known_run = member && member->run == run;
   if (is_known_run) member->due = member->knocked_at = replica_.now();

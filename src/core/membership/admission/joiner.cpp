@@ -49,6 +49,7 @@ Knock Joiner::knock() const {
     knock.rejoin = {.ended = replica_.ledger().meeting_ended()};
   knock.only_after = only_after_;
   knock.relay_only = config.relay_only;
+  knock.release = this_release();
   return knock;
 }
 

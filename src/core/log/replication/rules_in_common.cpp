@@ -1,0 +1,21 @@
+#include "core/log/replication/rules_in_common.h"
+
+namespace lanternhall::control {
+
+std::optional<Rules> rules_to_raise_to(const Replica& replica, const Replication& replication) {
+  // A link leads to the page of the release at which the servers were finalised. That page must be
+  // able to join, and until then the operator may go back to the earlier release.
+  Release oldest = std::min(this_release(), replication.keeper().view().finalised);
+  const Ledger& ledger = replica.ledger();
+  // With nothing uncommitted, no join is on its way, and members() has every member and voter.
+  if (rules_of(oldest) <= ledger.rules() || ledger.applied() < replica.store.last())
+    return std::nullopt;
+  for (const Progress& member : replication.members()) oldest = std::min(oldest, member.release);
+  // Whoever has only gone silent may be back at any moment, with any release.
+  const auto may_return = [&](const auto& account) { return ledger.owes_goodbye(account.first); };
+  if (rules_of(oldest) <= ledger.rules() || std::ranges::any_of(ledger.accounts(), may_return))
+    return std::nullopt;
+  return rules_of(oldest);
+}
+
+}  // namespace lanternhall::control

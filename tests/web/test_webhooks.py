@@ -1,0 +1,173 @@
+"""The server's webhook, as a backend on loopback gets it."""
+
+import base64
+import hmac
+import json
+import ssl
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from harness import Call, Event, wait_until
+from harness.keeper import Server
+from tests.web.test_entrances import issue
+
+SECRET = bytes(range(32))
+
+
+class Backend(ThreadingHTTPServer):
+    """It checks each request as the Standard Webhooks specification says."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.status = 204
+        self.refused = 0
+        self.events: list[Event] = []
+        self.secret_file = folder / "webhook.secret"
+        self.secret_file.write_bytes(b"whsec_" + base64.b64encode(SECRET) + b"\r\n")
+
+    def options(self, base: str = "http://127.0.0.1") -> list[object]:
+        return ["--webhook", f"{base}:{self.server_port}/hooks?a=b",
+                "--webhook-secret-file", self.secret_file]
+
+    def in_order(self) -> list[Event]:
+        """With each id once."""
+        unique = {event["id"]: event for event in self.events}
+        return sorted(unique.values(), key=lambda event: (event["sequence"], event["id"]))
+
+    def wait_for(self, *types: str) -> None:
+        wait_until(lambda: len(self.in_order()) >= len(types), f"{types} in {self.events}", 60)
+        assert [event["type"].partition(".")[2] for event in self.in_order()] == list(types)
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: Backend
+
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        sent_at = self.headers["webhook-timestamp"]
+        digest = hmac.digest(SECRET, f"{self.headers['webhook-id']}.{sent_at}.".encode() + body,
+                             "sha256")
+        assert self.headers["webhook-signature"] == f"v1,{base64.b64encode(digest).decode()}"
+        assert self.path == "/hooks?a=b" and abs(int(sent_at) - time.time()) < 300
+        status = self.server.status
+        if status == 204:
+            self.server.events += json.loads(body)["events"]
+        else:
+            self.server.refused += 1
+        self.send_response(status)
+        self.end_headers()
+
+
+@contextmanager
+def running(folder: Path, certificate: Path | None = None) -> Iterator[Backend]:
+    with Backend(folder) as backend:
+        if certificate:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(certificate)
+            backend.socket = context.wrap_socket(backend.socket, server_side=True)
+        threading.Thread(target=backend.serve_forever, daemon=True).start()
+        try:
+            yield backend
+        finally:
+            backend.shutdown()
+
+
+@pytest.fixture
+def backend(tmp_path: Path) -> Iterator[Backend]:
+    with running(tmp_path) as started:
+        yield started
+
+
+def start(call: Call, options: list[object], under: tuple[str, ...] = ()) -> Server:
+    server = Server(call)
+    server.options = options
+    server.start(under)
+    call.add(servers=server.address)
+    call.settle()
+    return server
+
+
+def test_a_meeting_is_told_from_its_start_to_its_end(call: Call, backend: Backend) -> None:
+    start(call, backend.options())
+    ada, (bo, _) = call.peers["ada"], call.gather(2)
+    bo.chat().acked()
+    ada.request("kick", target="cy").acked()
+    bo.stop()
+    ada.wait_for_member("leave", bo)
+    ada.stop()
+    backend.wait_for("started", "joined", "joined", "joined", "left", "left", "left", "ended")
+    events = backend.in_order()
+    assert len(backend.events) == len(events) and len({event["call"] for event in events}) == 1
+    order = [e["from"] for e in ada.events("applied", kind="join")]
+    ids = dict(zip(order, (event["member"] for event in events[1:4])))
+    assert [event["member"] for event in events[4:7]] == [ids["cy"], ids["bo"], ids["ada"]]
+    assert events[3]["time_ms"] == ada.events("applied", kind="join")[2]["time_ms"]
+
+
+def test_nothing_is_lost_while_the_backend_fails_and_the_server_is_killed(
+        call: Call, backend: Backend) -> None:
+    backend.status = 500
+    server = start(call, backend.options())
+    call.gather(1)
+    wait_until(lambda: backend.refused >= 2, "a second attempt")
+    server.wait_until_it_says("it answers 500")
+    server.kill()
+    backend.status = 204
+    server.start()
+    backend.wait_for("started", "joined", "joined")
+
+    # After an orderly stop it repeats nothing.
+    time.sleep(1)
+    server.process.terminate()
+    assert server.process.wait() == 0
+    server.start()
+    call.gather(1)
+    backend.wait_for("started", "joined", "joined", "joined")
+    assert len(backend.events) == 4
+
+
+def test_three_servers_agree_on_ids_and_tell_of_a_meeting_that_falls_silent(
+        call: Call, backend: Backend) -> None:
+    servers = call.use_three_servers()
+    for server in servers:
+        server.kill()
+        server.options = *server.options, *backend.options()
+        server.launch()
+    (ada,) = call.gather(1)
+    wait_until(lambda: len(backend.events) == 6, "each server's report")
+    servers[0].kill()
+    ada.kill()
+    backend.wait_for("started", "joined", "silent")
+
+
+@pytest.mark.parametrize("host, is_trusted, cause", [
+    ("127.0.0.1", True, ""), ("127.0.0.1", False, "not trusted"), ("localhost", True, "mismatch")])
+def test_https_needs_a_trusted_certificate_for_that_name(
+        call: Call, host: str, is_trusted: bool, cause: str) -> None:
+    issue(call.folder / "pem")
+    with running(call.folder, call.folder / "pem") as backend:
+        trust = ("env", f"SSL_CERT_FILE={call.folder / 'pem'}") if is_trusted else ()
+        server = start(call, backend.options(f"https://{host}"), trust)
+        if cause:
+            server.wait_until_it_says(cause)
+            assert not backend.events
+        else:
+            backend.wait_for("started", "joined")
+
+
+@pytest.mark.parametrize("url, secret, cause", [
+    ("127.0.0.1/hooks", "A" * 44, "--webhook takes"),
+    ("http://me:secret@127.0.0.1/", "A" * 44, "--webhook takes"),
+    ("http://127.0.0.1:99999/", "A" * 44, "--webhook takes"),
+    ("http://127.0.0.1:1/", "c2hvcnQ=", "24 bytes"),
+    ("http://127.0.0.1:1/", "a passphrase that is long, but is no base64", "24 bytes")])
+def test_a_wrong_url_or_secret_is_refused(call: Call, url: str, secret: str, cause: str) -> None:
+    (file := call.folder / "secret").write_text(secret)
+    code, output = Server(call).run("--webhook", url, "--webhook-secret-file", file)
+    assert code == 1 and cause in output
