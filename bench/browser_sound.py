@@ -72,7 +72,8 @@ def listen(call: TabCall, sound: SoundServer, ear: Tab,
 def trial(kind: str, system: str, loss: float) -> tuple[list[float], float]:
     with meeting(loss) as call:
         call.sound = sound = SoundServer(call.network, _STUDIO)
-        call.firefox_preferences = {"media.navigator.streams.fake": False}
+        call.firefox_preferences = {"media.navigator.streams.fake": False,
+                                    "media.autoplay.default": 0}
         call.network.spawn(["env", *sound.environment, "ffmpeg", "-nostdin", "-stream_loop", "-1",
                             "-i", speech(call.folder / "speech.wav"),
                             *"-f pulse -device mouth -buffer_duration 100 speech".split()])

@@ -14,7 +14,7 @@ The microphone passed the AudioContext's input queue, the jitter buffer was in t
 
 The last row's rig differs from the first two's by about 17 ms, going by Janus. The comparison at the end has old and new in one rig.
 
-The worklet runs a second instance of the media module, which the Worker has compiled, so nothing more is downloaded. Splicing and lip sync stay in the Worker. Each packet goes to the mixer with its capture time, and every 30 ms the mixer says when the latest one will leave. Decoding each packet in the Worker as it came was not built: concealment and stretching must be decided at the moment of playing, by whoever holds the decoder.
+The worklet runs a second instance of the media module, so nothing more is downloaded. It gets the bytes and compiles them. Passing the compiled module worked in Chromium and Firefox, but several projects report that Safari refuses that, and an iPhone would then have had no sound at all. Splicing and lip sync stay in the Worker. Each packet goes to the mixer with its capture time, and every 30 ms the mixer says when the latest one will leave. Decoding each packet in the Worker as it came was not built: concealment and stretching must be decided at the moment of playing, by whoever holds the decoder.
 
 Two things broke. The echo watch had relied on knowing the mix before it was played, and now hears of it up to 30 ms afterwards, so it compares an older part of the recording. And a card that takes 340 ms at once makes packets seem later than the jitter buffer will wait, which concealed 3% of the sound. That was so before too, but the test had counted only the cushion. The buffer's limit now grows by the card's burst.
 

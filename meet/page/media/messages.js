@@ -44,7 +44,7 @@ export const TRACKS = /** @type {const} */ (["microphone", "camera", "screen"]);
  *   | {kind: "statistics", rows: Row[]}} FromWorker
  */
 
-/** @typedef {{script: Blob, code: WebAssembly.Module}} SoundCard What the AudioWorklet runs. */
+/** @typedef {{script: Blob, code: ArrayBuffer}} SoundCard What the AudioWorklet runs. */
 
 /**
  * The time by Date.now(), and either samples from the microphone or the mixer's report.

@@ -16,12 +16,12 @@ class SoundCard extends AudioWorkletProcessor {
   #elapsed = 0;
   #unanswered = 0;
 
-  /** @param {{ processorOptions: { code: WebAssembly.Module, bufferMs: number } }} options */
+  /** @param {{ processorOptions: { code: ArrayBuffer, bufferMs: number } }} options */
   constructor({ processorOptions: { code, bufferMs } }) {
     super();
     // The mixer calls nothing, but for the message of a broken invariant.
     const absent = new Proxy({}, { get: () => () => 0 });
-    const { exports } = new WebAssembly.Instance(code, { page: absent, wasi_snapshot_preview1: absent });
+    const { exports } = new WebAssembly.Instance(new WebAssembly.Module(code), { page: absent, wasi_snapshot_preview1: absent });
     this.#memory = /** @type {WebAssembly.Memory} */ (exports.memory);
     this.#mixer = /** @type {Record<string, (...numbers: number[]) => number>} */ (exports);
     this.#mixer._initialize();

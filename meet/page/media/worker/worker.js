@@ -86,10 +86,11 @@ function obey(message) {
 
 // The AudioWorklet's script comes now too, since the server may be away whenever the page opens an AudioContext.
 async function load() {
-  const [script, code] = await Promise.all([
-    fetch(new URL("sound_card.js", import.meta.url)), module.load(new URL("../media.wasm", import.meta.url), imports)]);
+  const [script, code] = await Promise.all([fetch(new URL("sound_card.js", import.meta.url)), fetch(new URL("../media.wasm", import.meta.url))]);
   if (!script.ok) throw new Error(script.statusText);
-  const soundCard = { script: await script.blob(), code };
+  // Safari is reported not to pass a compiled module between threads, so the worklet compiles its own.
+  const [bytes] = await Promise.all([code.clone().arrayBuffer(), module.load(code, imports)]);
+  const soundCard = { script: await script.blob(), code: bytes };
   input("start", crypto.getRandomValues(new Uint32Array(1))[0]);
   onmessage = ({ data }) => obey(data);
   tell({ kind: "loaded", soundCard, readsTracks: Boolean(MediaStreamTrackProcessor) });

@@ -24,10 +24,10 @@ export class Module {
   }
 
   /**
-   * @param {URL} url
+   * @param {URL | Response} from
    * @param {WebAssembly.ModuleImports} page What the module may call.
    */
-  async load(url, page) {
+  async load(from, page) {
     // Of WASI, the C library really uses only randomness, and stderr for a broken invariant.
     /** @type {Record<string | symbol, Function>} */
     const system = {
@@ -43,12 +43,11 @@ export class Module {
       fd_write: this.#log.bind(this),
     };
     const wasi = new Proxy(system, { get: (known, name) => known[name] ?? (() => NOT_SUPPORTED) });
-    const response = fetch(url);
-    const { instance, module: code } = await WebAssembly.instantiateStreaming(response, { page, wasi_snapshot_preview1: wasi });
+    const response = from instanceof URL ? fetch(from) : from;
+    const { instance } = await WebAssembly.instantiateStreaming(response, { page, wasi_snapshot_preview1: wasi });
     this.#memory = /** @type {WebAssembly.Memory} */ (instance.exports.memory);
     this.#functions = /** @type {any} */ (instance.exports);
     this.#functions._initialize();
-    return code;
   }
 
   /** @type {(name: string, ...values: Argument[]) => void} */

@@ -1,15 +1,17 @@
-"""Tabs on lines of different speeds, which the kernel shapes.
+"""The host's role goes to the tab with the best line and a steady processor.
 
 A tab whose cores are taken rightly offers less than its line, so these need a quiet machine.
 `make soak-pages` runs them."""
 
+import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import now, wait_until
 from harness.internet import Internet, Nat
+from harness.tabs import TabCall
 from tests.pages.homes import meeting
 from tests.pages.talk import everyone_chats
 
@@ -34,3 +36,19 @@ def test_a_tab_on_fibre_outclasses_the_host_and_then_pads_no_more(
         time.sleep(120)
         assert routers[-1].bytes_sent() - before < 2_000_000
         assert call.host() is tabs[-1]
+
+
+def test_a_host_that_keeps_stalling_hands_over(call: TabCall) -> None:
+    call.camera = "testsrc2=320x180:30"
+    tabs = call.meet("chromium", "chromium", "chromium")
+    time.sleep(20)
+    host = call.host()
+    deadline = now() + 15
+    while call.host() is host:
+        assert now() < deadline
+        host.signal(signal.SIGSTOP)
+        time.sleep(0.06)
+        host.signal(signal.SIGCONT)
+        time.sleep(0.7)
+    assert host.events("processor", stalls=True)
+    everyone_chats(tabs)
