@@ -384,6 +384,50 @@ TEST_P(ASleeper, BringsNoOrderThatAnotherModeratorHasOverruled) {
 
 INSTANTIATE_TEST_SUITE_P(Who, ASleeper, testing::Values("ada", "bo"));
 
+TEST(OrdersInAnOutage, ThatAnswerEachOtherAreAllStoredInTheOrderInWhichTheyWereGiven) {
+  const Names moderators{"ada", "bo", "cy"};
+  const Names doors{"locked", "lobby", "open"};
+  for (uint64_t seed = 1; seed <= 18; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+    call.join_all({"ada", "bo", "cy", "di", "ed"});
+    for (const char* name : {"bo", "cy"})
+      ASSERT_EQ(call.await(call.order("ada", kPromote, name)), Answer::kAcked);
+    call.run_for(2s);
+    call.set_rendezvous_up(false);
+    call.run_for(3s);
+    std::vector<Ticket> given;
+    for (size_t turn = 0; turn < 4; ++turn) {
+      const auto give = [&](size_t shift, RequestKind kind, const std::string& target) {
+        const size_t who = seed + shift * (seed / 6) + turn * (1 + seed / 3 % 2);
+        given.push_back(call.order(moderators[who % 3], kind, target));
+        call.run_for(600ms);
+      };
+      give(0, kDoor, doors[turn % 3]);
+      give(1, turn % 2 == 0 ? kMute : kUnmute, "di");
+      give(2, turn % 2 == 0 ? kKick : kUnban, "ed");
+    }
+    call.set_rendezvous_up(true);
+    for (size_t i = 0; i < given.size(); ++i)
+      EXPECT_EQ(call.await(given[i], 15s), Answer::kAcked) << "seed " << seed << ", order " << i;
+    call.run_for(1s);
+    EXPECT_EQ(call.peer("ada").meeting().door, DoorState::kLocked) << seed;
+  }
+}
+
+TEST_F(WaitingOrders, AnUnbanLiftsAKickThatTwoOtherModeratorsHaveBothGiven) {
+  for (const char* name : {"bo", "cy"})
+    ASSERT_EQ(call.await(call.order("ada", kPromote, name)), Answer::kAcked);
+  lose_server();
+  for (const char* name : {"ada", "bo"}) {
+    call.order(name, kKick, "di");
+    call.run_for(2s);
+  }
+  const Ticket unban = call.order("cy", kUnban, "di");
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  expect_acked({unban});
+}
+
 // Flo starts from a snapshot that was taken after Ada had left, and must reach the same verdict.
 TEST_F(WaitingOrders, ANewcomerAcceptsTheOrderOfAModeratorWhomItNeverMet) {
   call.partition({"ada", "bo"});

@@ -122,14 +122,16 @@ void Outbox::store_carried_orders(Alarm& alarm) {
         return lane_of(each.entry().kind) == OrderLane::kPrompt;
       });
   std::set<MemberId> held_up;
+  std::set<uint64_t> passed_over;
   for (const UnsavedOrders::Held& held : unsaved_orders_.all()) {
     const Entry order = held.entry();
     if (lane_of(order.kind) == OrderLane::kAfterChat && !may_close) continue;
     const bool is_left_to_author = order.kind == EntryKind::kEnd && ledger.present(order.author);
     if (!is_left_to_author && !held_up.contains(order.author.member) &&
-        role_.leader()->take_carried(order))
+        !passed_over.contains(order.follows_order) && role_.leader()->take_carried(order))
       continue;
     held_up.insert(order.author.member);
+    passed_over.insert(id_of_order(order));
     if (order.kind == EntryKind::kKick && !order.targets.empty() &&
         waiting_orders_.kicks(order.targets[0]))
       held_up.insert(order.targets[0]);

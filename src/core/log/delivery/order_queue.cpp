@@ -53,6 +53,10 @@ bool OrderQueue::sign(Unsigned& given) {
     order.secret = config.suite->derive(config.entropy, "invite " + std::to_string(last_number_));
     if (!ledger.secret()) order.first_secret = config.call_secret;
   }
+  // A neighbour has told this peer of the kick that it lifts, so no enquiry is needed.
+  if (const Member* member = ledger.roster().find_by_sight(request.target);
+      order.kind == EntryKind::kUnban && member && unsaved_.holds_kick_of(member->id))
+    given.knowledge = Knowledge::kOfNeighbour;
   const std::optional<Verdict> verdict =
       ledger.is_too_late_for(order) ? Verdict::kMeetingOver
                                     : aim(order, request, given.meant, given.knowledge, ledger);
@@ -69,15 +73,11 @@ bool OrderQueue::sign(Unsigned& given) {
 
 void OrderQueue::enqueue(std::optional<RequestId> id, uint64_t serial, Entry order) {
   order.number = ++last_number_;
-  for (const UnsavedOrders::Held& held : unsaved_.all()) {
-    const Entry waiting = held.entry();
-    if (waiting.author.member != replica_.id() && have_same_subject(order, waiting))
-      order.follows_order = id_of_order(waiting);
-  }
+  order.follows_order = unsaved_.last_on_subject_of(order);
   endorse_order(order, replica_.context.config);
   order.signature = replica_.transport.sign(signed_part(order));
   if (signed_.empty()) timer_.restart();
-  signed_.push_back({id, serial, order.kind, encode(order)});
+  signed_.push_back({id, serial, order.kind, encode(order), order.follows_order});
 }
 
 // A microphone that went off while the order waited stays off. Other orders end by themselves.
@@ -231,6 +231,12 @@ ByteView OrderQueue::poll(std::span<uint8_t> buffer, uint64_t chat_saved_before,
     if (lane_of(order.kind) == OrderLane::kAfterChat && order.serial >= chat_saved_before) continue;
     // The host stores the limits that members hold in the order in which they were given.
     if (order.kind == EntryKind::kWhoMayChat && unsaved_.holds(decode_trusted(order.body))) {
+      chat_saved_before = 0;
+      continue;
+    }
+    // It must not be judged before the order that it answers. The host stores both in turn.
+    if (order.follows != 0 && unsaved_.holds_order(order.follows)) {
+      if (lane_of(order.kind) != OrderLane::kAfterChat) break;
       chat_saved_before = 0;
       continue;
     }

@@ -27,6 +27,35 @@ bool UnsavedOrders::holds(const Entry& order) const {
   });
 }
 
+bool UnsavedOrders::holds_order(uint64_t id) const {
+  return std::ranges::any_of(held_,
+                             [id](const Held& held) { return id_of_order(held.entry()) == id; });
+}
+
+bool UnsavedOrders::holds_kick_of(MemberId member) const {
+  return std::ranges::any_of(held_, [member](const Held& held) {
+    const Entry order = held.entry();
+    return order.kind == EntryKind::kKick && !order.targets.empty() && order.targets[0] == member;
+  });
+}
+
+uint64_t UnsavedOrders::last_on_subject_of(const Entry& order) const {
+  const auto is_rival = [&](const Held& held) {
+    const Entry waiting = held.entry();
+    return waiting.author.member != order.author.member && have_same_subject(order, waiting);
+  };
+  if (std::ranges::none_of(held_, is_rival)) return 0;
+  Ledger later = replica_.ledger();
+  uint64_t last = 0;
+  for (const Held& held : held_) {
+    const Entry waiting = held.entry();
+    if (waiting.kind != EntryKind::kEnd && later.foresee(waiting).verdict == Verdict::kAccepted &&
+        is_rival(held))
+      last = id_of_order(waiting);
+  }
+  return last;
+}
+
 void UnsavedOrders::add_own(ByteView body) {
   held_.push_back({++last_serial_, {body.begin(), body.end()}});
 }

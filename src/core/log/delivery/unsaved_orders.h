@@ -37,6 +37,11 @@ class UnsavedOrders {
 
   const std::list<Held>& all() const { return held_; }
   bool holds(const Entry& order) const;
+  // By its id_of_order().
+  bool holds_order(uint64_t id) const;
+  bool holds_kick_of(MemberId member) const;
+  // The id of the last order of another moderator that will decide the same subject, or 0.
+  uint64_t last_on_subject_of(const Entry& order) const;
   // Rises with each order that comes.
   uint64_t last_serial() const { return last_serial_; }
   // No member had given an order by then that this peer has not heard of, though no host says so.
