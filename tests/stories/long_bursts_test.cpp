@@ -42,5 +42,27 @@ TEST(LongBursts, OnTheStrongestLinkDoNotBringTheRootBackAgainAndAgain) {
   EXPECT_LE(changes.roots, 15U);
 }
 
+TEST(LongBursts, ThatUnseatTheRootLeaveItTheHostUntilTheyAreOver) {
+  const Names all{"ada", "m0", "m1", "m2", "m3"};
+  Story call({.video_kbps = 0});
+  call.join_all(all);
+  call.run_for(3s);
+  call.impair(all, {.loss = {.share = 0.08, .burst_ms = 120}}, 80s);
+  call.run_for(50s);
+  ASSERT_EQ(call.parent(call.host()), "");
+  call.mark();
+  Rule& rule = call.lose(Channel::kFeed).from(call.host());
+  ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kRootBegan) > 0; }));
+  rule.end();
+  call.run_for(1500ms);
+  ASSERT_NE(call.parent(call.host()), "");
+  call.mark();
+  call.run_for(20s);
+  EXPECT_NE(call.parent(call.host()), "");
+  EXPECT_EQ(call.count("", TraceKind::kHostBegan), 0U);
+
+  EXPECT_TRUE(call.run_until([&] { return call.parent(call.host()).empty(); }, 3min));
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -95,6 +95,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   const GuestTable& guests() const { return guests_.table(); }
 
   void follow_root(MemberId root, Duration silence_limit) override;
+  void stay_apart(bool stays) override { replica_.tree.set_host_stays(stays); }
   void expect_root(MemberId backup) override { replica_.tree.expect_root(backup); }
   void note_term(Term term) override;
   void gate_kicks(KickGate may_kick) override { may_kick_ = std::move(may_kick); }

@@ -26,6 +26,8 @@ class HostRole {
   // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
   // `silence_limit` is how long the last one could be quiet before loss no longer explained it.
   virtual void follow_root(MemberId root, Duration silence_limit) = 0;
+  // While this is set, a host hands over to the root only if it must.
+  virtual void stay_apart(bool stays) = 0;
   // Who would be the root next. A host seats it unless that costs the council its spread.
   virtual void expect_root(MemberId backup) = 0;
   // A feed showed a term newer than the host's.

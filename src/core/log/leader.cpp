@@ -241,9 +241,8 @@ MemberId Leader::due_successor(Alarm& alarm) {
   if (may_host(replica_.tree.root())) {
     const bool planned =
         must || (replica_.tree.root() == prepared_for_ && failed_at_ < replica_.tree.root_since());
-    if (planned || now >= std::max(replica_.tree.root_since(), failed_at_) + kFollowRootAfter) {
-      return replica_.tree.root();
-    }
+    const bool lasts = now >= std::max(replica_.tree.root_since(), failed_at_) + kFollowRootAfter;
+    if (planned || (lasts && !replica_.tree.host_stays())) return replica_.tree.root();
   }
   if (now >= hand_over_at_)
     return may_host(successor_) ? successor_ : voter_changes_.best_successor();

@@ -301,7 +301,8 @@ struct Renew {
 
 // What speaks against making a member the root.
 struct Reluctance {
-  Intent intent : 6;
+  Intent intent : 5;
+  bool stays : 1;   // it hosts, and keeps that role for now though another is the root
   bool apart : 1;   // it hears nobody who is near
   bool capped : 1;  // it limits what it receives, and a root receives every camera
   friend bool operator==(const Reluctance&, const Reluctance&) = default;

@@ -68,9 +68,16 @@ Report Survey::own_report() {
                 access_ms_,         upstream_.rescued(),          upstream_.pinned(),
                 measure_edge()};
   report.reluctance.intent = around_.intent();
+  report.reluctance.stays = host_stays();
   report.reluctance.apart = apart_;
   report.reluctance.capped = around_.context.capped;
   return report;
+}
+
+// Long bursts unseat a living root now and then, and events need not follow each time.
+bool Survey::host_stays() const {
+  return around_.call.hosting && !upstream_.is_root() && upstream_.may_have_long_bursts() &&
+         around_.now() - transfer_asked_at_ > 2 * kLongestOverlap;
 }
 
 uint32_t Survey::measure_edge() const {

@@ -42,6 +42,11 @@ class Survey {
   bool awaited_by_successor() const;
   bool in_transfer() const { return successor_ != kNobody || predecessor() != kNobody; }
 
+  // This peer hosts, and its role should not follow the root for now.
+  bool host_stays() const;
+  // Only a root can hand over, so the two roles come together for that.
+  void on_transfer_asked() { transfer_asked_at_ = around_.now(); }
+
   // The member that the root has named to take over from it.
   MemberId backup() const { return backup_; }
   // Those who may follow the present root, in their order, this peer included.
@@ -54,6 +59,7 @@ class Survey {
   bool has_children(MemberId member) const;
   MemberId parent_of(MemberId member) const { return report_of(member).parent; }
   bool capped(MemberId member) const { return report_of(member).reluctance.capped; }
+  bool stays_host(MemberId member) const { return report_of(member).reluctance.stays; }
   Intent intent_of(MemberId member) const;
   // Of those who could be the root but rest, the best. kNobody while one of them is staying.
   MemberId last_resort() const;
@@ -119,6 +125,7 @@ class Survey {
   MemberId predecessor_ = kNobody;
   Time predecessor_until_ = kLongAgo;
   Time awaited_until_ = kLongAgo;
+  Time transfer_asked_at_ = kLongAgo;
 
   uint32_t access_ms_ = 0;
   bool apart_ = true;

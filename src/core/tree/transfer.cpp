@@ -33,6 +33,7 @@ std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
   const CallView& call = around_.call;
   const Term term = call.term;
   if (!call.hosting || ask.term > term) return std::nullopt;
+  survey_.on_transfer_asked();
   // What an earlier host began is over only once the role of a working host has no root to follow.
   const bool settled = (role_.reigning() || around_.host_role.root_declines_to_host()) &&
                        around_.now() - call.hosted_at < kHostIsCurrentFor;
@@ -241,7 +242,7 @@ void Transfer::tick() {
 
 // To go back moves everyone a second time, to a link that has just failed. So a host that stalled
 // gets the root back only if it would soon outclass this root anyway. Any other host follows the
-// root, unless this peer cannot host.
+// root, unless this peer cannot host or that one says that it stays.
 bool Transfer::host_is_due() {
   const Time now = around_.now();
   const Contact* host = around_.transport.find(around_.call.host);
@@ -254,6 +255,7 @@ bool Transfer::host_is_due() {
                        (!upstream_.is_fickle(host->id) || falls_short());
   // On slow disks the host's role may still be on its way here, and the two would change places.
   if (around_.call.host_is_changing) return false;
+  if (apart && !returns && survey_.stays_host(host->id)) watch_.hostless_since = now;
   return watch_.hostless_since <= now - (returns ? kReportInterval : kHostFollowsWithin);
 }
 

@@ -11,7 +11,7 @@ namespace lanternhall::tree {
 // When the root hands over, and to whom. Role carries it out, and the host's role follows.
 class Transfer {
  public:
-  Transfer(Surroundings& around, const Upstream& upstream, const Survey& survey, Role& role,
+  Transfer(Surroundings& around, const Upstream& upstream, Survey& survey, Role& role,
            const Departure& departure, const Dismissal& dismissal)
       : around_(around),
         upstream_(upstream),
@@ -67,7 +67,7 @@ class Transfer {
 
   Surroundings& around_;
   const Upstream& upstream_;
-  const Survey& survey_;
+  Survey& survey_;
   Role& role_;
   const Departure& departure_;
   const Dismissal& dismissal_;

@@ -270,6 +270,7 @@ void Tree::publish_place() {
   const MemberId successor = role_.reigning_successor();
   around_.host_role.follow_root(successor != kNobody ? successor : upstream_.root(),
                                 upstream_.silence_limit());
+  around_.host_role.stay_apart(survey_.host_stays());
 }
 
 // Media checks these with each packet, so they cannot wait for the end of a tick.

@@ -169,6 +169,16 @@ void Upstream::set_root(MemberId root) {
     lapses_.note(last, around_.now());
 }
 
+// A former root has had no feed to learn them from.
+bool Upstream::may_have_long_bursts() const {
+  constexpr Duration kLearntWithin = 20s;
+  const Time now = around_.now();
+  const auto is_lossy = [](const Contact& contact) { return contact.loss >= media::kLightLoss; };
+  return gauge_.limit_for_bursts(now) >= media::kPlayable ||
+         (now - reigned_until_ < kLearntWithin &&
+          std::ranges::any_of(around_.transport.contacts(), is_lossy));
+}
+
 // Bursts have no longest length, so each needless takeover doubles the wait for the next.
 Duration Upstream::forbearance() const {
   const Duration bursts = gauge_.limit_for_bursts(around_.now());
@@ -246,7 +256,7 @@ void Upstream::reign(const Epoch& epoch) {
 
 void Upstream::end_reign() {
   if (!std::exchange(reigns_, false)) return;
-  heard_above_at_ = around_.now();
+  heard_above_at_ = reigned_until_ = around_.now();
   around_.trace({.kind = TraceKind::kRootEnded, .epoch = epoch()});
 }
 

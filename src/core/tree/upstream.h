@@ -60,6 +60,8 @@ class Upstream {
   // How long a living parent may pause, going by all that this peer's feeds have done.
   Duration hiccup() const { return hiccup_; }
   Duration lost_in_bursts() const { return gauge_.lost_in_bursts(around_.now()); }
+  // Or a feed that is too young to tell is lossy.
+  bool may_have_long_bursts() const;
   // How long a root may be silent in a call whose bursts of loss have unseated living ones.
   Duration forbearance() const;
   // It has been replaced as the root more than once, though it was alive.
@@ -172,6 +174,7 @@ class Upstream {
   Audience audience_ = Audience::kCall;
   bool rescued_ = false;
   Time attached_at_ = kLongAgo;
+  Time reigned_until_ = kLongAgo;
   Time pinned_until_ = kLongAgo;
   Time pulsed_at_ = kLongAgo;  // by the standby
   Time heard_at_ = kLongAgo;

@@ -16,12 +16,14 @@ class KnownTree {
   const std::vector<MemberId>& children() const { return context_.place.children; }
   MemberId root() const { return root_; }
   Time root_since() const { return root_since_; }
+  bool host_stays() const { return host_stays_; }
   MemberId backup_root() const { return backup_root_; }
 
   void on_new_root(MemberId root) {
     root_ = root;
     root_since_ = context_.now;
   }
+  void set_host_stays(bool stays) { host_stays_ = stays; }
   void expect_root(MemberId backup) { backup_root_ = backup; }
 
  private:
@@ -29,6 +31,7 @@ class KnownTree {
   MemberId root_ = kNobody;
   Time root_since_ = kLongAgo;
   MemberId backup_root_ = kNobody;
+  bool host_stays_ = false;
 };
 
 }  // namespace lanternhall::control

@@ -1,0 +1,16 @@
+# The host stays while bursts unseat roots
+
+**The problem.** The host's role follows the root after 2 s. Under bursts of loss that last 200 ms on average, a living root is unseated about once a minute, and each time events paused for a change of host that gained nothing.
+
+**The options.**
+
+- *The host never follows an unplanned root.* The two roles would then stay apart for the rest of most calls. But only a root can hand over, and only a host knows who may succeed it, so transfers and the move to a better member would stop working.
+- *It stays only while its own feed has long bursts.* This was chosen. The roles come together when the bursts are over, or when someone asks for a transfer.
+
+A root gives its role back to a host that has not followed within 6 s, since it may be unable to host. The first trial removed that rule. The root cannot go by its own gauge of bursts instead, because a takeover is needless just when that gauge was too low. So the host says in its report that it stays. A story then showed that a host which had long been the root knew of no bursts, since a root has no feed. Any loss on its links now gives it 20 s to learn them.
+
+**The gain.** In 20 small calls of tabs, with 10% loss in such bursts for 150 s, changes of host fell from 38 to 22 an hour in the trial. Roots went from 65 to 58, and sound did not change.
+
+**What is left.** The target was 10. In seven traced calls, all the remaining changes came in the first 25 s. No gauge has learnt the bursts by then, so the new root stands for election at once, and the servers' probe of the host falls into the same burst. That is about one change for each onset of bursts, and not a rate. A longer probe would delay every real death.
+
+A `transfer_host` while the roles are apart is refused as busy, and works a moment later.
