@@ -75,3 +75,9 @@ The median gap is the backup's wait of 125 ms and one trip to its new children. 
 Either meets the target for the median, or nearly. But a pause of 100 ms then changes the root twice, and `HostLoss.ABriefStallChangesNothing` promises that it changes nothing. The milder form would also help only in a call's first 30 s, which is when this scenario kills the host and real hosts seldom die. It is commit ed4f1538.
 
 The backup cannot send its audio ahead without taking an epoch either. It would be forwarding from a second source while it has a parent.
+
+## A relay showed a picture that it did not pass on
+
+Some single listeners saw nothing for two seconds while their parent saw the talker. The parent had just moved, and got only the middle size until the largest had a keyframe. Its own viewer turned to that size. But its gate to the child still counted the largest as flowing, and let a size stand in only if none did.
+
+A gate now does as the viewer does, when its size has brought nothing for 300 ms. In 109 small and medium calls, the picture's gap at a death went from 365 / 651 / 1,130 to 356 / 577 / 942.

@@ -6,6 +6,8 @@ namespace {
 // An encoder that heeds requests has answered by then.
 constexpr Duration kLongestSqueeze = 1s;
 constexpr Duration kAskAgainAfter = 600ms;
+// As for a viewer, a size that has brought nothing for this long gives way to another.
+constexpr Duration kStalledAfter = 300ms;
 constexpr Duration kForgetAfter = 2s;
 
 bool begins_smallest(const StreamName& name, const Stream::Slot& slot) {
@@ -53,6 +55,16 @@ void Gate::sweep(Time now) {
   std::erase_if(entries_, [now](const Entry& old) { return now - old.planned_at > kForgetAfter; });
 }
 
+// After a change of parent this peer may get only a smaller size for a second or two, until the
+// planned one has a keyframe. Its children should see that too.
+bool Gate::replaces_stalled(Time now, const Entry& entry, const StreamName& name,
+                            const Stream::Slot& slot) {
+  return name.track == VideoTrack::kCamera && slot.mark.layered() && slot.mark.starts_keyframe() &&
+         !is_droppable(name.lane) &&
+         (entry.plan.lanes & lanes_above(lanes_of_size(size_of(name.lane)))) != 0 &&
+         !entry.plan.paused && now - entry.passed_at > kStalledAfter;
+}
+
 bool Gate::opens(Time now, const Stream& stream, const Stream::Slot& slot) {
   const StreamName& name = stream.name();
   Entry* known = find_source(entries_, source_of(name));
@@ -66,10 +78,13 @@ bool Gate::opens(Time now, const Stream& stream, const Stream::Slot& slot) {
   Passage& passage = known->passages[name.lane];
   if ((known->flowing & lane) != 0 && passage.run == name.run) {
     passage.end = std::max(passage.end, slot.number + 1);
+    known->passed_at = now;
     return false;
   }
+  const bool replaces = replaces_stalled(now, *known, name, slot);
+  if (replaces) known->flowing = 0;
   const bool stands_in =
-      known->plan.lanes != 0 && known->flowing == 0 && begins_smallest(name, slot);
+      replaces || (known->plan.lanes != 0 && known->flowing == 0 && begins_smallest(name, slot));
   if ((known->plan.lanes & lane) == 0 && !stands_in) return false;
   const bool needs_keyframe =
       slot.mark.layered() && !is_droppable(name.lane) && (known->plan.at_once & lane) == 0;
@@ -85,6 +100,7 @@ bool Gate::opens(Time now, const Stream& stream, const Stream::Slot& slot) {
 void Gate::open(Time now, const StreamName& stream, Number from) {
   Entry& opened = entry(now, source_of(stream));
   opened.flowing |= bit_of(stream.lane);
+  opened.passed_at = now;
   opened.passages[stream.lane] = {stream.run, from, from};
   if (opened.plan.lanes != 0) close_replaced(now, opened);
 }

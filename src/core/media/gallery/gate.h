@@ -8,8 +8,8 @@
 namespace lanternhall::media {
 
 // Which video goes out on a hop. A planned size begins at its next keyframe, and the size that it
-// replaces flows until then, or the smallest if none did. Droppable frames and plain streams begin
-// and end at once.
+// replaces flows until then, or a smaller one if none does. Droppable frames and plain streams
+// begin and end at once.
 class Gate {
  public:
   struct Plan {
@@ -50,12 +50,15 @@ class Gate {
     Plan plan;
     Lanes flowing = 0;
     Time planned_at;
+    Time passed_at = kLongAgo;  // its last packet
     Time standing_in_since = kNever;
     Time next_ask = kLongAgo;
     std::array<Passage, kLanes> passages{};
   };
 
   Entry& entry(Time now, const SourceId& source);
+  static bool replaces_stalled(Time now, const Entry& entry, const StreamName& name,
+                               const Stream::Slot& slot);
   static void close_replaced(Time now, Entry& entry);
 
   std::vector<Entry> entries_;
