@@ -88,6 +88,25 @@ TEST(TheChildrenOfADeadRoot, AllGoToItsBackupThoughItsPicturesMustBeThinned) {
     EXPECT_EQ(call.parent(name), name != takeovers[0].who ? takeovers[0].who : "") << call.tree();
 }
 
+TEST(APhoneOnFibreThatIsTheRoot, ThinsItsPicturesToWhatItsProcessorCanPassOn) {
+  Story call({.packet_bytes = 500, .layers_kbps = kLayers, .cameras = 9, .has_pages = true});
+  call.join("ada", {.link = kFibre, .client = Client::kPhone});
+  call.join_all(members(8), {.link = kFibre, .max_children = 0, .client = Client::kTab});
+  call.give_floor("m0");
+  call.run_for(15s);
+  const Time since = call.now();
+  call.mark();
+  call.run_for(5s);
+  EXPECT_LT(call.gap("m1"), 100ms);
+  EXPECT_GE(pictures_in_time(call, "m1", since), 130U);
+  Duration oldest{};
+  for (const auto& [at, stamp] : call.diary("m1").arrivals) {
+    if (at > since && stamp.kind == MediaKind::kAudio)
+      oldest = std::max(oldest, at - stamp.captured);
+  }
+  EXPECT_LT(oldest, 120ms);
+}
+
 TEST(ASuccessorAmongPages, HasALinkToTheTalkerBeforeThatSendsItAudio) {
   Story call({.video_kbps = 0, .has_pages = true});
   call.join("ada", {.link = kFibre, .client = Client::kTab});

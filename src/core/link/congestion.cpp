@@ -56,6 +56,7 @@ void Congestion::review() {
   const Duration span = now - std::exchange(reviewed_at_, now);
   other_.add(sender_.take_other_bytes());
   other_.sample(span, kOtherTrafficMemory);
+  sender_.workload().set_capacity(context_.datagrams_per_second);
   sender_.downlink().beside_feed.sample(span, flow::Downlink::kMemory);
   const uint32_t arrived = sender_.downlink().gauge.bytes_arrived();
   received_.add(arrived - std::exchange(bytes_arrived_, arrived));
@@ -80,6 +81,7 @@ void Congestion::review() {
   lag_.review(now, std::max({certain ? own.up_delay : own.up.value_or(Duration{}), own.down,
                              uplink.crowded() ? Duration{} : downlink_health_.repair_delay()}));
   review_bottlenecks(own);
+  sender_.workload().review(span, uplink.sent_kbps());
   sender_.downlink().crowded = uplink.in_a_crowd();
   if (uplink.crowded()) sender_.downlink().gauge.on_crowd(now);
   downlink_health_.review(now, directory_, sender_.downlink().loss.share(0));
@@ -213,10 +215,11 @@ Duration Congestion::surge() const {
     if (!one.beyond_uplink || !one.link->outflow.surges() || one.back >= flow::Lag::kLate) continue;
     if (longest == nullptr || one.there > longest->there) longest = &one;
   }
-  if (longest == nullptr ||
-      sender_.uplink().throttle.queued_at() > longest->link->outflow.echoed_at() - kReceiptsApart) {
-    return {};
-  }
+  if (longest == nullptr) return {};
+  // A trial must not take the receipt of a contact that has since been sent nothing for its end.
+  const flow::Throttle& uplink = sender_.uplink().throttle;
+  if (uplink.drains()) return longest->there.value_or(0us);
+  if (uplink.queued_at() > longest->link->outflow.echoed_at() - kReceiptsApart) return {};
   const auto refutes = [&](const Witness& one) {
     return one.beyond_uplink && one.there && *one.there < flow::kOverflowDelay &&
            one.link->outflow.echoed_at() > longest->link->outflow.echoed_at() + kReceiptsApart;
@@ -360,6 +363,7 @@ void Congestion::revise_budget() {
              .wary = uplink.wary(),
              .deaf = downlink_health_.deaf() && !uplink.crowded(),
              .hears_late = downlink_health_.late() && !uplink.crowded()};
+  budget_.kbps = std::min(budget_.kbps, sender_.workload().kbps());
   // A phone's processor is full long before a fast link is, and then all that it relays is late.
   constexpr uint32_t kMostRoomOfALastResortKbps = 8000;
   if (context_.last_resort)

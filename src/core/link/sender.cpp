@@ -72,6 +72,7 @@ void Sender::send_raw(const Address& to, ByteView datagram, Priority priority, u
 
 void Sender::emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
   if (!carrier_.send(to, datagram, cargo_of(priority), hops)) return;
+  workload_.charge(context_.now);
   ++context_.counters.datagrams_sent;
   context_.counters.bytes_sent += datagram.size();
 }
@@ -83,7 +84,9 @@ bool Sender::passes_uplink(const Link& link) const {
 Time Sender::clear_at(const Link* link, Priority priority) const {
   const Time now = context_.now;
   const bool shared = link == nullptr || passes_uplink(*link);
-  const Time turn = priority == Priority::kControl ? kLongAgo : way_made_until_;
+  const Time turn = priority == Priority::kControl
+                        ? kLongAgo
+                        : std::max(way_made_until_, workload_.clear_at(priority));
   const Time uplink = shared ? std::max(uplink_.throttle.clear_at(now, priority), turn) : kLongAgo;
   if (link == nullptr) return uplink;
   const auto path = [&](const Link* to) {

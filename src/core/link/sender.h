@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/rate_limit.h"
+#include "core/flow/workload.h"
 #include "core/link/bundles.h"
 #include "core/link/carrier.h"
 #include "core/link/tree_routes.h"
@@ -48,6 +49,7 @@ class Sender {
   const flow::Bottleneck& uplink() const { return uplink_; }
   // Of control and of others' datagrams, since the last call.
   size_t take_other_bytes() { return std::exchange(other_bytes_, 0); }
+  flow::Workload& workload() { return workload_; }
   flow::Downlink& downlink() { return downlink_; }
   TreeRoutes& tree_routes() { return tree_routes_; }
 
@@ -87,6 +89,7 @@ class Sender {
   Bundles bundles_;
   flow::Bottleneck uplink_;
   flow::Downlink downlink_;
+  flow::Workload workload_;
   size_t other_bytes_ = 0;
   Time way_made_until_ = kLongAgo;
   RateLimit ban_notices_;

@@ -61,6 +61,7 @@ Links::Links(Context& context, LinkListener& listener, const link::MakeCarrier& 
 
 void Links::on_datagram(const Address& from, std::span<uint8_t> datagram) {
   directory_.sweep();
+  sender_.workload().charge(context_.now);
   ++context_.counters.datagrams_received;
   context_.counters.bytes_received += datagram.size();
   if (datagram.empty() || datagram.size() > kMaxDatagramBytes || !is_known(from)) {

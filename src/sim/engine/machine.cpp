@@ -38,6 +38,13 @@ void Machine::start(PeerConfig config) {
   if (!peer_->failure().empty()) throw std::runtime_error(peer_->failure());
   observer_.identify(seat_, peer_->id());
   if (client_ > scenario::Client::kTab) peer_->set_last_resort(clock_.read(world_.now), true);
+  if (client_ != scenario::Client::kProgram) {
+    // A page's own gauge is only rough.
+    constexpr double kGaugeErrs = 0.2;
+    const double error = kGaugeErrs * (2 * Random(static_cast<uint64_t>(peer_->id())).unit() - 1);
+    const double datagrams = Processor(client_).datagrams_per_second() * (1 + error);
+    peer_->set_processor(clock_.read(world_.now), static_cast<uint32_t>(datagrams));
+  }
   arm(world_.now);
 }
 

@@ -21,6 +21,8 @@ class Processor {
                   : client == scenario::Client::kPhone ? kPhoneIsSlower
                                                        : 1) {}
 
+  // That fill a page's processor.
+  double datagrams_per_second() const { return 1 / to_seconds(slowness_ * kForEach); }
   Duration backlog(Time now) const { return std::max(busy_until_, now) - now; }
   // Takes on one datagram, and returns how long that waits for those before it.
   Duration take(Time now) {

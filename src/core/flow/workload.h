@@ -1,0 +1,29 @@
+#pragma once
+
+#include "core/flow/pacer.h"
+
+namespace lanternhall::flow {
+
+// A page pays the same for each datagram that it sends or receives, and handles them in turn. So
+// its processor is one more queue, in which audio would wait behind a burst of video. This models
+// that queue, as the pacer does the modem's.
+class Workload {
+ public:
+  // So many fill the processor. With 0 nothing is limited.
+  void set_capacity(uint32_t per_second) { capacity_ = per_second; }
+  void charge(Time now);
+  Time clear_at(Priority priority) const;
+  // Call a few times a second, with what has lately been sent.
+  void review(Duration span, double sent_kbps);
+  // What may be sent for long, beside all that comes in.
+  uint32_t kbps() const { return kbps_; }
+
+ private:
+  uint32_t capacity_ = 0;
+  Time busy_until_ = kLongAgo;
+  uint32_t count_ = 0;  // since the last review
+  double spare_kbps_ = 0;
+  uint32_t kbps_ = kNoLimit;
+};
+
+}  // namespace lanternhall::flow
