@@ -13,6 +13,12 @@ A link already names its servers, but not their URLs, and the page must not conn
 With the list, a tab opens its three sockets at once, where it used to wait for the first server to name the others. If the request fails, the
 tab asks the page's own server, and refuses to go on when the link does not name that one.
 
+At first every link that named no listed server led to the first group. A tester removed the file from the page's server, and a
+moderator, told that her call was lost, reopened it there while it went on in its own group. Such a link is now refused if it names three servers, as every later group's does.
+Refusing all would have ended the links of a lone server, which may know it by any name.
+
+A new call that finds its group down draws again, so a dead group stops only its own calls.
+
 `start` fetches the same list over HTTPS. Asking by UDP would have needed no new client, but whoever forged the answer would have chosen the servers, and with them the page that learns the link's secret.
 
 The page's name stays with the first group. An authority's challenge for that name is passed among its servers at random, which would not end within ten redirects among 48.

@@ -54,9 +54,8 @@ bool Servers::turn_to(Time now, const Group& group) {
 }
 
 bool Servers::is_named_by(const Invite& invite) const {
-  return std::ranges::any_of(invite.rendezvous, [this](const HostPort& named) {
-    return std::ranges::count(listed_, to_string(named), &Listed::name) > 0;
-  });
+  const Result<std::vector<HostPort>> own = read_host_ports(names());
+  return own && have_one_in_common(*own, invite.rendezvous);
 }
 
 void Servers::set_call(Time now, uint64_t call) {
@@ -80,10 +79,12 @@ std::vector<size_t> Servers::standby_order() const {
   return order;
 }
 
+bool Servers::has_quorum() const {
+  return 2 * std::ranges::count_if(clients_, &GatewayClient::is_failing) < std::ssize(clients_);
+}
+
 void Servers::review(Time now) {
   using enum GatewayClient::Need;
-  const size_t failing = std::ranges::count_if(clients_, &GatewayClient::is_failing);
-  const bool has_quorum = 2 * failing < clients_.size();
   review_at_ = kNever;
   // A server that fails is still tried, so that the call's members gather there when it is back.
   bool stands_by = true;
@@ -92,7 +93,7 @@ void Servers::review(Time now) {
     const Time renew_at = turns_.contains(server) ? turns_[server].renew_at : kNever;
     GatewayClient::Need need = kNone;
     if (now < in_use_until_.at(server)) {
-      need = is_in_trouble_ || !has_quorum ? kUrgent : kRoutine;
+      need = is_in_trouble_ || !has_quorum() ? kUrgent : kRoutine;
     } else if (stands_by) {
       need = is_in_trouble_ ? kUrgent : kStandby;
     } else if (now >= renew_at) {

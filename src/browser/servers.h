@@ -58,6 +58,8 @@ class Servers {
 
   // As in GatewayClient.
   bool is_up(size_t server) const { return clients_.at(server).is_up(); }
+  // Most of the servers' last connections or attempts have not failed.
+  bool has_quorum() const;
   bool is_failing(size_t server) const { return clients_.at(server).is_failing(); }
   // The page has lost that socket, and cannot do without it.
   bool is_missed(size_t server) const;

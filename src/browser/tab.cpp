@@ -45,10 +45,24 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
 // An invite that names no servers yet is that of a new call.
 void Tab::turn_to_group_of(Time now, const Invite& invite) {
   if (!groups_ || groups_->empty()) return;
-  const uint64_t draw = Reader(secret_for("lanternhall 1 page group")).fixed<uint64_t>();
-  const Group& group = invite.rendezvous.empty() ? draw_group(*groups_, draw)
-                                                 : group_with(*groups_, invite.rendezvous);
+  draw_.reset();
+  if (invite.rendezvous.empty())
+    draw_ = Reader(secret_for("lanternhall 1 page group")).fixed<uint64_t>();
+  const Group& group =
+      draw_ ? draw_group(*groups_, *draw_) : group_with(*groups_, invite.rendezvous);
   if (servers_.turn_to(now, group)) servers_version_.reset();
+}
+
+// A call that has yet to begin can do so in any other.
+void Tab::leave_dead_group(Time now) {
+  if (draw_ && stage_ <= Stage::kAwaitingServer && !servers_.has_quorum() &&
+      pass_over(*groups_, *draw_))
+    turn_to_group_of(now, {});
+}
+
+void Tab::on_socket_closed(Time now, size_t server) {
+  servers_.on_closed(now, server);
+  leave_dead_group(now);
 }
 
 void Tab::look(Time now, std::string_view link) {
@@ -145,8 +159,15 @@ void Tab::load_once_welcomed() {
   if (servers_version_ != gateway::kVersion) {
     return fail("the server has been upgraded, so reload this page");
   }
-  if (!groups_ && !creates_call_ && !servers_.is_named_by(invite_))
-    return fail("the page could not ask which servers have this meeting, so reload it");
+  if (!creates_call_ && !servers_.is_named_by(invite_)) {
+    if (!groups_)
+      return fail("the page could not ask which servers have this meeting, so reload it");
+    // Other servers would say that they had lost the call, and a moderator could then fork it. A
+    // link from when the first server was alone may know that by any name.
+    if (invite_.rendezvous.size() >= gateway::kMostServers)
+      return fail(
+          "this page does not know that meeting's servers. Reload it, or tell its operator");
+  }
   if (creates_call_) {
     if (servers_.wants_token() && token_.empty())
       return fail("to start a meeting here, enter the token that this server's operator gave you");
@@ -454,6 +475,7 @@ void Tab::handle_timeout(Time now) {
     return fail("the meeting's server does not answer, or this network blocks WebSockets");
   }
   servers_.on_timer(now);
+  leave_dead_group(now);
   if (stage_ != Stage::kRunning) return;
   if (!warned_of_audio_ && carrier_->connections().lacks_blanks(now)) {
     warned_of_audio_ = true;

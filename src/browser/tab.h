@@ -77,7 +77,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_closing(Time now);
 
   void on_socket_open(size_t server) { servers_.on_open(server); }
-  void on_socket_closed(Time now, size_t server) { servers_.on_closed(now, server); }
+  void on_socket_closed(Time now, size_t server);
   void on_socket_message(Time now, size_t server, ByteView bytes);
 
   void on_offer(Time now, ConnectionId id, std::string_view sdp);
@@ -118,6 +118,7 @@ class Tab final : private Platform, private PageStore::Listener {
 
   Secret secret_for(std::string_view purpose) const;
   void turn_to_group_of(Time now, const Invite& invite);
+  void leave_dead_group(Time now);
   void on_welcome(Time now, const gateway::Welcome& welcome, bool was_missed);
   void warn_of_upgrade(uint8_t version);
   void load_once_welcomed();
@@ -152,6 +153,7 @@ class Tab final : private Platform, private PageStore::Listener {
   Invite invite_;
   std::optional<Secret> linked_identity_;  // of a moderator's link
   Result<std::vector<Group>> groups_;
+  std::optional<uint64_t> draw_;  // of a group, unless a link names one
   Servers servers_;
   Statistics statistics_;
   std::optional<PageStore> store_;

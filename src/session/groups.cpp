@@ -67,10 +67,11 @@ uint64_t weight_of(std::span<const Group> groups) {
 
 }  // namespace
 
-bool Group::has_any_of(std::span<const HostPort> names) const {
-  return std::ranges::any_of(names, [this](const HostPort& name) {
-    return std::ranges::count(servers, HostPort{in_small_letters(name.host), name.port}) > 0;
-  });
+bool have_one_in_common(std::span<const HostPort> some, std::span<const HostPort> others) {
+  const auto are_alike = [](const HostPort& a, const HostPort& b) {
+    return a.port == b.port && in_small_letters(a.host) == in_small_letters(b.host);
+  };
+  return std::ranges::find_first_of(some, others, are_alike) != some.end();
 }
 
 std::string Group::names() const {
@@ -98,6 +99,9 @@ Result<std::vector<Group>> read_groups(std::string_view text) {
     };
     if (std::ranges::any_of(groups, overlaps))
       return bad("an earlier group has one of its servers or URLs");
+    // A page that had yet to hear of it would take its links for old ones of the first group.
+    if (!groups.empty() && group->servers.size() == 1)
+      return bad("only the first group can be a lone server");
     if (groups.size() == kMostGroups)
       return bad(fmt::format("there can be only {} groups", kMostGroups));
     groups.push_back(std::move(*group));
@@ -120,6 +124,13 @@ const Group& draw_group(std::span<const Group> groups, uint64_t random) {
   uint64_t left = random % total;
   for (; left >= groups.front().weight; groups = groups.subspan(1)) left -= groups.front().weight;
   return groups.front();
+}
+
+bool pass_over(std::span<Group> groups, uint64_t random) {
+  Group& drawn = groups[&draw_group(groups, random) - groups.data()];
+  if (drawn.weight == weight_of(groups)) return false;
+  drawn.weight = 0;
+  return true;
 }
 
 const Group& group_with(std::span<const Group> groups, std::span<const HostPort> servers) {

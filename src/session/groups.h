@@ -12,12 +12,17 @@ namespace lanternhall {
 inline constexpr std::string_view kGroupsPath = "/groups";
 inline constexpr size_t kMostBytesOfGroups = 256 * 1024;
 
+// Whatever their capitals.
+bool have_one_in_common(std::span<const HostPort> some, std::span<const HostPort> others);
+
 struct Group {
   uint32_t weight = 0;            // its share of new calls
-  std::vector<HostPort> servers;  // one or three, as in --servers
+  std::vector<HostPort> servers;  // as in --servers. Only the first group may have just one
   std::vector<std::string> urls;  // where browsers find each
 
-  bool has_any_of(std::span<const HostPort> names) const;
+  bool has_any_of(std::span<const HostPort> names) const {
+    return have_one_in_common(servers, names);
+  }
   // With commas between.
   std::string names() const;
   friend bool operator==(const Group&, const Group&) = default;
@@ -28,8 +33,10 @@ struct Group {
 Result<std::vector<Group>> read_groups(std::string_view text);
 std::string to_string(std::span<const Group> groups);
 
-// These two need a list from read_groups() that is not empty.
+// These need a list from read_groups() that is not empty.
 const Group& draw_group(std::span<const Group> groups, uint64_t random);
+// The same draw then gives another. False, and nothing changes, if no other takes new calls.
+bool pass_over(std::span<Group> groups, uint64_t random);
 // A call from before there were groups may know the first one's servers by other names.
 const Group& group_with(std::span<const Group> groups, std::span<const HostPort> servers);
 

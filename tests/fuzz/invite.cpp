@@ -47,7 +47,8 @@ LANTERNHALL_FUZZ(input) {
 
   const auto list = [](const std::vector<Group>& groups) { return to_string(groups); };
   check(read_groups, list,
-        "1 a:1 http://a\n2 b:1 http://" + std::string(bytes.begin(), bytes.end()));
+        "1 a:1 http://a\n2 b:1,c:1,d:1 http://b,http://c,http://" +
+            std::string(bytes.begin(), bytes.end()));
   check(read_groups, list, std::string(bytes.begin(), bytes.end()));
   check(read_invite, link_fragment, as_invite(bytes));
 }

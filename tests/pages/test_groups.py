@@ -19,6 +19,7 @@ def test_a_meeting_draws_its_group_and_its_link_leads_there_for_good(
     monkeypatch.setattr(call.server, "launch", lambda: None)
     with call:
         ada, bo = call.open_browser("chromium"), call.open_browser("firefox")
+        groups.dead_ip = "127.0.0.9"
         groups.weigh(0, 1)
         call.enter(ada)
         assert groups.records(1) and not groups.records(0)

@@ -47,6 +47,12 @@ def test_a_group_is_added_with_no_restart_and_calls_stay_where_they_began(groups
     assert len(keys) == 3
 
 
+def test_a_new_call_passes_over_a_group_that_is_down(groups: Groups) -> None:
+    groups.dead_ip = groups.network.add_host().ip
+    groups.weigh(0, 1)
+    assert servers_of(groups, "first") == 1
+
+
 def test_a_call_that_names_its_servers_is_not_moved(groups: Groups, tmp_path: Path) -> None:
     with Call(tmp_path, groups.network) as call:
         peer = call.add("ada", True, servers=groups.names(1))

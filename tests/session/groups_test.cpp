@@ -11,14 +11,14 @@ using ::testing::HasSubstr;
 
 constexpr std::string_view kThreeGroups =
     "1 a:7100,b:7100,c:7100 https://a,https://b,https://c\n"
-    "0 d:7100 https://d\n"
+    "0 d:7100,d:7101,d:7102 https://d,https://d:1,https://d:2\n"
     "3 a:7101,b:7101,[::1]:7101 https://a:8443,https://b:8443,https://[::1]:8443\n";
 
 TEST(Groups, AreReadAsAnEditorSavesThem) {
   const Result<std::vector<Group>> groups = read_groups(
       "\xef\xbb\xbf# The first.\r\n1\tA:7100, b:7100, c:7100  "
       "HTTPS://a/,https://b:443,https://c\r\n"
-      "\r\n 0 d:7100 https://d # draining\r\n"
+      "\r\n 0 d:7100,d:7101,d:7102 https://d,https://d:1,https://d:2 # draining\r\n"
       "3 a:7101,b:7101,[::1]:7101 https://a:8443,https://b:8443,https://[::1]:8443");
   ASSERT_TRUE(groups) << groups.why();
   EXPECT_EQ(to_string(*groups), kThreeGroups);
@@ -34,6 +34,7 @@ TEST(Groups, ThatAreWrongAreRefusedWithTheLineAndTheCause) {
            {"1 e:0 https://e", "real port"},
            {"1 e:1 https://e/meet", "with no path"},
            {"1 e:1,e:1,f:1 https://e,https://f,https://g", "twice"},
+           {"1 e:1 https://e", "only the first"},
            {"1 D:7100 https://e", "earlier group"},
            {"1 e:1 https://d", "earlier group"}}) {
     EXPECT_THAT(read_groups(std::string(kThreeGroups) + line).why(),

@@ -75,6 +75,17 @@ TEST_F(TabsSockets, LetANewcomerInWhileTheUsualServerIsCutOffUnnoticed) {
   EXPECT_TRUE(all_chat(tabs, 2s));
 }
 
+// As when the page's server has lost its list of groups.
+TEST_F(TabsSockets, AreNotTakenForThoseOfAnotherGroup) {
+  Invite invite = *read_invite(join("ada").link());
+  invite.rendezvous = *read_host_ports("d:7100,e:7100,f:7100");
+  link = link_fragment(invite);
+  EXPECT_THAT(failure_of(open("bo")), testing::HasSubstr("does not know that meeting's servers"));
+  invite.rendezvous.resize(1);  // from when the first was alone
+  link = link_fragment(invite);
+  join("cy");
+}
+
 TEST_F(TabsSockets, OpenInTimeWhenEveryoneWhoHadThreeDies) {
   const Tabs all = gather_and_settle(9);
   const Tabs ordinary = with_one_socket(all);

@@ -14,17 +14,20 @@ class Groups:
         self.file, self.log = folder / "groups", folder / "groups.log"
         self.url = f"http://{ip}:8080"
         self.count = 0
+        self.dead_ip = ""  # of a last group, which nobody runs, and which nearly every call draws
 
-    def names(self, group: int) -> str:
-        return ",".join(f"{self._ip}:{7100 + 3 * group + place}" for place in range(3))
+    def names(self, group: int, ip: str = "") -> str:
+        return ",".join(f"{ip or self._ip}:{7100 + 3 * group + place}" for place in range(3))
 
     def _write(self, weights: tuple[int, ...]) -> None:
         self.count = len(weights)
         draft = self.file.with_suffix(".new")
+        lines = [(weight, self._ip) for weight in weights]
+        lines += [(1_000_000, self.dead_ip)] if self.dead_ip else []
         draft.write_text("".join(
-            f"{weight} {self.names(group)} "
-            + ",".join(f"http://{self._ip}:{8080 + 3 * group + place}" for place in range(3)) + "\n"
-            for group, weight in enumerate(weights)))
+            f"{weight} {self.names(group, ip)} "
+            + ",".join(f"http://{ip}:{8080 + 3 * group + place}" for place in range(3)) + "\n"
+            for group, (weight, ip) in enumerate(lines)))
         draft.rename(self.file)
 
     def start(self, *weights: int) -> None:
@@ -32,7 +35,7 @@ class Groups:
         with self.log.open("ab") as log:
             self._process = self.network.spawn([
                 PROGRAM, "groups", "--groups-file", self.file, "--state-dir", self.folder / "state",
-                "--key-file", self.folder / "key", "--page-url", self.url, "--",
+                "--key-file", self.folder / "key", "--page-url", self.url, "--host", self._ip, "--",
                 "--page-dir", self._page, "--threads", 1], stdout=log, stderr=log)
         self._await_all()
 

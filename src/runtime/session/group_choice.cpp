@@ -76,14 +76,26 @@ std::string fetch_groups(const std::string& url) {
   throw std::runtime_error(failure);
 }
 
+bool answers(const std::string& url) {
+  try {
+    fetch_groups(url);
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 std::string draw_servers_of(std::string_view page_url) {
   const std::string url = as_origin(trimmed(page_url));
   try {
-    const std::vector<Group> groups = or_throw(read_groups(fetch_groups(url)));
+    std::vector<Group> groups = or_throw(read_groups(fetch_groups(url)));
     if (groups.empty()) throw std::runtime_error("it lists none, so name its servers as ADDR:PORT");
-    return draw_group(groups, Reader(random_secret()).fixed<uint64_t>()).names();
+    const auto draw = Reader(random_secret()).fixed<uint64_t>();
+    while (std::ranges::none_of(draw_group(groups, draw).urls, answers) && pass_over(groups, draw))
+      continue;
+    return draw_group(groups, draw).names();
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         printable(fmt::format("cannot get the groups of {}: {}", url, error.what())));
