@@ -118,8 +118,12 @@ TEST(ACrashOfAll, GivesANewcomerNoChatIfNoServerKnowsWhenThereLastWasAHost) {
 }
 
 // The returning host logs the newcomer's join, and is outvoted before it can tell the newcomer so.
+// That takes the longest head start at which the host still comes first, which is searched for.
 TEST(MeetingGoesOn, UnderANewcomerWhoIsElectedJustAsItsHostLetsItIn) {
-  for (Duration head_start = 2560ms; head_start <= 2680ms; head_start += 40ms) {
+  Duration host_first = 1s;
+  Duration newcomer_first = 4s;
+  while (newcomer_first - host_first > 2ms) {
+    const Duration head_start = (host_first + newcomer_first) / 2;
     Story call({.seed = 2,
                 .video_kbps = 0,
                 .rtt_cross_region_ms = 100,
@@ -129,11 +133,17 @@ TEST(MeetingGoesOn, UnderANewcomerWhoIsElectedJustAsItsHostLetsItIn) {
     ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "cy")), Answer::kAcked);
     call.partition({"ada", "bo", "cy"}, 36s);
     call.run_for(36s - head_start);
+    const size_t before = call.diary("bo").all<Applied>().size();
     call.arrive("sam");
     call.run_for(8s);
-    EXPECT_EQ(std::ranges::count(call.diary("bo").all<Applied>(), true, &Applied::begins_meeting),
-              1);
+    const auto& applied = call.diary("bo").all<Applied>();
+    ASSERT_GT(applied.size(), before);
+    // If the newcomer came first, it found 30 s with no host, and rightly dropped the others.
+    const bool was_let_in = applied[before].from == "sam";
+    (was_let_in ? host_first : newcomer_first) = head_start;
+    EXPECT_EQ(std::ranges::count(applied, true, &Applied::begins_meeting), was_let_in ? 1 : 2);
   }
+  EXPECT_GT(host_first, 1500ms);
 }
 
 TEST(SleepingMeeting, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {

@@ -74,14 +74,15 @@ std::vector<HostPort> as_many_as_fit(std::vector<HostPort> servers,
 }
 
 // Makes `invite` that of the earlier call. `located` are the given servers, and then the invite's.
-void return_to(const Invite& earlier, const Address& bound, Invite& invite, Located& located,
-               std::vector<std::string>& warnings) {
+void return_to(const Invite& earlier, bool were_drawn, const Address& bound, Invite& invite,
+               Located& located, std::vector<std::string>& warnings) {
   const std::vector<HostPort> given = std::exchange(invite, earlier).rendezvous;
-  invite.rendezvous = as_many_as_fit(known_and_given(earlier.rendezvous, given), given);
+  if (!were_drawn)  // a call stays in its group
+    invite.rendezvous = as_many_as_fit(known_and_given(earlier.rendezvous, given), given);
   if (invite.rendezvous != given) located = locate_rendezvous(invite.rendezvous, bound);
   warnings.emplace_back(
       "this is the call that you started earlier. For a new one, give a new --state-dir");
-  if (std::ranges::is_permutation(invite.rendezvous, given)) return;
+  if (were_drawn || std::ranges::is_permutation(invite.rendezvous, given)) return;
   std::vector<std::string> names;
   for (const HostPort& server : invite.rendezvous) names.push_back(to_string(server));
   warnings.push_back(
@@ -94,6 +95,13 @@ void return_to(const Invite& earlier, const Address& bound, Invite& invite, Loca
 void add_known_servers(const Invite& stored, Invite& invite) {
   invite.rendezvous =
       as_many_as_fit(known_and_given(invite.rendezvous, stored.rendezvous), stored.rendezvous);
+}
+
+Invite invite_for(const CallOptions& options) {
+  const std::string& given = options.rendezvous;
+  if (given.empty()) return or_throw(read_invite(options.invite));
+  return or_throw(
+      new_invite(is_url(given) ? draw_servers_of(given) : given, random_secret(), random_secret()));
 }
 
 ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std::string& name) {
@@ -172,14 +180,11 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
   if (!joins && options.relay_only) fail("a member that only relays cannot start a call");
   if (joins && !options.owner.empty()) fail("only a new call can be given an owner");
-  const bool draws_group = is_url(options.rendezvous);
-  const std::string named = draws_group ? draw_servers_of(options.rendezvous) : options.rendezvous;
-  Invite invite = or_throw(joins ? read_invite(options.invite)
-                                 : new_invite(named, random_secret(), random_secret()));
+  Invite invite = invite_for(options);
   const std::optional<Secret> linked = or_throw(identity_in(options.invite));
   std::string name = label("name", options.name);
   const std::string region = label("region", options.region);
-  std::vector<HostPort> given = invite.rendezvous;
+  const std::vector<HostPort> given = invite.rendezvous;
   std::vector<std::string> warnings;
   // For `join` the folder may know others, which a silent name must not hold up.
   Located servers = joins ? Located{} : locate_and_warn(given, bound, warnings);
@@ -196,13 +201,8 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
     profile = or_throw(std::move(read));
   std::optional<StoredProfile> earlier;
   if (!joins) earlier = used ? profile : former_profile(folder);
-  // A call stays in its group.
-  if (earlier && draws_group) {
-    given = invite.rendezvous = earlier->invite.rendezvous;
-    servers = locate_and_warn(given, bound, warnings);
-  }
   if (earlier) {
-    return_to(earlier->invite, bound, invite, servers, warnings);
+    return_to(earlier->invite, is_url(options.rendezvous), bound, invite, servers, warnings);
     if (name.empty()) name = label("name", earlier->name);
   } else if (used && invite.call != profile.invite.call) {
     fail("the state folder {} belongs to another call; give this call a folder of its own",
@@ -251,7 +251,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   config.max_children = options.max_children;
   config.relay_only = options.relay_only;
   config.earlier_mappings = read_mappings(folder.path());
-  membership.given_rendezvous = given;
+  membership.given_rendezvous = is_url(options.rendezvous) ? invite.rendezvous : given;
   membership.warnings = std::move(warnings);
   return {std::move(folder), std::move(switch_file), std::move(membership)};
 }
