@@ -126,8 +126,7 @@ TEST(AnIdleHost, StaysConfirmedWhicheverServerDies) {
     ASSERT_TRUE(ada.create());
     bed.run_for(5500ms);
     bed.server(dead).stop();
-    EXPECT_FALSE(bed.run_until(
-        [&] { return bed.now - ada.client.confirmed_at() > kConfirmedWithin + 300ms; }));
+    EXPECT_FALSE(bed.run_until([&] { return bed.now - ada.client.confirmed_at() > 2150ms; }));
   }
 }
 
@@ -141,8 +140,7 @@ TEST(AnIdleHost, AsksEachOfThreeServersOnlyEveryFewSeconds) {
     asked[to] += from == ada.address;
     return true;
   };
-  EXPECT_FALSE(bed.run_until(
-      [&] { return bed.now - ada.client.confirmed_at() > kConfirmedWithin + 10ms; }, 200s));
+  EXPECT_FALSE(bed.run_until([&] { return bed.now - ada.client.confirmed_at() > 1860ms; }, 200s));
   for (size_t server = 0; server < kMaxServers; ++server)
     EXPECT_NEAR(asked[Bed::address_of(server)], 43, 2);
 }
@@ -175,7 +173,7 @@ TEST(AnIdleHost, ThatReachesOneServerOfThreeIsSoonNoLongerConfirmed) {
     for (const size_t server : {1, 2}) bed.set_cut(ada.address, Bed::address_of(server));
     const Time cut_at = bed.now;
     bed.run_for(20s);
-    EXPECT_LT(ada.client.confirmed_at(), cut_at + kHostsTurn) << trial;
+    EXPECT_LT(ada.client.confirmed_at(), cut_at + 1550ms) << trial;
   }
 }
 
@@ -189,10 +187,7 @@ TEST(AnIdleHost, NeverLooksSilentForLongerThanOneTurn) {
     newcomer.client.refresh();
     const View& view = newcomer.client.view();
     EXPECT_FALSE(bed.run_until(
-        [&] {
-          return view.standing == Standing::kAdmitted && view.host_silence > kConfirmedWithin;
-        },
-        500ms));
+        [&] { return view.standing == Standing::kAdmitted && view.host_silence > 1850ms; }, 500ms));
     EXPECT_EQ(view.standing, Standing::kAdmitted);
   }
 }
