@@ -16,7 +16,7 @@ TEST_P(TheLastToLeave, GetsInThoughAReopeningLostOnlyLeaves) {
   leave_in_turn(call, {"ada", "cy", "bo"});
   suffer(call, loss);
   call.restart("ada");
-  force_reopening_when_told(call, "ada");
+  reopen_without(call, "ada", {"bo", "cy"});
   say(call, "ada", "good morning");
   if (!ada_stays) leave_in_turn(call, {"ada"});
   for (int run = 0; run < 2; ++run) {
@@ -68,7 +68,7 @@ TEST(ANewHistory, UsesNoIndexOfAMeetingThatItLacks) {
     const uint64_t last_used = call.diary("bo").all<Applied>().back().index;
     suffer(call, loss);
     call.restart("ada");
-    force_reopening_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo"});
     say(call, "ada", "hello");
 
     const std::vector<Forgotten> skips = call.diary("ada").all<Forgotten>();
@@ -199,7 +199,7 @@ void reopen_short_of_bos_log(Story& call) {
   leave_in_turn(call, {"bo"});
   suffer(call, Loss::kLogsAndKey);
   call.restart("ada");
-  force_reopening_when_told(call, "ada");
+  reopen_without(call, "ada", {"bo"});
   leave_in_turn(call, {"ada"});
   call.restart("bo");
 }

@@ -52,6 +52,29 @@ TEST(AReopeningThatWaits, DoesNotAskForOneToJoinWhoseKickKeepsHimFromAnswering) 
   EXPECT_EQ(call.await(kick, 15s), Answer::kAcked);
 }
 
+TEST(AReopeningThatWaits, DoesNotWaitAgainForOneWhoCameAndGaveUp) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  leave_in_turn(call, {"ada", "cy"});
+  say(call, "bo", "later");
+  leave_in_turn(call, {"bo"});
+  suffer(call, Loss::kLogs);
+  call.restart("ada");
+  ASSERT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "ada"); }, 20s));
+  const Ticket asked = call.submit("ada", {.kind = kReopen});
+  call.restart("bo");
+  call.run_for(10s);
+  leave_in_turn(call, {"bo"});
+  call.run_for(10s);
+  EXPECT_THAT(awaited_by(call, "ada"), ElementsAre("cy"));
+
+  call.restart("cy");
+  ASSERT_EQ(call.await(asked, 15s), Answer::kAcked);
+  call.restart("bo");
+  say(call, "bo", "back", 15s);
+  EXPECT_THAT(call.chats("ada"), Contains("later"));
+}
+
 TEST(AnUnaskedReopening, UsesNoIndexOfAnEventThatItNeverSaw) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "bo", "pest"});

@@ -65,6 +65,12 @@ bool Gathering::holds_other_branch(MemberId member) const {
          start_of(answer->second.history) >= start_of(replica_.store.seating().history);
 }
 
+bool Gathering::has_all_of(MemberId member) const {
+  const auto answer = answers_.find(member);
+  return answer != answers_.end() && fits(answer->second) &&
+         answer->second.end <= replica_.store.end();
+}
+
 bool Gathering::has_found_later_branch() const {
   return std::ranges::any_of(answers_, [this](const auto& answer) {
     return start_of(answer.second.history) > start_of(replica_.store.seating().history) &&

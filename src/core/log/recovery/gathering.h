@@ -23,6 +23,8 @@ class Gathering {
   const std::map<MemberId, Holdings>& answers() const { return answers_; }
   // It has events that this log contradicts, and that no earlier reopening has given up.
   bool holds_other_branch(MemberId member) const;
+  // It has answered, and this log now has all of its events.
+  bool has_all_of(MemberId member) const;
   // Someone holds a later history, which lacks events of this log.
   bool has_found_later_branch() const;
   // It has begun to collect, or someone holds a newer log than this one.

@@ -176,6 +176,10 @@ Reopening::Step Reopening::gather(Gathering& gathering, Alarm& alarm) {
   if (may_go_on && !store.imported() &&
       !gathering.collect(shares_history ? view.end.position : 0, alarm))
     return Step::kWait;
+  // Members who hold seats could go on without the keeper after they had answered.
+  for (const auto& [member, holdings] : gathering.answers()) {
+    if (is_asked_ && store.is_kept() && gathering.has_all_of(member)) collected_.insert(member);
+  }
   absent_ = is_forced_ ? std::vector<std::string>{} : absent_from(gathering);
   // What was gathered may have named yet another keeper, which is gone too.
   if (is_at_other_keeper_) replica_.keeper.accept_any_keeper();
@@ -212,8 +216,8 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
     // A member whose kick waits has no links, and so cannot answer. If nobody has hosted since, it
     // holds no more than the last host does.
     const bool is_excused = saw_it_fail && kick_waits && id != replica_.host.id();
-    const bool is_missing =
-        (was_there || may_have_returned) && !is_excused && !gathering.answers().contains(id);
+    const bool is_missing = (was_there || may_have_returned) && !is_excused &&
+                            !gathering.answers().contains(id) && !collected_.contains(id);
     if (is_missing || gathering.holds_other_branch(id) ||
         (takes_back_ && other_branch_.contains(id)))
       names.push_back(account.member.name);
@@ -235,6 +239,7 @@ std::optional<Reopening::Step> Reopening::on_refusal() {
   if (!is_asked_) return Step::kGiveUp;
   replica_.keeper.open().resign();
   gathering_.reset();
+  collected_.clear();
   check_ = Check{replica_.now()};
   return Step::kWait;
 }
@@ -249,6 +254,7 @@ void Reopening::end() {
   check_.reset();
   gathering_.reset();
   absent_.clear();
+  collected_.clear();
   other_branch_.clear();
   is_asked_ = is_forced_ = takes_back_ = is_at_other_keeper_ = false;
 }

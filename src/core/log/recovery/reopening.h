@@ -77,6 +77,7 @@ class Reopening {
   bool is_at_other_keeper_ = false;
   HistoryId examined_history_ = 0;
   std::vector<std::string> absent_;
+  std::set<MemberId> collected_;  // whose events it has taken while it waited for others
   std::map<MemberId, std::string> other_branch_;  // see CatchUp::OtherBranch
   std::string failure_;
   Time next_canvass_ = kLongAgo;
