@@ -62,6 +62,15 @@ enum class Action {
   kDoor,            // the argument is "open", "lobby" or "locked"
   kAdmit,           // the argument is the name of someone who waits
   kTurnAway,        // the same
+  kDemote,          // takes the named moderator's rights back
+  kWhoMayJoin,      // only the owner's. The argument is "everyone" or "granted"
+  kWhoMaySpeak,     // the argument is "everyone" or "moderators"
+  kWhoMayRecord,    // the same
+  kGiveFloor,       // the named guest may speak all the same
+  kTakeFloor,       // and no longer
+  kSetTitle,        // the argument is the title, of up to 200 bytes
+  kOpenVote,        // the argument is the question and 2 to 10 choices, one a line
+  kCloseVote,       // no argument
 };
 
 // Each type lists the fields that it sets.
@@ -134,15 +143,30 @@ struct CallEvent {
     kUnknown,     // request, text: it was sent, and this member cannot learn whether it took effect
     kMaybeSaved,  // the line's fate may never be known. If it is, kSaved or kNeverSaved still comes
 
-    // An order that has no index: name, target, time_ms; text: "promote", "unban", "delete_chat",
-    // "replace_invite", "set_council", or with no name "lobby", if that closes an open door.
+    // An order that has no index: name, target, time_ms; text: "promote", "demote", "unban",
+    // "delete_chat", "replace_invite", "set_council", or with no name "lobby", if that closes an
+    // open door.
     // For "delete_chat", index: the last that is deleted.
     kOrder,
+
+    // Yet more of the call's log, each with an index and its author's name.
+    kWhoMayJoin,    // text: "everyone" or "granted"
+    kWhoMaySpeak,   // text: "everyone" or "moderators"
+    kWhoMayRecord,  // the same
+    kGiveFloor,     // target
+    kTakeFloor,     // target
+    kTitle,         // text
+    kVoteOpened,    // text: as for kOpenVote
+    kBallot,        // text: the choice
+    kVoteClosed,    // text: the result in words. meeting() has its numbers
+
+    kMessage,  // name, id, account; text: the body; target: this member, if it is private
   };
 
   // It is one of the call's log.
   bool is_logged() const {
-    return type <= Type::kChat || (type >= Type::kPost && type <= Type::kTurnAway);
+    return type <= Type::kChat || (type >= Type::kPost && type <= Type::kTurnAway) ||
+           (type >= Type::kWhoMayJoin && type <= Type::kVoteClosed);
   }
 
   Type type = Type::kState;
@@ -162,6 +186,12 @@ struct CallEvent {
   bool begins_meeting = false;      // it is its meeting's first, or a kForgotten that covers that
   bool after_meeting = false;       // a kLeave or kUnmute that was logged once its meeting was over
   bool target_was_present = false;  // a kKick of someone who had not left
+  // Of `name` and `target`, as in CallMember.
+  uint64_t id = 0;
+  std::string account;
+  uint64_t target_id = 0;
+  std::string target_account;
+  bool by_service = false;
 };
 
 // A talker's picture, a screen or this member's own camera, which has stopped for want of room.
@@ -209,13 +239,28 @@ struct CallMember {
   bool stand_in = false;    // a moderator only among guests, and only while no other attends
   uint64_t id = 0;          // unlike its name, never another member's
   bool relay_only = false;  // see CallOptions
+  std::string account;      // as its grant names it, if it has one
+  bool by_grant = false;    // a moderator only by that, who cannot change who has access
+  bool is_service = false;
 
   // By what a person sees of them, which leaves out the id.
   friend bool operator==(const CallMember& a, const CallMember& b) {
     return std::tie(a.name, a.moderator, a.muted, a.microphone, a.camera, a.away, a.silent,
-                    a.stand_in) == std::tie(b.name, b.moderator, b.muted, b.microphone, b.camera,
-                                            b.away, b.silent, b.stand_in);
+                    a.stand_in, a.by_grant) == std::tie(b.name, b.moderator, b.muted, b.microphone,
+                                                        b.camera, b.away, b.silent, b.stand_in,
+                                                        b.by_grant);
   }
+};
+
+struct CallVote {
+  uint64_t index = 0;  // of the event that opened it
+  std::string question;
+  std::vector<std::string> choices;
+  std::vector<uint32_t> totals;
+  uint32_t electorate = 0;  // those who were present as it opened
+  bool is_open = true;
+  std::string fingerprint;  // of the question and every ballot, for people to compare
+  std::vector<std::string> yet_to_vote;
 };
 
 // How the meeting is being run. It is the same at every member.
@@ -227,6 +272,12 @@ struct CallMeeting {
   std::vector<std::string> recording;  // the members who say that they record
   bool only_moderators_chat = false;
   bool only_moderators_share = false;
+  bool only_moderators_speak = false;
+  bool only_moderators_record = false;
+  bool demands_grants = false;
+  std::vector<std::string> floor;  // the guests who may speak all the same
+  std::string title;
+  std::optional<CallVote> vote;  // the meeting's latest
 };
 
 // A member that saves data relays only if nobody else can, and sends only its camera's smallest
@@ -276,6 +327,8 @@ class Call {
   // As the others see it, which may come from the state folder or the login.
   std::string name() const;
   std::string invite() const;
+  // As grants name the call. It is no secret. Empty for a call from before release 0.6.
+  std::string id() const;
   // What a browser opens to join. Empty until a rendezvous that serves the page has answered.
   std::string link() const;
   // An invite that also holds this member's identity, for its own use from another machine. Empty
@@ -303,6 +356,12 @@ class Call {
   // An order for the very person that members() or meeting() once listed. It is refused if someone
   // else has taken the name since.
   uint64_t order(Action action, const CallMember& target);
+  // Casts this member's one ballot in the vote that the event with that index opened.
+  uint64_t vote(uint64_t index, std::string_view choice);
+  // Up to 900 bytes of UTF-8 that are not stored, and are passed on until their life of up to 30 s
+  // is over. Only `to` can open them, if one is given, and kAcked then says that it has.
+  uint64_t send_message(std::string_view body, const CallMember& to = {},
+                        std::chrono::milliseconds life = std::chrono::seconds(5));
 
   // The others get these bytes, but for the exceptions in docs/real-media.md.
   // Throws std::length_error over 1,500 bytes.

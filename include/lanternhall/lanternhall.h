@@ -71,7 +71,16 @@ typedef enum {
   LH_END,
   LH_DOOR,
   LH_ADMIT,
-  LH_TURN_AWAY
+  LH_TURN_AWAY,
+  LH_DEMOTE,
+  LH_WHO_MAY_JOIN,
+  LH_WHO_MAY_SPEAK,
+  LH_WHO_MAY_RECORD,
+  LH_GIVE_FLOOR,
+  LH_TAKE_FLOOR,
+  LH_SET_TITLE,
+  LH_OPEN_VOTE,
+  LH_CLOSE_VOTE
 } lh_action;
 
 typedef enum {
@@ -122,7 +131,17 @@ typedef enum {
   LH_EVENT_MICROPHONE_OFF,
   LH_EVENT_UNKNOWN,
   LH_EVENT_MAYBE_SAVED,
-  LH_EVENT_ORDER
+  LH_EVENT_ORDER,
+  LH_EVENT_WHO_MAY_JOIN,
+  LH_EVENT_WHO_MAY_SPEAK,
+  LH_EVENT_WHO_MAY_RECORD,
+  LH_EVENT_GIVE_FLOOR,
+  LH_EVENT_TAKE_FLOOR,
+  LH_EVENT_TITLE,
+  LH_EVENT_VOTE_OPENED,
+  LH_EVENT_BALLOT,
+  LH_EVENT_VOTE_CLOSED,
+  LH_EVENT_MESSAGE
 } lh_event_type;
 
 /* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call.
@@ -195,6 +214,8 @@ lh_call* lh_open(const lh_options* options);
 lh_call* lh_open_with_council(const lh_options* options, lh_council council);
 /* The same, at servers whose operator lets only those who have a token start calls. */
 lh_call* lh_open_with_token(const lh_options* options, lh_council council, const char* token);
+/* Joins with the owner's grant for the key of options->identity. */
+lh_call* lh_open_with_grant(const lh_options* options, const char* grant);
 /* Leaves in good order and frees the call, which no other thread may be using. Takes NULL too. */
 void lh_close(lh_call* call);
 
@@ -218,12 +239,18 @@ int lh_next_event(lh_call* call, lh_event* event, int timeout_ms);
 /* More of the event that lh_next_event() gave last, for the same thread. */
 int64_t lh_event_time_ms(const lh_call* call);
 int lh_event_begins_meeting(const lh_call* call);
+const char* lh_event_account(const lh_call* call); /* lasts as the event's strings do */
+uint64_t lh_event_member_id(const lh_call* call);
 int lh_event_fd(const lh_call* call);
 
 /* Returns the request's id. */
 int64_t lh_request(lh_call* call, lh_action action, const char* argument);
 /* The same as LH_POST, for a body that may hold NUL bytes. */
 int64_t lh_post(lh_call* call, const void* body, size_t size);
+
+int64_t lh_vote(lh_call* call, uint64_t index, const char* choice);
+/* With `to` NULL it goes to everyone. */
+int64_t lh_send_message(lh_call* call, const char* body, const char* to, int life_ms);
 
 int lh_send_rtp(lh_call* call, lh_track track, const uint8_t* packet, size_t size);
 int lh_set_camera_layers(lh_call* call, uint32_t count);
@@ -255,6 +282,13 @@ int lh_set_away(lh_call* call, int away);
 int lh_about_to_sleep(lh_call* call, int timeout_ms);
 int lh_network_changed(lh_call* call);
 int lh_leave(lh_call* call);
+
+/* These mirror lanternhall/owner.h. The first writes the invite as lh_invite does, and the call's
+ * id of 32 characters and a NUL. The second takes an argument, an account or neither. */
+int lh_create_call(const char* rendezvous, const char* owner, int demands_grants, char id[33],
+                   char* invite, size_t size);
+int lh_give_order(const char* owner, const char* invite, lh_action action, const char* argument,
+                  const char* account);
 
 /* These mirror lanternhall/splicer.h. */
 lh_splicer* lh_splicer_open(lh_track track, uint32_t ssrc, const lh_format* formats, size_t count);

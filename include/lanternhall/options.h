@@ -34,6 +34,10 @@ struct CallOptions {
   // last person. Everyone can see that it is there. Raise `max_children` to what its uplink can
   // feed.
   bool relay_only = false;
+  // The owner's word on who this is, for the key of `identity`. It gives the name too
+  std::string grant;
+  // A bot: it has no tile, never stands in or votes, and keeps no meeting open
+  bool service = false;
 };
 
 }  // namespace lanternhall

@@ -3,6 +3,7 @@
 import { Call } from "./client/index.js";
 import { askToPersist, keep, recall } from "./storage.js";
 import { closeSwitchNotes, loadSwitchNotes, switchNotes } from "./switch_notes.js";
+import { t } from "./words.js";
 
 /** @import { Preview, SwitchNotes, View } from "./types.js" */
 
@@ -61,9 +62,9 @@ export const backend = {
   endings: {
     left: { again: true },
     closed: { again: true },
-    kicked: { advice: "If a moderator allows you back, you can join again.", again: true },
+    kicked: { advice: t`If a moderator allows you back, you can join again.`, again: true },
     refused: { again: true },
-    stopped: { title: "The meeting has stopped in this tab", again: true },
+    stopped: { title: t`The meeting has stopped in this tab`, again: true },
   },
   switchNotes,
 

@@ -6,6 +6,7 @@ import { byId, find } from "./elements.js";
 import { isLoss } from "./client/index.js";
 import { act, noteWaiting } from "./requests.js";
 import { keep, recall } from "./storage.js";
+import { t } from "./words.js";
 
 const MOST_BYTES = 900;
 
@@ -50,7 +51,8 @@ function send(event) {
   if (box.readOnly || !text.trim()) return;
   const surplus = [...text.slice(new TextEncoder().encodeInto(text, new Uint8Array(MOST_BYTES)).read)].length;
   if (surplus > 0) {
-    return addLine({ kind: "notice", text: `That is too long for one message, by ${surplus} character${surplus > 1 ? "s" : ""}.` });
+    return addLine({ kind: "notice", text: surplus > 1 ? t`That is too long for one message, by ${surplus} characters.`
+      : t`That is too long for one message, by 1 character.` });
   }
   box.value = "";
   post(text);
@@ -79,12 +81,12 @@ export function followComposer(view) {
   ({ unsaved, orders, doubts } = view);
   ownUnsaved = unsaved.filter(({ from }) => from === view.name).length;
   noteWaiting([...textsOf(doubts), ...taken], orders, doubts[0]?.after ?? view.index);
-  Object.assign(box, { readOnly: !view.may.chat, placeholder: view.may.chat ? "Message everyone" : "Only moderators may write" });
+  Object.assign(box, { readOnly: !view.may.chat, placeholder: view.may.chat ? t`Message everyone` : t`Only moderators may write` });
   draw();
 }
 
 /** @param {string} text */
-export const giveBackDoubtful = (text, { toBox = true } = {}) => giveBack(text, "May not have been sent", { toBox });
+export const giveBackDoubtful = (text, { toBox = true } = {}) => giveBack(text, t`May not have been sent`, { toBox });
 
 /** @param {string} order in words */
 export const tellOfDoubtful = (order) => addLine({ kind: "unsent", text: `This order may not have been saved: ${order}` });

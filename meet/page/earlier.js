@@ -3,9 +3,10 @@
 import { call } from "./backend.js";
 import { byId, find, say } from "./elements.js";
 import { downloadAll } from "./saving.js";
+import { t } from "./words.js";
 
 const WHEN = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
-const OWN_LINK = "This is a moderator's link, so give the name that you had in the meeting.";
+const OWN_LINK = t`This is a moderator's link, so give the name that you had in the meeting.`;
 
 const nameBox = find(document, "#name", HTMLInputElement);
 const meetings = find(document, "#which-minutes", HTMLSelectElement);
@@ -16,9 +17,11 @@ function draw({ members = [], moderators_link }) {
   const own = members.find(({ name }) => name === typed) ?? members.find(({ name }) => name.toLowerCase() === typed.toLowerCase());
   const chair = own?.moderator ? undefined : members.find(({ moderator }) => moderator);
   say(byId("name-hint"), moderators_link ? OWN_LINK
-    : chair ? `This browser is a moderator here as ${chair.name}. Under another name, you join as a guest.` : "");
-  meetings.replaceChildren(...(own?.meetings ?? []).map(({ number, began_ms, set_aside }) =>
-    new Option(`${began_ms ? WHEN.format(began_ms) : "Undated"}${set_aside ? ", from before the reopening" : ""}`, String(number))));
+    : chair ? t`This browser is a moderator here as ${chair.name}. Under another name, you join as a guest.` : "");
+  meetings.replaceChildren(...(own?.meetings ?? []).map(({ number, began_ms, set_aside }) => {
+    const when = began_ms ? WHEN.format(began_ms) : t`Undated`;
+    return new Option(set_aside ? t`${when}, from before the reopening` : when, String(number));
+  }));
   byId("earlier").hidden = meetings.length === 0;
 }
 

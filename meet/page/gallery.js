@@ -1,8 +1,8 @@
 // Lays out the tiles.
 
 import { byId, find, reconcile, say, setButton, setInitial, setText } from "./elements.js";
-import { peopleIn } from "./members.js";
-import { gridTiles, stageTiles, tilesToRecord } from "./tiles.js";
+import { countTiles, gridTiles, stageTiles, tilesToRecord } from "./tiles.js";
+import { t } from "./words.js";
 
 /** @import { Tile } from "./tiles.js" */
 /** @import { View } from "./types.js" */
@@ -25,6 +25,8 @@ const SHARP_UP_TO = 400;
 const SMALLEST_HEIGHT = 240;
 // Nobody sees finer detail in a moving picture.
 const MOST_PIXEL_RATIO = 2;
+
+const UPRIGHT_PHONE = matchMedia("(max-width: 560px) and (orientation: portrait)");
 
 const element = byId("gallery");
 /** @type {number | null} of the grid, from 0. With none, the stage is shown */
@@ -76,6 +78,11 @@ function size(tiles, smallHeight) {
   const largeCount = tiles.filter((tile) => tile.large).length;
   const small = fit(tiles.length - largeCount, innerWidth(), smallHeight);
   const large = fit(largeCount, innerWidth(), element.clientHeight - small.total);
+  // On an upright phone a wide picture would leave most of the screen empty, so the talker's is cropped.
+  const room = element.clientHeight - small.total - GAP;
+  const crops = largeCount === 1 && !tiles.some(({ screen }) => screen) && UPRIGHT_PHONE.matches && room > large.height;
+  element.classList.toggle("cropping", crops);
+  if (crops) large.height = Math.min(room, innerWidth() * 4 / 3);
   heights = { large: large.height, small: small.height };
   // Large tiles fill their rows, so that no small one slips in beside them.
   const sizes = { "small-width": small.width, "small-height": small.height,
@@ -119,14 +126,14 @@ function drawTile(figure, tile, view, togglePin) {
   const place = tile.screen ? 0 : view.meeting.hands.indexOf(tile.name) + 1;
   const hand = find(figure, ".raised", HTMLElement);
   say(hand, place ? String(place) : "");
-  hand.ariaLabel = `Raised hand, number ${place}`;
+  hand.ariaLabel = t`Raised hand, number ${place}`;
   setInitial(figure, tile.name);
   setText(figure, ".name", tile.name);
   setText(figure, ".note", tile.note);
-  setButton(figure, ".pin", { shown: Boolean(tile.pinnable), label: `Pin ${tile.name}`,
+  setButton(figure, ".pin", { shown: Boolean(tile.pinnable), label: t`Pin ${tile.name}`,
     pressed: view.pins.includes(tile.name), onPress: () => togglePin(tile.name) });
   setButton(figure, ".enlarge", { shown: Boolean(tile.screen && tile.large),
-    label: `Enlarge ${tile.name}'s screen`, onPress: () => toggleFullScreen(figure) });
+    label: t`Enlarge ${tile.name}'s screen`, onPress: () => toggleFullScreen(figure) });
   video.onpause = () => video.isConnected && video.play().catch(() => {}); // as by a media key
 }
 
@@ -144,10 +151,10 @@ function layOutStage(view) {
 /** @param {View} view */
 function layOutGrid(view) {
   byId("more").hidden = true;
-  byId("pager").hidden = peopleIn(view).length <= pageSize(); // which may leave less room
-  pages = Math.max(Math.ceil(peopleIn(view).length / pageSize()), 1);
+  byId("pager").hidden = countTiles(view) <= pageSize(); // which may leave less room
+  pages = Math.max(Math.ceil(countTiles(view) / pageSize()), 1);
   page = Math.min(page ?? 0, pages - 1);
-  say(byId("page-number"), `Page ${page + 1} of ${pages}`);
+  say(byId("page-number"), t`Page ${page + 1} of ${pages}`);
   const tiles = gridTiles(view, pageSize(), page);
   size(tiles, element.clientHeight);
   const { width } = fit(tiles.length, innerWidth(), element.clientHeight);
@@ -178,7 +185,7 @@ export function drawGallery(view, togglePin) {
     togglePin(name);
   };
   reconcile(element, "tile", tiles, (figure, tile) => drawTile(figure, tile, view, onPin), { ordered: page !== null });
-  say(byId("more"), hidden ? `+${hidden} not shown` : "");
+  say(byId("more"), hidden ? t`+${hidden} not shown` : "");
   byId("unseen-screen").hidden = !byScreen || page === null;
   byId("grid").ariaPressed = String(page !== null);
   const recorded = view.records ? tilesToRecord(view) : [];

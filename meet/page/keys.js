@@ -18,7 +18,7 @@ function onKey(event) {
     if (!(button instanceof HTMLElement)) return;
     event.preventDefault();
     if (!event.repeat) button.click();
-  } else if (isIn(event, "input, select")) {
+  } else if (isIn(event, "input, select, textarea")) {
     return;
   } else if (isIn(event, "button, summary") && [" ", "Enter"].includes(event.key)) {
     if (event.repeat) event.preventDefault();

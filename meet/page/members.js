@@ -1,15 +1,11 @@
 // What a member's entry in the view means.
 
-/** @import { Member, View } from "./types.js" */
+import { t } from "./words.js";
 
-/**
- * A member that only relays is on the list, but has no tile.
- * @param {View} view
- */
-export const peopleIn = (view) => view.members.filter((member) => !member.relay_only);
+/** @import { Member } from "./types.js" */
 
 /**
  * Why nothing at all comes from it, if that is so.
  * @param {Member} member
  */
-export const absenceOf = (member) => (member.silent ? "not answering" : member.away ? "away" : "");
+export const absenceOf = (member) => (member.silent ? t`not answering` : member.away ? t`away` : "");

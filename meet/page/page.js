@@ -1,6 +1,7 @@
 // Takes the user from the preview into the meeting, follows the room's view of it, and joins the page's parts.
 
 import { backend, call } from "./backend.js";
+import { drawCaptions } from "./captions.js";
 import { addLine, putUnsentLast, request } from "./chat.js";
 import { Gone, messageOf, Replaced } from "./client/index.js";
 import { closeComposer, followComposer, giveBack, giveBackDoubtful, post, resumeDraft, tellOfDoubtful } from "./composer.js";
@@ -10,6 +11,7 @@ import { byId, noteFocus, say } from "./elements.js";
 import { drawFloor } from "./floor.js";
 import { drawGallery, followGallery } from "./gallery.js";
 import "./keys.js";
+import { drawLevel } from "./level.js";
 import { drawModerating } from "./moderating.js";
 import { askForAnotherName, askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
 import { drawQuality } from "./quality.js";
@@ -20,6 +22,8 @@ import { drawRoster } from "./roster.js";
 import { drawSaving } from "./saving.js";
 import { drawEnding, drawMuted, drawStatus, followLocalNetwork } from "./status.js";
 import { beginSwitches, drawSwitches, enableSwitches, warnOfUntoldSwitches } from "./switches.js";
+import { drawVote } from "./voting.js";
+import { t, told } from "./words.js";
 
 /** @import { View } from "./types.js" */
 
@@ -36,19 +40,23 @@ let watched = "";
 function draw() {
   if (ended) return;
   drawSwitches();
-  if (!view) return drawPreview(document.body.dataset.screen === "preview" ? call.devices.get("camera").track : undefined);
+  const previews = !view && document.body.dataset.screen === "preview";
+  drawLevel(previews ? call.devices.get("microphone").track : undefined);
+  if (!view) return drawPreview(previews ? call.devices.get("camera").track : undefined);
   const keepFocus = noteFocus(byId("gallery"));
   view.pins = pins;
   drawStatus(view, call.overdue);
   drawModerating(view);
   drawFloor(view);
+  drawVote(view);
+  drawCaptions(view);
   drawQuality(view);
   drawRecording(view);
   drawSaving(view);
   const watch = { do: "watch", pins, data: dataUse(), ...drawGallery(view, togglePin) };
   drawRoster(view, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);
-  say(byId("copy"), `Copy ${backend.invitation}`);
+  say(byId("copy"), t`Copy ${told(backend.invitation)}`);
   byId("sound").hidden = !call.needsClick;
   keepFocus();
 }
@@ -63,7 +71,8 @@ async function copyInvitation() {
   if (!view) return;
   const text = backend.invitationIn(view);
   const copied = await navigator.clipboard?.writeText(text).then(() => true, () => false);
-  addLine({ kind: "invite", text: `${copied ? `Copied the ${backend.invitation}` : `The ${backend.invitation} is`}: ${text}` });
+  const what = told(backend.invitation);
+  addLine({ kind: "invite", text: `${copied ? t`Copied the ${what}:` : t`The ${what} is:`} ${text}` });
 }
 
 function leave() {
@@ -86,7 +95,7 @@ function resume(first) {
     else if (doubtful) tellOfDoubtful(body.do.replace("_", " "));
     else request(body);
   }
-  if (backend.startsMeeting) addLine({ kind: "invite", text: `Send this link to whoever should come: ${backend.invitationIn(first)}` });
+  if (backend.startsMeeting) addLine({ kind: "invite", text: t`Send this link to whoever should come:` + ` ${backend.invitationIn(first)}` });
   enableSwitches(true);
 }
 
@@ -133,6 +142,7 @@ function end({ reason, cause, message }) {
     forgetUnanswered();
   }
   stopRecording();
+  drawLevel(undefined);
   closeDialogs();
   for (const id of ["gallery", "roster"]) byId(id).replaceChildren();
   for (const button of document.querySelectorAll("button")) button.disabled = !button.closest("#ending, #kept, #question");

@@ -5,6 +5,7 @@ import { messageOf, Removed } from "./client/index.js";
 import { showEarlierVisits } from "./earlier.js";
 import { buttonById, byId, find, say, sentence } from "./elements.js";
 import { keep, recall } from "./storage.js";
+import { t, told } from "./words.js";
 
 const nameBox = find(document, "#name", HTMLInputElement);
 const tokenBox = find(document, "#token", HTMLInputElement);
@@ -38,12 +39,12 @@ export function welcome() {
 /** @param {string} name */
 export function askToJoin(name) {
   nameBox.readOnly = Boolean(backend.fixedName);
-  say(byId("name-hint"), backend.fixedName);
+  say(byId("name-hint"), told(backend.fixedName));
   showScreen("preview");
   const refusal = recall("sessionStorage", "refusal", { name, notice: "" });
   keep("sessionStorage", "refusal", null);
   nameBox.value = refusal.name;
-  say(byId("entry-error"), refusal.notice);
+  say(byId("entry-error"), told(refusal.notice));
   const button = buttonById("join");
   (name && !refusal.notice ? button : nameBox).focus();
   showEarlierVisits();
@@ -51,15 +52,15 @@ export function askToJoin(name) {
     event.preventDefault();
     if (button.ariaBusy === "true") return;
     const chosen = nameBox.value.trim();
-    say(byId("entry-error"), chosen ? "" : "Enter the name that the others will see.");
+    say(byId("entry-error"), chosen ? "" : t`Enter the name that the others will see.`);
     if (!chosen) return nameBox.focus();
     button.ariaBusy = "true";
     try {
       await call.join({ name: chosen, token: tokenBox.value, isSomeoneElse: event.submitter === byId("someone-else") });
     } catch (error) {
       if (call.state !== "new") return; // the ending tells of it
-      say(byId("entry-error"), sentence(messageOf(error)));
-      say(byId("someone-else"), error instanceof Removed ? `I am not ${error.cause}, so let me join` : "");
+      say(byId("entry-error"), told(sentence(messageOf(error))));
+      say(byId("someone-else"), error instanceof Removed ? t`I am not ${error.cause}, so let me join` : "");
       showEarlierVisits();
     }
     button.ariaBusy = "false";

@@ -4,9 +4,13 @@ import { request } from "./chat.js";
 import { askFirst } from "./dialogs.js";
 import { all, byId, find, reconcile, setButton, setInitial, setText } from "./elements.js";
 import { absenceOf } from "./members.js";
+import { t } from "./words.js";
 
 /** @import { Member, View } from "./types.js" */
 
+const SEARCH_FROM = 7; // members
+
+const search = find(document, "#search", HTMLInputElement);
 /** @type {WeakMap<HTMLElement, string>} Drawing all of 500 rows at each change of talker would cost a frame. */
 const drawn = new WeakMap();
 
@@ -16,10 +20,18 @@ const drawn = new WeakMap();
  */
 function notesOn(member, view) {
   const absence = absenceOf(member);
-  const devices = member.relay_only ? ["only relays"] : [!member.microphone && "microphone off", !member.camera && "camera off"];
-  return [member.name === view.name && "you", member.moderator && (member.stand_in ? "stand-in moderator" : "moderator"),
-    member.muted && "muted",
-    ...(absence ? [absence] : devices)].filter(Boolean).join(", ");
+  const devices = [!member.microphone && t`microphone off`, !member.camera && t`camera off`];
+  return [member.name === view.name && t`you`, member.moderator && (member.stand_in ? t`stand-in moderator` : t`moderator`),
+    member.service && (member.relay_only ? t`only relays` : t`service`), member.muted && t`muted`, view.meeting.floor.includes(member.name) && t`has the floor`,
+    ...(absence ? [absence] : member.service ? [] : devices)].filter(Boolean).join(", ");
+}
+
+/** @param {string} text without its capitals and accents */
+const folded = (text) => text.normalize("NFKD").replace(/\p{Mark}/gu, "").toLowerCase();
+
+function showMatches() {
+  const wanted = folded(search.value.trim());
+  for (const row of all("#roster li")) row.hidden = Boolean(wanted) && !folded(find(row, ".name", HTMLElement).textContent ?? "").includes(wanted);
 }
 
 /** @param {HTMLElement} row */
@@ -35,14 +47,15 @@ function toggleOrders(row) {
  * @param {(name: string) => void} togglePin
  */
 export function drawRoster(view, togglePin) {
-  byId("people").textContent = `People (${view.members.length})`;
+  byId("people").textContent = t`People (${view.members.length})`;
   // A name may pass to someone else during a click or a question, or while an order waits.
   const members = view.members.map((member) => ({ ...member, key: member.id }));
   reconcile(byId("roster"), "member", members, (row, member) => {
     const { id, name, muted } = member;
     // A shared tab may bring sound, which the same order stops.
     const audible = member.microphone || view.showing.some((shown) => shown.screen && shown.name === name);
-    const state = JSON.stringify([member, audible, view.may, view.pins.includes(name)]);
+    const hasFloor = view.meeting.floor.includes(name);
+    const state = JSON.stringify([member, audible, view.may, view.pins.includes(name), hasFloor, view.meeting.only_moderators_speak]);
     if (drawn.get(row) === state) return;
     drawn.set(row, state);
     const own = name === view.name;
@@ -51,30 +64,38 @@ export function drawRoster(view, togglePin) {
     setInitial(row, name);
     setText(row, ".name", name);
     setText(row, ".note", notesOn(member, view));
-    setButton(row, ".pin", { shown: !own && !member.relay_only, pressed: view.pins.includes(name),
-      label: `Pin ${name}`, onPress: () => togglePin(name) });
+    setButton(row, ".pin", { shown: !own && !member.service, pressed: view.pins.includes(name),
+      label: t`Pin ${name}`, onPress: () => togglePin(name) });
     /** @type {(verb: string, question?: string) => () => unknown} */
     const order = (verb, question) => () => (question ? askFirst(question, order(verb)) : request({ do: verb, target: name, id }));
     setButton(row, ".quieten", { shown: moderates && audible && !muted,
-      label: `Switch off ${name}'s microphone`, onPress: order("mute_microphone") });
-    setButton(row, ".manage", { shown: moderates, label: `More for ${name}`, onPress: () => toggleOrders(row) });
-    const text = muted ? "Unmute" : "Mute";
-    setButton(row, ".mute", { shown: moderates, text, label: `${text} ${name}`, onPress: order(text.toLowerCase()) });
-    setButton(row, ".promote", { shown: view.may.chair && !member.relay_only && (!member.moderator || member.stand_in),
-      label: `Make moderator: ${name}`,
-      onPress: order("promote", `Make ${name} a moderator, with all your rights, in later meetings too?`) });
-    setButton(row, ".kick", { shown: moderates, label: `Remove ${name}`,
-      onPress: order("kick", `Remove ${name}? They stay out until you allow them back, and new people then wait to be admitted.`) });
+      label: t`Switch off ${name}'s microphone`, onPress: order("mute_microphone") });
+    setButton(row, ".manage", { shown: moderates, label: t`More for ${name}`, onPress: () => toggleOrders(row) });
+    setButton(row, ".mute", { shown: moderates, text: muted ? t`Unmute` : t`Mute`,
+      label: muted ? t`Unmute ${name}` : t`Mute ${name}`, onPress: order(muted ? "unmute" : "mute") });
+    const chairs = member.moderator && !member.stand_in;
+    setButton(row, ".floor", { shown: view.meeting.only_moderators_speak && !chairs && !member.relay_only,
+      text: hasFloor ? t`Take the floor back` : t`Give the floor`,
+      label: hasFloor ? t`Take the floor back from ${name}` : t`Give the floor to ${name}`, onPress: order(hasFloor ? "take_floor" : "give_floor") });
+    setButton(row, ".demote", { shown: view.may.govern && chairs, label: t`Make guest: ${name}`,
+      onPress: order("demote", t`Take a moderator's rights back from ${name}?`) });
+    setButton(row, ".promote", { shown: view.may.govern && !chairs && !member.relay_only, label: t`Make moderator: ${name}`,
+      onPress: order("promote", t`Make ${name} a moderator, with all your rights, in later meetings too?`) });
+    setButton(row, ".kick", { shown: moderates, label: t`Remove ${name}`,
+      onPress: order("kick", t`Remove ${name}? They stay out until you allow them back, and new people then wait to be admitted.`) });
   });
-  const banned = view.may.chair ? [...new Set(view.banned)] : [];
+  search.hidden = view.members.length < SEARCH_FROM && !search.value;
+  showMatches();
+  const banned = view.may.govern ? [...new Set(view.banned)] : [];
   byId("banned").hidden = banned.length === 0;
   reconcile(byId("banned"), "removed", banned.map((key) => ({ key })), (row, { key: name }) => {
     const count = view.banned.filter((other) => other === name).length;
     setText(row, ".name", name);
-    setText(row, ".note", count > 1 ? `${count} were removed under this name, and the latest comes back first` : "removed");
-    setButton(row, "button", { label: `Allow back ${name}`, onPress: () => request({ do: "unban", target: name }) });
+    setText(row, ".note", count > 1 ? t`${count} were removed under this name, and the latest comes back first` : t`removed`);
+    setButton(row, "button", { label: t`Allow back ${name}`, onPress: () => request({ do: "unban", target: name }) });
   });
 }
 
+search.oninput = showMatches;
 // A narrow window has room for the chat or the roster.
 byId("everyone").toggleAttribute("open", !matchMedia("(max-width: 720px), (max-height: 480px)").matches);

@@ -24,8 +24,9 @@ export function downloadAll(files) {
 }
 
 /** @param {import("./types.js").View} view */
-export function drawSaving({ files, has_earlier_minutes }) {
+export function drawSaving({ files, has_earlier_minutes, may }) {
   left = files;
+  for (const button of all("[data-saves=signed_minutes]")) button.hidden = files ? !files.signed_minutes : !may.chair;
   byId("keepsakes").hidden = !files;
   for (const button of all("[data-saves=earlier_minutes]")) button.hidden = !has_earlier_minutes;
 }

@@ -5,6 +5,7 @@ import { addLine } from "./chat.js";
 import { canShare } from "./client/index.js";
 import { buttonById, byId, find, reconcile, say, setButton, setText } from "./elements.js";
 import { keep, recall } from "./storage.js";
+import { t, told } from "./words.js";
 
 /** @import { Device, DeviceState } from "./client/index.js" */
 
@@ -20,8 +21,9 @@ const listOf = (device) => find(document, `#which-${device}`, HTMLSelectElement)
 
 /** @type {(device: Device, state: DeviceState) => string} */
 const labelOf = (device, { on, live }) => {
-  if (device === "screen") return live ? "Stop sharing" : on ? "Choosing…" : "Share screen";
-  return `${device === "camera" ? "Camera" : "Mic"} ${devices.muted ? "muted" : live ? "on" : on ? "starting…" : "off"}`;
+  if (device === "screen") return live ? t`Stop sharing` : on ? t`Choosing…` : t`Share screen`;
+  if (device === "camera") return devices.muted ? t`Camera muted` : live ? t`Camera on` : on ? t`Camera starting…` : t`Camera off`;
+  return devices.muted ? t`Mic muted` : live ? t`Mic on` : on ? t`Mic starting…` : t`Mic off`;
 };
 
 // A browser names its devices only once one of the kind has been allowed.
@@ -31,8 +33,8 @@ async function listDevices() {
     const list = listOf(device);
     const current = devices.get(device).track?.getSettings().deviceId ?? recall("localStorage", device, list.value);
     const options = all.filter((each) => each.kind === kind && each.deviceId).map(({ label, deviceId }, index) =>
-      new Option(label || `Number ${index + 1}`, deviceId, false, deviceId === current));
-    list.replaceChildren(...(options.length > 0 ? options : [new Option("The browser's choice", "")]));
+      new Option(label || t`Number ${index + 1}`, deviceId, false, deviceId === current));
+    list.replaceChildren(...(options.length > 0 ? options : [new Option(t`The browser's choice`, "")]));
     devices.preferred[device] = recall("localStorage", device, "") || list.value;
   }
 }
@@ -67,8 +69,8 @@ export function drawSwitches() {
     button.classList.toggle("blocked", devices.muted);
   }
   reconcile(byId("troubles"), "trouble", states.filter(({ trouble }) => trouble), (row, { key, on, trouble }) => {
-    setText(row, "span", trouble);
-    setButton(row, "button", { shown: !on, label: `Dismiss the notice about your ${key}`, onPress: () => devices.set(key, false) });
+    setText(row, "span", told(trouble));
+    setButton(row, "button", { shown: !on, label: t`Dismiss the notice about your ${told(key)}`, onPress: () => devices.set(key, false) });
   });
   if (listedFor !== (listedFor = states.map(({ track }) => track?.id ?? "").join("")) && listedFor) listDevices();
 }
@@ -84,7 +86,8 @@ export function enableSwitches(enabled) {
  */
 export function warnOfUntoldSwitches(name) {
   for (const device of devices.untold) {
-    const who = backend.switchNotes.has(name, device, "off") ? "Only this browser remembers" : "Nothing remembers";
-    addLine({ kind: "notice", text: `${who} that you switched the ${device} off.` });
+    const text = backend.switchNotes.has(name, device, "off") ? t`Only this browser remembers that you switched the ${told(device)} off.`
+      : t`Nothing remembers that you switched the ${told(device)} off.`;
+    addLine({ kind: "notice", text });
   }
 }

@@ -1,7 +1,8 @@
 // Who gets a tile, and which are large.
 
 import { call } from "./backend.js";
-import { absenceOf, peopleIn } from "./members.js";
+import { absenceOf } from "./members.js";
+import { t } from "./words.js";
 
 /** @import { Device, Member, View } from "./types.js" */
 
@@ -34,16 +35,16 @@ function noteTalkers(view) {
 
 /** @param {Member} member */
 function noteOn(member) {
-  return absenceOf(member) || (member.muted ? "muted by a moderator" : member.microphone ? "" : "microphone off");
+  return absenceOf(member) || (member.muted ? t`muted by a moderator` : member.microphone ? "" : t`microphone off`);
 }
 
 /** @type {(view: View, large: boolean) => Tile[]} */
 const ownTiles = (view, large) => {
   /** @param {Device} device */
   const live = (device) => (call.devices.get(device).live ? call.devices.get(device).track : null);
-  const note = view.muted ? "you, muted by a moderator" : live("microphone") ? "you" : "you, microphone off";
+  const note = view.muted ? t`you, muted by a moderator` : live("microphone") ? t`you` : t`you, microphone off`;
   const camera = { key: "own", name: view.name, note, track: live("camera"), large, warns: view.muted };
-  const screen = { key: "own screen", name: view.name, note: "your screen", track: live("screen"), screen: true };
+  const screen = { key: "own screen", name: view.name, note: t`your screen`, track: live("screen"), screen: true };
   return screen.track ? [screen, camera] : [camera];
 };
 
@@ -52,11 +53,15 @@ const isShown = (view, member, screen) =>
   !absenceOf(member) && view.showing.some((one) => one.name === member.name && one.screen === screen);
 
 /** @param {View} view */
-const othersIn = (view) => peopleIn(view).filter(({ name }) => name !== view.name);
+const othersIn = (view) => view.members.filter((member) =>
+  member.name !== view.name && (!member.service || view.showing.some(({ name }) => name === member.name)));
+
+/** @param {View} view A service has a tile only while it shows something. */
+export const countTiles = (view) => othersIn(view).length + 1;
 
 /** @type {(view: View) => Tile[]} */
 const screenTiles = (view) => othersIn(view).filter((member) => isShown(view, member, true)).map((member) =>
-  ({ key: `screen ${member.name}`, name: member.name, note: "screen", picture: call.pictureOf(member, "screen"), screen: true, large: true }));
+  ({ key: `screen ${member.name}`, name: member.name, note: t`screen`, picture: call.pictureOf(member, "screen"), screen: true, large: true }));
 
 /** @type {(view: View, member: Member, large: boolean) => Tile} */
 const cameraTile = (view, member, large) => ({

@@ -7,8 +7,11 @@
  * @property {string} id
  * @property {string} name
  * @property {boolean} moderator
+ * @property {string} account as its grant names it, or empty
  * @property {boolean} stand_in
  * @property {boolean} relay_only
+ * @property {boolean} by_grant a moderator only by that, who cannot change who has access
+ * @property {boolean} service a bot or a relay
  * @property {boolean} muted by a moderator
  * @property {boolean} microphone
  * @property {boolean} camera
@@ -21,6 +24,18 @@
 /** @typedef {{ name: string, screen: boolean, link: string, of: string }} StoppedVideo */
 
 /**
+ * @typedef {object} Vote
+ * @property {number} vote the index of the event that opened it
+ * @property {string} question
+ * @property {string[]} choices
+ * @property {number[]} totals
+ * @property {number} electorate how many were present as it opened
+ * @property {string[]} yet_to_vote
+ * @property {boolean} open
+ * @property {string} fingerprint of the question and every ballot, for people to compare
+ */
+
+/**
  * @typedef {object} Meeting
  * @property {"open" | "lobby" | "locked"} door
  * @property {{ name: string, id: string, silent: boolean }[]} lobby
@@ -28,6 +43,12 @@
  * @property {string[]} recording
  * @property {boolean} only_moderators_chat
  * @property {boolean} only_moderators_share
+ * @property {boolean} only_moderators_speak
+ * @property {boolean} only_moderators_record
+ * @property {boolean} demands_grants
+ * @property {string[]} floor the guests who may speak all the same
+ * @property {string} title
+ * @property {Vote | null} vote the latest
  */
 
 /**
@@ -62,8 +83,9 @@
  * @property {boolean} name_refused that is why it has ended
  * @property {string} host
  * @property {Meeting} meeting
- * @property {Record<"chat" | "share" | "keep_order" | "chair", boolean>} may
+ * @property {Record<"chat" | "share" | "speak" | "record" | "keep_order" | "chair" | "govern", boolean>} may
  * @property {{ number: number, name: string, reaction: string }[]} reactions the last few
+ * @property {{ name: string, text: string }[]} captions
  * @property {boolean} records the user wants to, and the call has not refused
  * @property {boolean} poor the connection is
  * @property {Quality | null} quality while the page asks for it
@@ -117,6 +139,7 @@
 /**
  * @typedef {object} Visit
  * @property {string} name
+ * @property {(ids: { call: string, device: string }) => string | Promise<string>} [grant] gets one for that call and device
  * @property {string} [token] the operator's, where a server starts calls only with it
  * @property {boolean} [isSomeoneElse] than the member of this browser whom a moderator removed
  */

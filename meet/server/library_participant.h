@@ -35,6 +35,13 @@ class LibraryParticipant final : public lanternhall::room::Participant {
   uint64_t order(Action action, const lanternhall::CallMember& target) override {
     return call_.order(action, target);
   }
+  uint64_t vote(uint64_t index, std::string_view choice) override {
+    return call_.vote(index, choice);
+  }
+  uint64_t send_message(std::string_view body, const lanternhall::CallMember& to,
+                        std::chrono::milliseconds life) override {
+    return call_.send_message(body, to, life);
+  }
   std::string watch(const lanternhall::WatchOptions& options) override {
     try {
       call_.watch(options);

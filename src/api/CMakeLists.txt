@@ -1,5 +1,5 @@
 add_library(lanternhall_api SHARED
-  addresses.cpp c_api.cpp call.cpp event_queue.cpp splicer.cpp)
+  addresses.cpp c_api.cpp call.cpp event_queue.cpp owner.cpp splicer.cpp)
 add_library(lanternhall::lanternhall ALIAS lanternhall_api)
 set_target_properties(lanternhall_api PROPERTIES
   OUTPUT_NAME lanternhall

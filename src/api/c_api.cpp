@@ -6,6 +6,7 @@
 #include "core/boundary/config.h"
 #include "lanternhall/call.h"
 #include "lanternhall/lanternhall.h"
+#include "lanternhall/owner.h"
 #include "lanternhall/splicer.h"
 #include "session/mirrors.h"
 
@@ -14,9 +15,9 @@ using lanternhall::mirrors;
 static_assert(mirrors(LH_WAITING, lanternhall::CallState::kWaiting));
 static_assert(mirrors(LH_DOOR_LOCKED, lanternhall::Door::kLocked));
 static_assert(mirrors(LH_SCREEN, lanternhall::Track::kScreen));
-static_assert(mirrors(LH_TURN_AWAY, lanternhall::Action::kTurnAway));
+static_assert(mirrors(LH_CLOSE_VOTE, lanternhall::Action::kCloseVote));
 static_assert(mirrors(LH_COUNCIL_SERVERS, lanternhall::Council::kServers));
-static_assert(mirrors(LH_EVENT_ORDER, lanternhall::CallEvent::Type::kOrder));
+static_assert(mirrors(LH_EVENT_MESSAGE, lanternhall::CallEvent::Type::kMessage));
 static_assert(LH_NAME_SIZE == lanternhall::kMaxNameBytes + 1);
 
 struct lh_call {  // NOLINT(readability-identifier-naming)
@@ -167,6 +168,39 @@ lh_call* lh_open_with_token(const lh_options* options, lh_council council, const
   return call;
 }
 
+lh_call* lh_open_with_grant(const lh_options* options, const char* grant) {
+  lh_call* call = nullptr;
+  guarded([&] {
+    lanternhall::CallOptions whole = translated(required(options));
+    whole.grant = text(grant);
+    call = new lh_call{lanternhall::Call(whole)};
+  });
+  return call;
+}
+
+int lh_create_call(const char* rendezvous, const char* owner, int demands_grants, char id[33],
+                   char* invite, size_t size) {
+  return guarded([&] {
+    required(id);
+    const auto call =
+        lanternhall::create_call({text(rendezvous), text(owner), demands_grants != 0});
+    std::snprintf(id, 33, "%s", call.id.c_str());
+    return std::snprintf(invite, invite == nullptr ? 0 : size, "%s", call.invite.c_str());
+  });
+}
+
+int lh_give_order(const char* owner, const char* invite, lh_action action, const char* argument,
+                  const char* account) {
+  return guarded([&] {
+    const auto order = checked_enum<lanternhall::Action>(action, LH_CLOSE_VOTE);
+    if (account == nullptr)
+      return lanternhall::give_order(text(owner), text(invite), order, text(argument));
+    if (argument != nullptr)
+      throw std::invalid_argument("give an argument or an account, not both");
+    lanternhall::give_order_on_account(text(owner), text(invite), order, account);
+  });
+}
+
 void lh_close(lh_call* call) { delete call; }
 
 int lh_invite(const lh_call* call, char* buffer, size_t size) {
@@ -274,14 +308,32 @@ int lh_event_begins_meeting(const lh_call* call) {
   return guarded([&] { return required(call).event.begins_meeting; });
 }
 
+const char* lh_event_account(const lh_call* call) {
+  return call == nullptr ? "" : call->event.account.c_str();
+}
+
+uint64_t lh_event_member_id(const lh_call* call) { return call == nullptr ? 0 : call->event.id; }
+
 int lh_event_fd(const lh_call* call) {
   return guarded([&] { return required(call).call.event_fd(); });
 }
 
 int64_t lh_request(lh_call* call, lh_action action, const char* argument) {
   return guarded([&] {
-    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_TURN_AWAY),
+    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_CLOSE_VOTE),
                                        text(argument));
+  });
+}
+
+int64_t lh_vote(lh_call* call, uint64_t index, const char* choice) {
+  return guarded([&] { return required(call).call.vote(index, text(choice)); });
+}
+
+int64_t lh_send_message(lh_call* call, const char* body, const char* to, int life_ms) {
+  return guarded([&] {
+    if (to != nullptr && *to == 0) throw std::invalid_argument("the recipient's name is empty");
+    return required(call).call.send_message(text(body), {text(to)},
+                                            std::chrono::milliseconds(life_ms));
   });
 }
 

@@ -222,6 +222,10 @@ std::string Call::invite() const {
   return engine_->ask([this] { return to_string(engine_->session().invite()); });
 }
 
+std::string Call::id() const {
+  return engine_->ask([this] { return call_id_of(engine_->session().invite()); });
+}
+
 std::string Call::link() const {
   return engine_->ask([this] { return engine_->native().meeting_link(); });
 }
@@ -267,11 +271,20 @@ uint64_t Call::request(Action action, std::string_view argument) {
 
 uint64_t Call::order(Action action, const CallMember& target) {
   using enum Action;
-  constexpr std::array kAimed{kMute,      kUnmute,         kKick,  kPromote,
-                              kLowerHand, kMuteMicrophone, kAdmit, kTurnAway};
+  constexpr std::array kAimed{kMute,  kUnmute,   kKick,   kPromote,   kLowerHand, kMuteMicrophone,
+                              kAdmit, kTurnAway, kDemote, kGiveFloor, kTakeFloor};
   if (std::ranges::count(kAimed, action) == 0)
     throw std::invalid_argument("that action is no order for a member");
   return engine_->ask([&] { return engine_->submit(request_for(action, target)); });
+}
+
+uint64_t Call::vote(uint64_t index, std::string_view choice) {
+  return engine_->ask([&] { return engine_->submit(ballot_for(index, choice)); });
+}
+
+uint64_t Call::send_message(std::string_view body, const CallMember& to,
+                            std::chrono::milliseconds life) {
+  return engine_->ask([&] { return engine_->submit(message_for(body, to, life)); });
 }
 
 void Call::send_rtp(Track track, std::span<const uint8_t> packet) {

@@ -116,6 +116,9 @@ void add_invite_argument(CLI::App& join, CallOptions& call, std::function<void()
       ->type_name("INVITE")
       ->envname(kInviteVariable)  // other users can read a command line
       ->required();
+  add_text(join, "--grant", "JWT", call.grant,
+           "The owner's word on who you are, for your --identity")
+      ->envname("LANTERNHALL_GRANT");
   join.callback([&call, words, then = std::move(then)] {
     call.invite = invite_among(*words);
     then();

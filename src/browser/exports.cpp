@@ -130,9 +130,11 @@ void LANTERNHALL_EXPORT(save_kept_minutes)(size_t number, int utc_offset_minutes
 }
 
 // With the name, the link and the token.
-void LANTERNHALL_EXPORT(start)(bool is_someone_else) {
-  worker.tab->join(worker.now(), worker.text(0), worker.text(1), worker.text(2), is_someone_else);
+void LANTERNHALL_EXPORT(start)(bool is_someone_else, bool awaits_grant) {
+  worker.tab->join(worker.now(), worker.text(0), worker.text(1), worker.text(2), is_someone_else,
+                   awaits_grant);
 }
+void LANTERNHALL_EXPORT(grant)() { worker.tab->on_grant(worker.now(), worker.text(0)); }
 
 // With the key and its entries.
 void LANTERNHALL_EXPORT(listed)() {

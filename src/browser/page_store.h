@@ -63,6 +63,7 @@ class PageStore {
   void on_stored(const std::string& failure);
   // The browser has emptied the database.
   void on_lost();
+  const KeptMember& kept() const { return member_; }
   bool is_idle() const { return jobs_.empty(); }
 
  private:

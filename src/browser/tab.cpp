@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/keeper/wire/channel.h"
-#include "json/json_events.h"
+#include "json/signed_minutes.h"
 #include "session/text.h"
 
 namespace lanternhall::browser {
@@ -98,7 +98,7 @@ void Tab::save_kept_minutes(size_t number, int utc_offset_minutes) {
 }
 
 void Tab::join(Time now, std::string_view given_name, std::string_view link, std::string_view token,
-               bool is_someone_else) {
+               bool is_someone_else, bool awaits_grant) {
   if (const std::string_view whole = trimmed(given_name); whole.size() > kMaxNameBytes) {
     return fail(fmt::format("that name is too long, and only its first {} characters would fit",
                             characters_within(whole, kMaxNameBytes)));
@@ -110,6 +110,9 @@ void Tab::join(Time now, std::string_view given_name, std::string_view link, std
     fail(!name ? name.why() : !invite ? invite.why() : identity.why());
     return;
   }
+  if (awaits_grant && invite->deed == DeedId::kNone)
+    return fail("a grant is for a call that its owner has created, so give that call's link");
+  awaits_grant_ = awaits_grant;
   name_ = *name;
   token_ = token;
   is_someone_else_ = is_someone_else;
@@ -213,7 +216,24 @@ void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
   if (linked_identity_ && linked_identity_ != kept->identity)
     return fail(
         "this browser was a guest under that name, so use the moderator's link under another");
-  start(now, std::move(*kept));
+  if (!awaits_grant_) return enter(now, outcome, std::move(*kept));
+  stage_ = Stage::kAwaitingGrant;
+  const std::string device = device_of(kept->identity);
+  loaded_ = {outcome, std::move(*kept)};
+  browser_.page.post(
+      room::to_text({{"wants_grant", {{"call", call_id_of(invite_)}, {"device", device}}}}));
+}
+
+void Tab::on_grant(Time now, std::string_view grant) {
+  if (stage_ != Stage::kAwaitingGrant) return;
+  if (trimmed(grant).empty()) return fail("the grant is empty");
+  grant_ = grant;
+  auto [outcome, kept] = *std::exchange(loaded_, std::nullopt);
+  enter(now, outcome, std::move(kept));
+}
+
+void Tab::enter(Time now, Loading outcome, KeptMember kept) {
+  start(now, std::move(kept));
   if (stage_ == Stage::kFailed) return;
   // Its identity ends with the tab, and so does whatever it has promised to keep.
   if (outcome == Loading::kNoStorage) {
@@ -243,6 +263,7 @@ void Tab::start(Time now, KeptMember kept) {
                                                  .creates_call = creates_call_,
                                                  .is_linked_device = linked_identity_.has_value(),
                                                  .name = name_,
+                                                 .grant = grant_,
                                                  .identity = kept.identity,
                                                  .entropy = secret_for("lanternhall 1 page run"),
                                                  .wall_clock = visit_.wall_clock + (now - began_),
@@ -263,6 +284,10 @@ void Tab::start(Time now, KeptMember kept) {
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
                   [this](const Event& event) { report(event); });
   if (!session().failure().empty()) return fail(session().failure());
+  member_->sign_minutes = [this](uint64_t index) {
+    const KeptMember& stored = store_->kept();
+    return sign_minutes(stored.state, stored.profile, stored.identity, index);
+  };
   member_->recall(std::move(past.minutes));
 }
 
@@ -497,6 +522,7 @@ Time Tab::next_deadline() const {
     case Stage::kPreview:
     case Stage::kListing:
     case Stage::kLoading:
+    case Stage::kAwaitingGrant:
     case Stage::kFounding:
       return servers_.deadline();
     case Stage::kRunning:

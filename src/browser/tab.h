@@ -20,7 +20,8 @@ class Page {
   virtual void load(std::string_view key) = 0;
   // Called once. A `failure` is one sentence for the user, and is empty if the member now runs.
   virtual void on_started(std::string_view failure) = 0;
-  // A message of the room's, or before that one of "visits", "kept_minutes" and "removed".
+  // A message of the room's, or before that one of "visits", "kept_minutes", "removed" and
+  // "wants_grant".
   virtual void post(std::string_view message) = 0;
   // One of sound and picture, for the page's endpoint::Endpoint.
   virtual void post_media(ByteView message) = 0;
@@ -60,7 +61,9 @@ class Tab final : private Platform, private PageStore::Listener {
   // Called once. An empty link starts a meeting, which may take the operator's token. In a
   // browser whose member was removed, a new name joins only if its user says that they are another.
   void join(Time now, std::string_view given_name, std::string_view link,
-            std::string_view token = {}, bool is_someone_else = false);
+            std::string_view token = {}, bool is_someone_else = false, bool awaits_grant = false);
+  // Answers "wants_grant", which is posted with the call's id and the device's key.
+  void on_grant(Time now, std::string_view grant);
 
   void on_listed(std::string_view key, std::span<const Bytes> entries);
   void on_all_listed();
@@ -99,6 +102,7 @@ class Tab final : private Platform, private PageStore::Listener {
     kAwaitingServer,
     kListing,
     kLoading,
+    kAwaitingGrant,
     kFounding,
     kRunning,
     kFailed
@@ -123,6 +127,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void warn_of_upgrade(uint8_t version);
   void load_once_welcomed();
   void choose_member();
+  void enter(Time now, Loading outcome, KeptMember kept);
   void start(Time now, KeptMember kept);
   void run(Time now);
   void report(const Event& event);
@@ -141,6 +146,9 @@ class Tab final : private Platform, private PageStore::Listener {
   std::optional<uint8_t> servers_version_;
   std::string name_;
   std::string token_;
+  std::string grant_;
+  bool awaits_grant_ = false;
+  std::optional<std::pair<Loading, KeptMember>> loaded_;  // meanwhile
   bool creates_call_ = false;
   bool is_someone_else_ = false;
   EarlierVisits visits_;        // until it joins

@@ -8,7 +8,8 @@ namespace lanternhall {
 // An exception from a callback is printed as one line, and the program exits with 1.
 void add_start_command(CLI::App& app, int& exit_code);
 void add_join_command(CLI::App& app, int& exit_code);
-void add_events_command(CLI::App& app);
+void add_owner_commands(CLI::App& app);
+void add_events_commands(CLI::App& app);
 void add_rendezvous_command(CLI::App& app, int& exit_code);
 void add_groups_command(CLI::App& app);
 void add_records_command(CLI::App& app);

@@ -1,69 +1,88 @@
+#include <fmt/format.h>
+
 #include <cstdio>
+#include <fstream>
 
 #include "cli/checks.h"
 #include "cli/commands.h"
-#include "core/log/replay.h"
-#include "json/json_events.h"
+#include "console/stored_events.h"
+#include "json/signed_minutes.h"
 #include "runtime/os/or_throw.h"
-#include "runtime/state/state_folder.h"
-#include "session/stored_profile.h"
 
 namespace lanternhall {
 namespace {
 
-// With the records that its snapshot covers too, and an empty one for each that it lacks.
-StoredState whole_log_in(StateFolder& folder) {
-  StoredState stored = folder.load();
-  std::vector<Bytes> older(stored.left_out);
-  const auto read_stretch = [&](size_t after) {
-    Records stretch = folder.read({after, SIZE_MAX});
-    for (size_t at = 0; at < stretch.blobs.size() && after + at < older.size(); ++at)
-      older[after + at] = std::move(stretch.blobs[at]);
-  };
-  read_stretch(0);
-  for (const StoredSnapshot& start : stored.starts) read_stretch(start.covers);
-  stored.records.insert(stored.records.begin(), older.begin(), older.end());
-  stored.left_out = 0;
-  return stored;
+std::string content_of(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  std::array<char, 1 << 16> piece;
+  while (text.size() <= kMaxMinutesBytes && file.read(piece.data(), piece.size()).gcount() > 0)
+    text.append(piece.data(), file.gcount());
+  if (text.size() > kMaxMinutesBytes) throw std::runtime_error(path + " is too large for minutes");
+  if (!file.eof()) throw std::runtime_error("cannot read " + path);
+  return text;
 }
 
-void print_events(const std::filesystem::path& path) {
-  if (!std::filesystem::exists(path / "state.db"))
-    throw std::runtime_error(path.native() + " is no state folder: it has no state.db");
-  StateFolder folder(path);
-  const StoredState stored = whole_log_in(folder);
-  std::vector<Json> lines;
-  bool is_in_doubt = false;
-  const auto on_event = [&](const Event& event) {
-    if (const auto* applied = std::get_if<Applied>(&event)) {
-      lines.push_back(json_of(*applied));
-      if (is_in_doubt) lines.back()["unconfirmed"] = true;
-    } else if (const auto* gap = std::get_if<Forgotten>(&event)) {
-      if (gap->first <= gap->last) lines.push_back(json_of(*gap));
-    } else if (const auto* order = std::get_if<OrderApplied>(&event);
-               order && order->kind == OrderApplied::Kind::kDeleteChat) {
-      for (Json& line : lines) {
-        if (!line.contains("kind") || (line["kind"] != "chat" && line["kind"] != "post")) continue;
-        line = json_of(Forgotten{line["index"], line["index"]});
+void print_verdict(const std::string& path, const std::string& call) {
+  const VerifiedMinutes minutes = or_throw(verify_minutes(content_of(path)));
+  if (!call.empty() && call != minutes.call)
+    throw std::runtime_error("these are the minutes of another call, " + minutes.call);
+  const auto who = [](const std::string& name, const std::string& account) {
+    return printable(account.empty() ? name : fmt::format("{} (account {})", name, account));
+  };
+  fmt::print("These {} events of call {} are as its moderator {} signed them.\n", minutes.events,
+             minutes.call, who(minutes.signer, minutes.signers_account));
+  if (minutes.forgotten > 0)
+    fmt::print("{} more are marked as deleted or not received.\n", minutes.forgotten);
+  if (minutes.partial_votes > 0) {
+    fmt::print("{} votes were opened before these events, and cannot be recounted from them.\n",
+               minutes.partial_votes);
+  }
+  for (const auto& [result, ballots] : minutes.votes) {
+    fmt::print("\nVote {}: {}\n", result.index, printable(result.question));
+    for (size_t at = 0; at < result.choices.size(); ++at) {
+      fmt::print("  {}: {}\n", printable(result.choices[at]), result.totals[at]);
+      for (const auto& [name, account, choice] : ballots) {
+        if (choice == result.choices[at]) fmt::print("    {}\n", who(name, account));
       }
     }
-  };
-  const control::Replay replay{.on_event = on_event,
-                               .on_present = [](const std::string& /*name*/) {},
-                               .on_foreign = [&] { lines.clear(); },
-                               .on_doubt = [&] { is_in_doubt = true; }};
-  replay.run(stored, stored.starts, UINT64_MAX, or_throw(decode_profile(folder.profile())).member);
-  for (const Json& line : lines) std::fputs(line_of(line).c_str(), stdout);
+    if (result.is_open) {
+      fmt::print("  It is not closed in these minutes, so this is no result.\n");
+    } else {
+      fmt::print("  {} of {} voted. Fingerprint {}\n", ballots.size(), result.electorate,
+                 result.fingerprint);
+    }
+  }
 }
 
 }  // namespace
 
-void add_events_command(CLI::App& app) {
-  const auto folder = std::make_shared<std::string>();
-  CLI::App& command = *app.add_subcommand(
+void add_events_commands(CLI::App& app) {
+  struct Options {
+    std::string path;
+    std::string identity;
+    std::string call;
+  };
+  const auto given = std::make_shared<Options>();
+  CLI::App& events = *app.add_subcommand(
       "events", "Print a state folder's events as JSON lines, such as those of a forked-N");
-  add_text(command, "--state-dir", "DIR", *folder, "No member may be running on it")->required();
-  command.callback([folder] { print_events(*folder); });
+  add_text(events, "--state-dir", "DIR", given->path, "No member may be running on it")->required();
+  events.callback([given] {
+    for (const Json& line : logged_lines_in(given->path)) std::fputs(line_of(line).c_str(), stdout);
+  });
+
+  CLI::App& minutes = *app.add_subcommand(
+      "export", "Print the signed minutes of the latest meeting in a moderator's state folder");
+  add_text(minutes, "--state-dir", "DIR", given->path, "No member may be running on it")
+      ->required();
+  add_text(minutes, "--identity", "FILE", given->identity, "Its key (default: in the folder)");
+  minutes.callback(
+      [given] { std::fputs(signed_minutes_in(given->path, given->identity).c_str(), stdout); });
+
+  CLI::App& verify = *app.add_subcommand("verify", "Check signed minutes, and recount their votes");
+  verify.add_option("file", given->path, "As the page or `export` saved it")->required();
+  add_text(verify, "--call", "ID", given->call, "The call that they must be of");
+  verify.callback([given] { print_verdict(given->path, given->call); });
 }
 
 }  // namespace lanternhall

@@ -30,7 +30,8 @@ int run(int argc, char** argv) {
   int exit_code = 0;
   lanternhall::add_start_command(app, exit_code);
   lanternhall::add_join_command(app, exit_code);
-  lanternhall::add_events_command(app);
+  lanternhall::add_owner_commands(app);
+  lanternhall::add_events_commands(app);
   lanternhall::add_rendezvous_command(app, exit_code);
   lanternhall::add_groups_command(app);
   lanternhall::add_records_command(app);

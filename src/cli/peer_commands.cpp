@@ -83,6 +83,13 @@ void add_join_command(CLI::App& app, int& exit_code) {
       "--relay-only", options->call.relay_only,
       "Only lend this machine: no tile, voice or say, and up to 64 children by default");
   for (const char* input : {"--audio-in", "--video-in", "--screen-in"}) relay_only->excludes(input);
+  command.add_flag("--service", options->call.service,
+                   "A bot: no tile, never a stand-in, and no meeting stays open for it");
+  command.add_option("--after", options->after, "Print every event after this index, and no other")
+      ->type_name("INDEX")
+      ->transform(whole_number(0, uint64_t{1} << 53))
+      ->needs("--json")
+      ->needs("--state-dir");
 }
 
 }  // namespace lanternhall

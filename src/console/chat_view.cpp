@@ -22,11 +22,16 @@ constexpr std::array kHelp{
     "/mute_microphone NAME   switch off a microphone, which its owner may undo (moderators)",
     "/mute_all               the same for all guests (moderators)",
     "/who_may_chat WHO       everyone or moderators, and likewise /who_may_share (moderators)",
+    "/who_may_speak WHO      the same, and likewise /who_may_record (moderators)",
+    "/give_floor NAME        let a guest speak all the same, until /take_floor (moderators)",
+    "/title TEXT             name the meeting (moderators)",
+    "/open_vote QUESTION     ask for Yes, No or Abstain, until /close_vote (moderators)",
+    "/vote CHOICE            cast your ballot, which everyone sees",
     "/end                    end the meeting for everyone (moderators)",
     "/mute, /unmute NAME     stop or allow someone's media (moderators)",
     "/kick NAME              remove and ban someone (moderators)",
     "/unban NAME             let someone who was kicked come back (moderators)",
-    "/promote NAME           make someone a moderator (moderators)",
+    "/promote NAME           make someone a moderator, until /demote (moderators)",
     "/set_council WHO        have members or servers store the events (moderators)",
     "/replace_invite         stop the old invite from working (moderators)",
     "/delete_chat            erase all chat so far from the rendezvous (moderators)",
@@ -60,6 +65,7 @@ std::string label_of(const MemberSummary& member, const PeerStats& stats, std::s
   if (member.name == stats.parent) notes.emplace_back("your parent");
   if (std::ranges::count(stats.children, member.name) > 0) notes.emplace_back("your child");
   if (member.moderator) notes.emplace_back(member.stand_in ? "stand-in moderator" : "moderator");
+  if (member.is_service) notes.emplace_back("service");
   if (member.muted) notes.emplace_back("muted");
   if (member.name == root && member.name != stats.host) notes.emplace_back("root");
   if (member.availability.silent) notes.emplace_back("not answering");
@@ -80,12 +86,23 @@ std::vector<std::string> lines_of(const MeetingState& meeting) {
   waiting.reserve(meeting.waiting.size());
   for (const MeetingState::Visitor& visitor : meeting.waiting)
     waiting.push_back(visitor.name + (visitor.is_silent ? " (not answering)" : ""));
+  std::string vote = "no vote has been held";
+  if (const std::optional<VoteState>& state = meeting.vote) {
+    vote = fmt::format("{} vote: {}", state->is_open ? "open" : "closed", state->question);
+    for (size_t at = 0; at < state->choices.size(); ++at)
+      vote += fmt::format(" {}: {}.", state->choices[at], state->totals[at]);
+  }
   return {fmt::format("door: {}", word_for(meeting.door)),
           list("waiting in the lobby", waiting, "the lobby is empty"),
           list("raised hands", meeting.hands, "no hand is raised"),
           list("recording", meeting.recording, "no recording is running"),
           fmt::format("{} may chat", who(meeting.only_moderators_chat)),
-          fmt::format("{} may share a screen", who(meeting.only_moderators_share))};
+          fmt::format("{} may share a screen", who(meeting.only_moderators_share)),
+          fmt::format("{} may speak", who(meeting.only_moderators_speak)),
+          fmt::format("{} may record", who(meeting.only_moderators_record)),
+          list("given the floor", meeting.floor, "no guest has been given the floor"),
+          meeting.title.empty() ? "the meeting has no title" : "title: " + meeting.title,
+          vote};
 }
 
 }  // namespace
@@ -140,6 +157,8 @@ void ChatView::switch_device(std::string_view name, std::string_view argument) {
   std::string_view state = argument;
   if (argument == "on" && gate.is_muted()) {
     state = "not sent while you are muted. It goes live when you are unmuted";
+  } else if (argument == "on" && gate.is_in_audience()) {
+    state = "not sent while only moderators may speak. It goes live when you may";
   } else if (argument == "on" && name == "screen" && gate.is_screen_barred()) {
     state = "not sent while only moderators may share. It goes live when you may";
   }
@@ -174,7 +193,9 @@ void ChatView::submit(const Verb& verb, std::string_view argument) {
                               verb.argument == "to" ? "setting" : verb.argument));
   }
   open_requests_[++last_request_] = &verb;
-  session_.submit(boot_time(), request_for(verb, last_request_, argument));
+  Request request = request_for(verb, last_request_, argument);
+  if (meeting_.vote) request.vote = meeting_.vote->index;
+  session_.submit(boot_time(), std::move(request));
 }
 
 void ChatView::on_ready(const Addresses& addresses) {

@@ -178,6 +178,9 @@ const Verb* verb_of(const Line& line, std::string_view name) {
 void refuse_stray_addressee(const Line& line, std::string_view name, const Verb& verb) {
   for (const std::string_view field : {"to", "target"}) {
     if (field == verb.argument || line.value(field, Line()).is_null()) continue;
+    if (verb.kind == RequestKind::kMessage && field == "target") continue;
+    if (verb.kind == RequestKind::kMessage)
+      throw std::invalid_argument("a private 'message' takes 'target', not 'to'");
     if (has_text(verb.kind)) {
       throw std::invalid_argument(
           fmt::format("'{}' goes to everyone, and takes no '{}'", name, field));
@@ -194,11 +197,45 @@ void refuse_stray_addressee(const Line& line, std::string_view name, const Verb&
   }
 }
 
+std::string motion_in(const Line& line) {
+  std::vector<std::string> lines{text_field(line, "question")};
+  if (const Line choices = line.value("choices", Line()); !choices.is_null()) {
+    if (choices.empty()) throw std::invalid_argument("'choices' is empty");
+    std::ranges::copy(names_in(choices, "choices"), std::back_inserter(lines));
+  }
+  if (std::ranges::any_of(lines, [](auto& one) { return one.find('\n') != std::string::npos; }))
+    throw std::invalid_argument("the question and each choice must be one line");
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+// Those beside its argument.
+void take_further_fields(const Line& line, Request& request) {
+  request.account = text_field(line, "account", true);
+  if (request.kind == RequestKind::kVote) {
+    const Line vote = line.value("vote", Line());
+    if (!vote.is_number_unsigned())
+      throw std::invalid_argument("'vote' must be the index of the event that opened it");
+    request.vote = vote;
+  }
+  if (request.kind != RequestKind::kMessage) return;
+  // It would go to everyone.
+  if (!request.account.empty() ||
+      (line.contains("target") && trimmed(text_field(line, "target")).empty()))
+    throw std::invalid_argument("a private 'message' takes a member's name as its 'target'");
+  request.target = text_field(line, "target", true);
+  if (const Line life = line.value("life_ms", Line()); !life.is_null())
+    request.lifetime = 1ms * whole_number_up_to(kLongestMessageLife / 1ms)(life, "life_ms");
+}
+
 std::string argument_of(const Line& line, const Verb& verb) {
   // The session refuses a target where none can be.
   if (verb.argument.empty()) return text_field(line, "target", true);
-  if (verb.kind != RequestKind::kReopen)
-    return text_field(line, verb.argument, verb.argument_optional);
+  if (verb.kind == RequestKind::kOpenVote) return motion_in(line);
+  if (verb.kind != RequestKind::kReopen) {
+    const bool has_account =
+        verb.argument == "target" && !text_field(line, "account", true).empty();
+    return text_field(line, verb.argument, verb.argument_optional || has_account);
+  }
   const Line force = line.value("force", Line());
   return std::string(!force.is_null() && flag_in(force, "force") ? kForce : "");
 }
@@ -207,12 +244,18 @@ Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*i
 
 }  // namespace
 
-JsonView::JsonView(NativeSession& native, Output& out, Output& log)
-    : native_(native), out_(out), log_(log), lines_([this](std::optional<std::string_view> line) {
+JsonView::JsonView(NativeSession& native, Output& out, Output& log,
+                   std::optional<Resumption> resumption)
+    : native_(native),
+      out_(out),
+      log_(log),
+      lines_([this](std::optional<std::string_view> line) {
         if (line) return on_line(trimmed(*line));
         reject(fmt::format("the line is too long: the limit is {} bytes",
                            LineSplitter::kMaxLineBytes));
-      }) {}
+      }),
+      resumption_(std::move(resumption)),
+      readers_index_(resumption_ ? resumption_->after : 0) {}
 
 void JsonView::on_line(std::string_view text) {
   if (text.empty()) return;
@@ -265,6 +308,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
   if (const Verb* verb = verb_of(line, name)) {
     refuse_stray_addressee(line, name, *verb);
     Request request = request_for(*verb, number, argument_of(line, *verb));
+    take_further_fields(line, request);
     if (has_id) request.token = session_.token_for(line.dump(), line["request"].is_number());
     request.may_be_retry = has_id && !(counts_anew_ && line["request"].is_number());
     return session_.submit(boot_time(), std::move(request));
@@ -305,6 +349,7 @@ void JsonView::on_ready(const Addresses& addresses) {
             {"name", session_.name()},
             {"invite", to_string(session_.invite())},
             {"state_dir", native_.state_dir().native()}};
+  if (const std::string call = call_id_of(session_.invite()); !call.empty()) line["call"] = call;
   if (const auto council = session_.peer().stats().council) line["council"] = word_for(*council);
   for (const auto& [port, each] : addresses) {
     line[port] = to_string(each.front());
@@ -316,6 +361,47 @@ void JsonView::on_ready(const Addresses& addresses) {
 
 void JsonView::on_event(const Event& event) {
   std::visit([this](const auto& each) { show(each); }, event);
+}
+
+// The peer itself goes through the log only from its snapshot on.
+void JsonView::show_stored(uint64_t before) {
+  if (!resumption_) return;
+  for (Json& line : std::exchange(resumption_->stored, {})) {
+    const bool is_gap = line.contains("first");
+    const uint64_t last = std::min(line[is_gap ? "last" : "index"].get<uint64_t>(), before - 1);
+    if (line.contains("unconfirmed") || line[is_gap ? "first" : "index"] >= before) return;
+    if (last <= readers_index_) continue;
+    if (is_gap) {
+      line["first"] = std::max(line["first"].get<uint64_t>(), readers_index_ + 1);
+      line["last"] = last;
+    }
+    readers_index_ = last;
+    print(line);
+  }
+}
+
+void JsonView::show(const Applied& event) {
+  show_stored(event.index);
+  if (event.index <= readers_index_) return;
+  if (resumption_) readers_index_ = event.index;
+  print(json_of(event));
+}
+
+void JsonView::show(Forgotten event) {
+  show_stored(event.first);
+  if (readers_index_ != 0 && event.last <= readers_index_) return;
+  event.first = std::max(event.first, readers_index_ + 1);
+  if (resumption_) readers_index_ = event.last;
+  print(json_of(event));
+}
+
+void JsonView::show(const StateChanged& event) {
+  if (event.state == PeerState::kConnected && resumption_) {
+    show_stored(UINT64_MAX);
+    resumption_.reset();
+    print({{"event", "live"}, {"index", readers_index_}});
+  }
+  print(json_of(event));
 }
 
 void JsonView::show(const Acked& event) {

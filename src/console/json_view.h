@@ -11,7 +11,14 @@ namespace lanternhall {
 // Requests and events as JSON lines. Every line that is wrong is told why.
 class JsonView final : public View {
  public:
-  JsonView(NativeSession& native, Output& out, Output& log);
+  // For a reader that has the events up to an index.
+  struct Resumption {
+    uint64_t after = 0;
+    std::vector<Json> stored;  // the folder's `applied` and `forgotten` lines
+  };
+
+  JsonView(NativeSession& native, Output& out, Output& log,
+           std::optional<Resumption> resumption = {});
 
   void on_ready(const Addresses& addresses) override;
   void on_event(const Event& event) override;
@@ -27,6 +34,10 @@ class JsonView final : public View {
   void carry_out(const nlohmann::json& line, RequestId number);
   void reject(const std::string& why);
 
+  void show(const Applied& event);
+  void show(Forgotten event);
+  void show(const StateChanged& event);
+  void show_stored(uint64_t before);
   void show(const Acked& event);
   void show(const Refused& event);
   void show(const InviteReplaced& event);
@@ -46,6 +57,8 @@ class JsonView final : public View {
   LineSplitter lines_;
   RequestBook book_;
   bool counts_anew_ = false;
+  std::optional<Resumption> resumption_;  // until this peer is connected
+  uint64_t readers_index_ = 0;            // it has the events up to here already
 };
 
 }  // namespace lanternhall

@@ -8,6 +8,7 @@
 #include "console/json_view.h"
 #include "console/metrics.h"
 #include "console/signals.h"
+#include "console/stored_events.h"
 #include "runtime/os/loop_handle.h"
 #include "session/text.h"
 
@@ -25,6 +26,13 @@ enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
 
 std::string cannot_print(int cause) {
   return "cannot write to stdout: " + std::generic_category().message(cause);
+}
+
+std::optional<JsonView::Resumption> resumption_for(const PeerProgramOptions& options) {
+  if (!options.after) return std::nullopt;
+  const std::string& folder = options.call.state_dir;
+  return JsonView::Resumption{*options.after,
+                              holds_state(folder) ? logged_lines_in(folder) : std::vector<Json>{}};
 }
 
 class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
@@ -78,6 +86,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   // Every port opens before the session, so that a bad option leaves nothing on disk.
   std::unique_ptr<MetricsServer> metrics_;
   RtpPorts ports_;
+  std::optional<JsonView::Resumption> resumption_;  // read before the session locks the folder
   NativeSession native_;
   CallSession& session_ = native_.session();
   std::unique_ptr<View> view_;
@@ -91,12 +100,13 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
 PeerProgram::PeerProgram(const PeerProgramOptions& options)
     : metrics_(serve_metrics(options.metrics)),
       ports_(loop_, options.rtp, *this),
+      resumption_(resumption_for(options)),
       native_(loop_, options.call, *this, options.council) {
   ports_.attach(session_, [this](Time arrived) {
     if (input_) input_->catch_up_to(arrived);
   });
   if (options.json) {
-    view_ = std::make_unique<JsonView>(native_, out_, log_);
+    view_ = std::make_unique<JsonView>(native_, out_, log_, std::move(resumption_));
   } else {
     view_ = std::make_unique<ChatView>(native_, out_);
   }

@@ -12,6 +12,7 @@ struct PeerProgramOptions {
   RtpOptions rtp;
   std::string metrics;
   bool json = false;
+  std::optional<uint64_t> after;  // the last index that its reader has
 };
 
 // Takes part in a call until the peer leaves, and returns the exit code. Throws std::runtime_error,

@@ -40,6 +40,17 @@ inline constexpr std::array kVerbs{
     Verb{"door", RequestKind::kDoor, "to"},
     Verb{"admit", RequestKind::kAdmit, "target"},
     Verb{"turn_away", RequestKind::kTurnAway, "target"},
+    Verb{"demote", RequestKind::kDemote, "target"},
+    Verb{"who_may_join", RequestKind::kWhoMayJoin, "to"},
+    Verb{"who_may_speak", RequestKind::kWhoMaySpeak, "to"},
+    Verb{"who_may_record", RequestKind::kWhoMayRecord, "to"},
+    Verb{"give_floor", RequestKind::kGiveFloor, "target"},
+    Verb{"take_floor", RequestKind::kTakeFloor, "target"},
+    Verb{"title", RequestKind::kSetTitle, "text"},
+    Verb{"open_vote", RequestKind::kOpenVote, "question"},
+    Verb{"close_vote", RequestKind::kCloseVote},
+    Verb{"vote", RequestKind::kVote, "choice"},
+    Verb{"message", RequestKind::kMessage, "body"},
 };
 
 inline const Verb* find_verb(std::string_view name) {
@@ -49,7 +60,9 @@ inline const Verb* find_verb(std::string_view name) {
 
 inline Request request_for(const Verb& verb, RequestId id, std::string_view argument) {
   Request request{id, verb.kind};
-  (has_text(verb.kind) ? request.text : request.target) = argument;
+  (takes_text(verb.kind) ? request.text : request.target) = argument;
+  if (verb.kind == RequestKind::kOpenVote && argument.find('\n') == argument.npos)
+    request.text += "\nYes\nNo\nAbstain";
   return request;
 }
 

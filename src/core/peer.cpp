@@ -1,5 +1,6 @@
 #include "core/peer.h"
 
+#include "core/courier.h"
 #include "core/device_board.h"
 #include "core/log/control_log.h"
 #include "core/media/media.h"
@@ -39,6 +40,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         media(context, links, log.view(), *this),
         tree(context, links, log.view(), log, media),
         silent_members(context, links),
+        courier(context, links, log.view(),
+                [this](MemberId member) {
+                  return log.shuts_out(member) || log.guests().shuns(member);
+                }),
         status(context, links, log.view(), log, tree.upstream(), media.late_speech()) {
     if (context.config.relay_only) media.watch({.tiles = 0});
     if (!log.failure().empty()) context.departure.reach(Stage::kGone, now);
@@ -75,12 +80,13 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     }
     if (!stopped() && media.deadline() <= now) media.on_timer();
     if (!stopped() && silent_members.due()) silent_members.run(log.roster());
+    if (!stopped() && courier.deadline() <= now) courier.on_timer();
   }
 
   Time deadline() const {
     if (stopped()) return kNever;
     return std::min({links.deadline(), log.deadline(), tree.deadline(), media.deadline(),
-                     silent_members.deadline()});
+                     silent_members.deadline(), courier.deadline()});
   }
 
   void follow_log() {
@@ -88,6 +94,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     links.set_host(log.host());
     review_devices();
     follow_limit_on_sharing();
+    follow_limit_on_speech();
     media.on_log_changed();
     tree.follow_log();
     if (log.standing() > Standing::kMember) update_state();
@@ -99,6 +106,21 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     const Devices before = context.gate.live();
     context.gate.set_screen_barred(barred, context.now);
     media.on_devices_changed(before);
+  }
+
+  // As at a mute, the devices go off, so that none goes live with the floor before its owner knows.
+  void follow_limit_on_speech() {
+    const bool is_in_audience = log.view().is_in_audience(links.self().id);
+    if (is_in_audience == context.gate.is_in_audience()) return;
+    const Devices before = context.gate.live();
+    context.gate.set_in_audience(is_in_audience, context.now);
+    links.revise_details();
+    media.on_devices_changed(before);
+    if (!is_in_audience) return;
+    const control::Ledger& ledger = *log.view().ledger;
+    const control::Account* chair = ledger.account(ledger.speech_limited_by());
+    context.driver.notify(
+        MicrophoneMuted{.by = chair ? chair->member.name : "a moderator", .is_whole_mute = true});
   }
 
   uint32_t devices_revision() const {
@@ -131,6 +153,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   Media media;
   tree::Tree tree;
   SilentMembers silent_members;
+  Courier courier;
   DeviceBoard devices;
   Status status;
 
@@ -162,6 +185,9 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         break;
       case Channel::kPresence:
         silent_members.on_message(from, body);
+        break;
+      case Channel::kCourier:
+        courier.on_message(from, body);
         break;
       case Channel::kLink:
         break;
@@ -229,6 +255,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   void stop(PeerState last_state) {
     context.departure.reach(Stage::kGone, context.now);
     tree.shut_down();
+    courier.close();
     if (leaving() || log.standing() == Standing::kRefused || last_state == PeerState::kKicked)
       links.on_left();
     status.end(last_state);
@@ -281,13 +308,16 @@ void Peer::submit(Time now, const Request& request) {
   const bool is_for_tree =
       request.kind == RequestKind::kMove || request.kind == RequestKind::kTransferHost;
   if (parts_->stopped()) {
-    if (!is_for_tree) return parts_->log.submit(request);  // which may know it for a retry
+    // The log may know it for a retry.
+    if (!is_for_tree && request.kind != RequestKind::kMessage) return parts_->log.submit(request);
     parts_->context.driver.notify(Refused{request.id, "this peer is no longer in the call"});
     return;
   }
   parts_->handle(now, [&] {
     if (is_for_tree) {
       parts_->tree.submit(request);
+    } else if (request.kind == RequestKind::kMessage) {
+      parts_->courier.submit(request);
     } else {
       parts_->log.submit(request);
     }
@@ -464,7 +494,8 @@ PeerStats Peer::stats() const {
     const auto [_, devices, availability] = member.id == id() ? own : parts_->devices.of(member.id);
     stats.members.push_back({member.name, member.moderator, log.view().silences(member.id),
                              member.relay_only ? Devices{false, false, false} : devices,
-                             availability, member.stand_in, member.id, member.relay_only});
+                             availability, member.stand_in, member.id, member.relay_only,
+                             member.account, member.by_grant, member.is_service});
     if (member.id == log.host()) stats.host = member.name;
   }
   stats.banned = log.view().banned();

@@ -1,5 +1,10 @@
 #include "json/json_events.h"
 
+#include <fmt/format.h>
+
+#include "core/crypto/cipher_suite.h"
+#include "core/crypto/spelling.h"
+#include "core/membership/vote.h"
 #include "session/text.h"
 #include "session/words.h"
 
@@ -10,6 +15,15 @@ Json or_null(const std::optional<std::string>& name) { return name ? Json(*name)
 
 Json list_of(const Generation& generation) {
   return Json::array({generation.incarnation, generation.counter});
+}
+
+// As text, since many languages' numbers cannot hold 64 bits.
+std::string text_of(MemberId id) { return fmt::format("{:016x}", static_cast<uint64_t>(id)); }
+
+Json json_of(const VoteState& vote) {
+  return {
+      {"vote", vote.index},    {"question", vote.question},     {"choices", vote.choices},
+      {"totals", vote.totals}, {"electorate", vote.electorate}, {"fingerprint", vote.fingerprint}};
 }
 
 }  // namespace
@@ -49,8 +63,17 @@ Json json_of(const Applied& event) {
             {"kind", word_for(event.kind)},
             {"from", event.from}};
   if (!event.target.empty()) line["target"] = event.target;
-  if (event.kind == EventKind::kChat) {
+  if (event.kind == EventKind::kChat || event.kind == EventKind::kTitle) {
     line["text"] = event.text;
+  } else if (event.kind == EventKind::kVoteOpened) {
+    const voting::Motion motion = *voting::read_motion(event.text);
+    line["question"] = motion.question;
+    line["choices"] = motion.choices;
+  } else if (event.kind == EventKind::kBallot) {
+    line["choice"] = event.text;
+    line["proof"] = to_base64url(bytes_of_text(event.proof));
+  } else if (event.result) {
+    line.update(json_of(*event.result));
   } else if (event.kind == EventKind::kPost && is_utf8(event.text)) {
     line["body"] = event.text;
   } else if (event.kind == EventKind::kPost) {
@@ -60,6 +83,21 @@ Json json_of(const Applied& event) {
   }
   if (event.time_ms != 0) line["time_ms"] = event.time_ms;
   if (event.begins_meeting) line["begins_meeting"] = true;
+  line["id"] = text_of(event.author);
+  if (!event.account.empty()) line["account"] = event.account;
+  if (event.by_service) line["service"] = true;
+  if (event.subject != kNobody) line["target_id"] = text_of(event.subject);
+  if (!event.target_account.empty()) line["target_account"] = event.target_account;
+  return line;
+}
+
+Json json_of(const MessageCame& event) {
+  Json line{{"event", "message"},
+            {"from", event.from},
+            {"id", text_of(event.author)},
+            {"body", event.body},
+            {"private", event.is_private}};
+  if (!event.account.empty()) line["account"] = event.account;
   return line;
 }
 
@@ -70,6 +108,9 @@ Json json_of(const MeetingState& event) {
     waiting.push_back(visitor.name);
     if (visitor.is_silent) silent.push_back(visitor.name);
   }
+  Json vote = event.vote ? json_of(*event.vote) : Json();
+  if (event.vote)
+    vote.update({{"open", event.vote->is_open}, {"yet_to_vote", event.vote->yet_to_vote}});
   return {{"event", "meeting"},
           {"door", word_for(event.door)},
           {"waiting", waiting},
@@ -77,7 +118,13 @@ Json json_of(const MeetingState& event) {
           {"hands", event.hands},
           {"recording", event.recording},
           {"who_may_chat", kWhoMayWords[event.only_moderators_chat ? 1 : 0]},
-          {"who_may_share", kWhoMayWords[event.only_moderators_share ? 1 : 0]}};
+          {"who_may_share", kWhoMayWords[event.only_moderators_share ? 1 : 0]},
+          {"who_may_speak", kWhoMayWords[event.only_moderators_speak ? 1 : 0]},
+          {"who_may_record", kWhoMayWords[event.only_moderators_record ? 1 : 0]},
+          {"who_may_join", kWhoMayJoinWords[event.demands_grants ? 1 : 0]},
+          {"floor", event.floor},
+          {"title", event.title},
+          {"vote", vote}};
 }
 
 Json json_of(const MicrophoneMuted& event) {
@@ -196,7 +243,11 @@ Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> fi
                        {"microphone", member.devices.microphone},
                        {"camera", member.devices.camera},
                        {"away", member.availability.away},
-                       {"silent", member.availability.silent}});
+                       {"silent", member.availability.silent},
+                       {"id", text_of(member.id)}});
+    if (!member.account.empty()) members.back()["account"] = member.account;
+    if (member.is_service) members.back()["service"] = true;
+    if (member.by_grant) members.back()["by_grant"] = true;
   }
   line["banned"] = stats.banned;
   return line;

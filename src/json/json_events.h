@@ -18,6 +18,7 @@ Json json_of(const HostChanged& event);
 Json json_of(const RootChanged& event);
 Json json_of(const ParentChanged& event);
 Json json_of(const Applied& event);
+Json json_of(const MessageCame& event);
 Json json_of(const MeetingState& event);
 Json json_of(const MicrophoneMuted& event);
 Json json_of(const UnsavedLine& event);

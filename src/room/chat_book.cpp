@@ -27,6 +27,8 @@ void note_setting(Action action, const std::string& argument, json& asked) {
   if (action == Action::kDoor) asked["door"] = argument;
   if (action == Action::kWhoMayChat) asked["only_moderators_chat"] = argument == "moderators";
   if (action == Action::kWhoMayShare) asked["only_moderators_share"] = argument == "moderators";
+  if (action == Action::kWhoMaySpeak) asked["only_moderators_speak"] = argument == "moderators";
+  if (action == Action::kWhoMayRecord) asked["only_moderators_record"] = argument == "moderators";
   if (action == Action::kRaiseHand) asked["hand"] = true;
   if (action == Action::kLowerHand && argument.empty()) asked["hand"] = false;
 }
@@ -135,7 +137,8 @@ void ChatBook::on_fate(const CallEvent& line) {
 
 bool ChatBook::narrate(const CallEvent& event) {
   const std::optional<Narration> what = narration_of(event);
-  if (!what || what->kind == "hand") return false;  // the queue of hands shows those
+  if (!what || what->kind == "hand" || what->kind == "ballot")
+    return false;  // the queue of hands and the vote's panel show those
   std::deque<json> earlier;
   if (deletes_chat(event)) earlier.swap(lines_);
   lines_dropped_ += earlier.size();

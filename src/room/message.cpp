@@ -12,16 +12,19 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array<std::pair<std::string_view, Action>, 7> kOrders{
+constexpr std::array<std::pair<std::string_view, Action>, 10> kOrders{
     {{"mute", Action::kMute},
      {"unmute", Action::kUnmute},
      {"kick", Action::kKick},
      {"promote", Action::kPromote},
+     {"demote", Action::kDemote},
+     {"give_floor", Action::kGiveFloor},
+     {"take_floor", Action::kTakeFloor},
      {"mute_microphone", Action::kMuteMicrophone},
      {"admit", Action::kAdmit},
      {"turn_away", Action::kTurnAway}}};
 // Each with the field that holds its argument, if it takes one.
-constexpr std::array<std::tuple<std::string_view, Action, const char*>, 12> kByName{
+constexpr std::array<std::tuple<std::string_view, Action, const char*>, 16> kByName{
     {{"transfer_host", Action::kTransferHost, "target"},
      {"move", Action::kMove, "target"},
      {"unban", Action::kUnban, "target"},
@@ -29,6 +32,10 @@ constexpr std::array<std::tuple<std::string_view, Action, const char*>, 12> kByN
      {"door", Action::kDoor, "to"},
      {"who_may_chat", Action::kWhoMayChat, "to"},
      {"who_may_share", Action::kWhoMayShare, "to"},
+     {"who_may_speak", Action::kWhoMaySpeak, "to"},
+     {"who_may_record", Action::kWhoMayRecord, "to"},
+     {"title", Action::kSetTitle, "text"},
+     {"close_vote", Action::kCloseVote, nullptr},
      {"raise_hand", Action::kRaiseHand, nullptr},
      {"mute_all", Action::kMuteAll, nullptr},
      {"replace_invite", Action::kReplaceInvite, nullptr},
@@ -70,9 +77,24 @@ class Fields {
     if (!has(key)) return 0;
     const std::string digits = text(key);
     uint64_t value = 0;
-    const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+    const auto [end, error] =
+        std::from_chars(digits.data(), digits.data() + digits.size(), value, 16);
     good_ &= error == std::errc() && end == digits.data() + digits.size();
     return value;
+  }
+  std::string motion() {
+    std::string lines = text("question");
+    const std::vector<std::string> choices = texts("choices");
+    for (const std::string& choice : choices) lines += '\n' + choice;
+    good_ &= std::ranges::count(lines, '\n') == std::ssize(choices);
+    return lines;
+  }
+  SendMessage message() {
+    SendMessage message{.body = text("body"), .life_ms = number("life_ms", UINT32_MAX)};
+    if (!has("target") && !has("id")) return message;
+    message.to = {.name = text("target"), .id = id("id")};
+    good_ &= !message.to.name.empty();  // or it would go to everyone
+    return message;
   }
 
  private:
@@ -103,6 +125,9 @@ std::optional<PageRequest> request_in(Fields& fields) {
     return ByName{Action::kReopen, fields.has("force") && fields.flag("force") ? "force" : ""};
   if (verb == "post") return ByName{Action::kPost, fields.text("body")};
   if (verb == "chat") return Chat{fields.text("text")};
+  if (verb == "open_vote") return ByName{Action::kOpenVote, fields.motion()};
+  if (verb == "vote") return CastBallot{fields.number("vote"), fields.text("choice")};
+  if (verb == "message") return fields.message();
   if (verb == "doubt") return DoubtedChat{fields.text("text"), fields.number("after")};
   if (verb == "delete_chat") return ByName{Action::kDeleteChat, std::string(kOnlyThisMeeting)};
   if (verb == "react") return React{fields.text("with")};

@@ -29,6 +29,15 @@ struct ByName {
   Action action = Action::kUnban;
   std::string target;
 };
+struct CastBallot {
+  uint64_t vote = 0;
+  std::string choice;
+};
+struct SendMessage {
+  std::string body;
+  CallMember to;  // with no name, everyone
+  uint64_t life_ms = 0;
+};
 struct Watch {
   WatchOptions options;
   std::vector<std::string> pins;  // the user's own, which the room keeps for the next page
@@ -58,8 +67,8 @@ struct Save {
   std::string what;
 };
 
-using PageRequest = std::variant<Chat, DoubtedChat, Order, ByName, Watch, Switch, Leave, React,
-                                 Record, ShowQuality, SetClock, Save>;
+using PageRequest = std::variant<Chat, DoubtedChat, Order, ByName, CastBallot, SendMessage, Watch,
+                                 Switch, Leave, React, Record, ShowQuality, SetClock, Save>;
 
 struct PageMessage {
   uint64_t number = 0;                 // 0 if it has none that can be read

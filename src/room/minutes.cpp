@@ -76,7 +76,9 @@ void Minutes::on_event(const CallEvent& event) {
     add({.what = {"note", kGap}});
   }
   // Release 0.5.0 signed off the last meeting's leftovers only after the next had begun.
-  if (event.type == Type::kLeave && !lacks_start_ && open_stay(event.name) == nullptr) return;
+  if (event.type == Type::kLeave && !event.by_service && !lacks_start_ &&
+      open_stay(event.name) == nullptr)
+    return;
   if (event.is_logged()) follow_attendance(event);
   std::optional<Narration> what = narration_of(event);
   const bool has_ended = !lines_.empty() && lines_.back().what.kind == "end";
@@ -88,7 +90,8 @@ void Minutes::on_event(const CallEvent& event) {
 
 void Minutes::follow_attendance(const CallEvent& event) {
   const bool lapses = event.type == Type::kUnmute && event.name == event.target;
-  if (event.type != Type::kJoin && !lapses) note_present(event.name);
+  if (event.by_service && (event.type == Type::kJoin || event.type == Type::kLeave)) return;
+  if (event.type != Type::kJoin && !lapses && !event.by_service) note_present(event.name);
   if (event.target_was_present) note_present(event.target);
   if (event.type == Type::kKick || event.type == Type::kMute) take_back_notes(event);
   Stay* stay = open_stay(event.type == Type::kKick ? event.target : event.name);

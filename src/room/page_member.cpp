@@ -85,6 +85,19 @@ uint64_t PageMember::order(Action action, const CallMember& target) {
   return submit(request_for(action, target));
 }
 
+uint64_t PageMember::vote(uint64_t index, std::string_view choice) {
+  return submit(ballot_for(index, choice));
+}
+
+uint64_t PageMember::send_message(std::string_view body, const CallMember& to,
+                                  std::chrono::milliseconds life) {
+  return submit(message_for(body, to, life));
+}
+
+Result<std::string> PageMember::signed_minutes() const {
+  return sign_minutes ? sign_minutes(taken_through_) : Participant::signed_minutes();
+}
+
 uint64_t PageMember::submit(Request request) {
   request.id = ++last_request_;
   session_.submit(now(), std::move(request));

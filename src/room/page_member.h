@@ -31,6 +31,9 @@ class PageMember final : private CallSession::Listener, private Participant {
   }
   Time next_deadline() const { return std::min(session_.next_deadline(), media_.deadline()); }
 
+  // From the stored log, which the call has confirmed as far as that index.
+  std::function<Result<std::string>(uint64_t index)> sign_minutes;
+
  private:
   void on_event(const Event& event) override;
   uint64_t taken_through() const override { return taken_through_; }
@@ -50,6 +53,10 @@ class PageMember final : private CallSession::Listener, private Participant {
   bool camera_on() const override { return session_.devices().camera; }
   uint64_t request(Action action, std::string_view argument) override;
   uint64_t order(Action action, const CallMember& target) override;
+  uint64_t vote(uint64_t index, std::string_view choice) override;
+  uint64_t send_message(std::string_view body, const CallMember& to,
+                        std::chrono::milliseconds life) override;
+  Result<std::string> signed_minutes() const override;
   std::string watch(const WatchOptions& options) override;
   void set_switch(Track track, bool on) override;
   void set_screen_sound(bool on) override;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/result.h"
 #include "lanternhall/call.h"
 
 namespace lanternhall::room {
@@ -23,6 +24,9 @@ class Participant {
 
   virtual uint64_t request(Action action, std::string_view argument) = 0;
   virtual uint64_t order(Action action, const CallMember& target) = 0;
+  virtual uint64_t vote(uint64_t index, std::string_view choice) = 0;
+  virtual uint64_t send_message(std::string_view body, const CallMember& to,
+                                std::chrono::milliseconds life) = 0;
   // Returns why that cannot be watched, or nothing.
   virtual std::string watch(const WatchOptions& options) = 0;
   virtual void set_switch(Track track, bool on) = 0;
@@ -37,6 +41,10 @@ class Participant {
   // A tab needs neither: it knows its own address, and reads its stored log by itself.
   virtual std::string link() const { return {}; }
   virtual void keep_events_after(uint64_t /*index*/) {}
+  // Only a tab has its whole stored log at hand.
+  virtual Result<std::string> signed_minutes() const {
+    return Failure{"leave first, and then run lanternhall export on this program's state folder"};
+  }
 };
 
 }  // namespace lanternhall::room

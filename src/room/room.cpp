@@ -1,5 +1,7 @@
 #include "room/room.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -16,11 +18,19 @@ constexpr Duration kLookEvery = 1s;
 constexpr uint64_t kMostEventsKept = 50'000;
 
 json json_of(const CallMember& member) {
-  return {{"name", member.name},         {"moderator", member.moderator},
-          {"stand_in", member.stand_in}, {"relay_only", member.relay_only},
-          {"muted", member.muted},       {"microphone", member.microphone},
-          {"camera", member.camera},     {"away", member.away},
-          {"silent", member.silent},     {"id", std::to_string(member.id)}};
+  return {{"name", member.name},
+          {"moderator", member.moderator},
+          {"stand_in", member.stand_in},
+          {"by_grant", member.by_grant},
+          {"account", member.account},
+          {"service", member.is_service},
+          {"relay_only", member.relay_only},
+          {"muted", member.muted},
+          {"microphone", member.microphone},
+          {"camera", member.camera},
+          {"away", member.away},
+          {"silent", member.silent},
+          {"id", fmt::format("{:016x}", member.id)}};
 }
 
 json json_of(const ShownTrack& shown) {
@@ -32,6 +42,18 @@ json json_of(const StoppedTrack& video) {
           {"screen", video.track == Track::kScreen},
           {"link", video.link},
           {"of", video.of}};
+}
+
+json json_of(const std::optional<CallVote>& vote) {
+  if (!vote) return nullptr;
+  return {{"vote", vote->index},
+          {"question", vote->question},
+          {"choices", vote->choices},
+          {"totals", vote->totals},
+          {"electorate", vote->electorate},
+          {"open", vote->is_open},
+          {"fingerprint", vote->fingerprint},
+          {"yet_to_vote", vote->yet_to_vote}};
 }
 
 template <class Item>
@@ -71,7 +93,7 @@ Room::Room(Participant& participant)
            {"microphone", participant.microphone_on()},
            {"camera", participant.camera_on()}};
   for (const char* list : {"members", "banned", "speakers", "showing", "stopped", "pins",
-                           "reactions", "reopening_waits_for"})
+                           "reactions", "captions", "reopening_waits_for"})
     view_[list] = json::array();
   participant.keep_events_after(0);
   follow_meeting();
@@ -109,12 +131,22 @@ void Room::on_event(const CallEvent& event) {
       show("has_earlier_minutes", minutes_.attended().size() > 1);
       for (const char* what : {"minutes", "earlier_minutes", "quality"})
         view_["files"][what] = files(what);
+      // Signing replays the whole log, which is worth the wait only after a vote.
+      if (!has_seen_vote_) break;
+      if (const Result<json> minutes = signed_minutes())
+        view_["files"]["signed_minutes"] = *minutes;
       break;
     case Type::kPost:
       // Those that this member is catching up on are history.
       if ((view_["state"] == "connected" || view_["state"] == "recovering") &&
           reactions_.take(event))
         show("reactions", reactions_.latest());
+      break;
+    case Type::kMessage:
+      take_caption(event);
+      break;
+    case Type::kVoteOpened:
+      has_seen_vote_ = true;
       break;
     case Type::kMeeting:
       follow_meeting();
@@ -181,7 +213,11 @@ void Room::follow_members(bool mute_since_switched_on) {
 // A mute that ends with its meeting has its subject for an author.
 void Room::follow_own_mute(const CallEvent& event) {
   const bool is_unmute = event.type == Type::kUnmute;
-  if ((!is_unmute && event.type != Type::kMute) || event.target != participant_.name()) return;
+  if (!is_unmute && event.type != Type::kMute) return;
+  // It may have come back under other capitals, and may not be listed yet.
+  if (own_.id != 0 && event.target_id != 0 ? event.target_id != own_.id
+                                           : !alike_(event.target, participant_.name()))
+    return;
   unmuter_ = !is_unmute                   ? Unmuter::kNotYetKnown
              : event.name == event.target ? Unmuter::kNobody
                                           : Unmuter::kModerator;
@@ -215,6 +251,7 @@ void Room::take_minutes(const CallEvent& event) {
 void Room::note_who_is_present() {
   Minutes& minutes = minutes_.current();
   for (const json& member : view_["members"]) {
+    if (member["service"] == true) continue;
     if (minutes.lacks_start() || member["name"] == own_.name) minutes.note_present(member["name"]);
   }
 }
@@ -228,7 +265,13 @@ void Room::follow_meeting() {
         {"hands", meeting_.hands},
         {"recording", meeting_.recording},
         {"only_moderators_chat", meeting_.only_moderators_chat},
-        {"only_moderators_share", meeting_.only_moderators_share}});
+        {"only_moderators_share", meeting_.only_moderators_share},
+        {"only_moderators_speak", meeting_.only_moderators_speak},
+        {"only_moderators_record", meeting_.only_moderators_record},
+        {"demands_grants", meeting_.demands_grants},
+        {"floor", meeting_.floor},
+        {"title", meeting_.title},
+        {"vote", json_of(meeting_.vote)}});
   follow_rights();
   follow_recording();
 }
@@ -249,10 +292,31 @@ void Room::follow_lobby() {
 // The call enforces these. The page only offers nothing that would be refused.
 void Room::follow_rights() {
   const bool chairs = own_.moderator && !own_.stand_in;
-  show("may", {{"chat", chairs || !meeting_.only_moderators_chat},
+  // A moderator's rights may show just after the meeting's rules.
+  const bool is_in_audience = meeting_.only_moderators_speak && !own_.name.empty() && !chairs &&
+                              std::ranges::count(meeting_.floor, own_.name) == 0;
+  if (!std::exchange(is_in_audience_, is_in_audience) && is_in_audience) switch_off();
+  const bool may_record = chairs || !meeting_.only_moderators_record;
+  if (!may_record) recording_.want(false);
+  show("may", {{"speak", !is_in_audience},
+               {"record", may_record},
+               {"govern", chairs && !own_.by_grant},
+               {"chat", chairs || !meeting_.only_moderators_chat},
                {"share", chairs || !meeting_.only_moderators_share},
                {"keep_order", own_.moderator},
                {"chair", chairs}});
+}
+
+// Whoever may not write in the chat may not write over the pictures either.
+void Room::take_caption(const CallEvent& message) {
+  const auto is_allowed = [&](const json& member) {
+    return member["name"] == message.name && member["moderator"] == true &&
+           member["stand_in"] == false;
+  };
+  if (!message.target.empty() ||
+      (meeting_.only_moderators_chat && std::ranges::none_of(view_["members"], is_allowed)))
+    return;
+  if (captions_.take(now_, message)) show("captions", captions_.shown());
 }
 
 void Room::follow_recording() {
@@ -273,6 +337,7 @@ void Room::switch_off() {
 void Room::tick(Time now) {
   now_ = now;
   attendance_.tick(now);
+  if (captions_.tick(now)) show("captions", captions_.shown());
   if (now < look_at_ || view_["ended"] == true) return;
   look_at_ = now + kLookEvery;
   const CallStats stats = participant_.stats();
@@ -333,8 +398,20 @@ std::string Room::receive(std::string_view message) {
   json answer{{"answer", number}, {"error", error}};
   if (asked_ != 0) answer["request"] = asked_;
   const Save* save = request && error.empty() ? std::get_if<Save>(&*request) : nullptr;
-  if (save != nullptr) answer["files"] = files(save->what);
+  if (save != nullptr && save->what == "signed_minutes") {
+    const Result<json> minutes = signed_minutes();
+    answer[minutes ? "files" : "error"] = minutes ? *minutes : json(minutes.why());
+  } else if (save != nullptr) {
+    answer["files"] = files(save->what);
+  }
   return to_text(answer);
+}
+
+Result<json> Room::signed_minutes() const {
+  const Result<std::string> text = participant_.signed_minutes();
+  if (!text) return Failure{text.why()};
+  const std::string name = "minutes-" + clock_.for_file_name(clock_.unix_ms(now_)) + ".jsonl";
+  return json::array({{{"name", name}, {"text", *text}}});
 }
 
 json Room::files(std::string_view what) const {
@@ -373,6 +450,16 @@ std::string Room::perform(const ByName& request) {
   return {};
 }
 
+std::string Room::perform(const CastBallot& ballot) {
+  asked_ = participant_.vote(ballot.vote, ballot.choice);
+  return {};
+}
+
+std::string Room::perform(const SendMessage& message) {
+  asked_ = participant_.send_message(message.body, message.to, 1ms * message.life_ms);
+  return {};
+}
+
 std::string Room::perform(const Watch& watch) {
   std::string fault = attendance_.watch(watch.options);
   if (fault.empty()) show("pins", watch.pins);
@@ -380,7 +467,7 @@ std::string Room::perform(const Watch& watch) {
 }
 
 std::string Room::perform(const Switch& change) {
-  const bool on = change.on && !muted_;
+  const bool on = change.on && !muted_ && !is_in_audience_;
   if (change.track == Track::kAudio) show("microphone", on);
   if (change.track == Track::kVideo) show("camera", on);
   participant_.set_switch(change.track, on);
@@ -402,6 +489,7 @@ std::string Room::perform(const React& react) {
 }
 
 std::string Room::perform(const Record& record) {
+  if (record.on && view_["may"]["record"] == false) return "only moderators may record just now";
   recording_.want(record.on);
   follow_recording();
   return {};
@@ -419,8 +507,8 @@ std::string Room::perform(const SetClock& clock) {
 
 std::string Room::perform(const Save& save) {
   note_who_is_present();
-  const bool exists =
-      save.what == "minutes" || save.what == "earlier_minutes" || save.what == "quality";
+  const bool exists = save.what == "minutes" || save.what == "earlier_minutes" ||
+                      save.what == "signed_minutes" || save.what == "quality";
   return exists ? "" : "there is no such file";
 }
 

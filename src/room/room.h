@@ -4,6 +4,7 @@
 
 #include "core/membership/names.h"
 #include "room/attendance.h"
+#include "room/captions.h"
 #include "room/chat_book.h"
 #include "room/message.h"
 #include "room/minute_book.h"
@@ -49,6 +50,8 @@ class Room {
   std::string perform(const DoubtedChat& chat);
   std::string perform(const Order& order);
   std::string perform(const ByName& request);
+  std::string perform(const CastBallot& ballot);
+  std::string perform(const SendMessage& message);
   std::string perform(const Watch& watch);
   std::string perform(const Switch& change);
   std::string perform(const Leave& leave);
@@ -64,10 +67,12 @@ class Room {
   void follow_meeting();
   void follow_lobby();
   void follow_rights();
+  void take_caption(const CallEvent& message);
   void follow_recording();
   void switch_off();
   void take_minutes(const CallEvent& event);
   void note_who_is_present();
+  Result<nlohmann::json> signed_minutes() const;
   nlohmann::json files(std::string_view what) const;
   // True if that is a change.
   bool show(const char* key, nlohmann::json value);
@@ -78,6 +83,7 @@ class Room {
   MinuteBook minutes_;
   QualityLog quality_;
   Reactions reactions_;
+  Captions captions_;
   RecordingNotice recording_;
   WallClock clock_;
   CallMeeting meeting_;
@@ -90,6 +96,8 @@ class Room {
   uint64_t mutes_ = 0;      // how often one has switched the devices off
   uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;
+  bool is_in_audience_ = false;
+  bool has_seen_vote_ = false;
   bool saw_mute_ = false;  // the order for that
   // The list of members may show an unmute before or after the log has said whose doing it was.
   enum class Unmuter : uint8_t { kModerator, kNotYetKnown, kNobody };

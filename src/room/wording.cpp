@@ -82,6 +82,7 @@ constexpr auto kJargon = std::to_array<std::string_view>(
 
 constexpr auto kOrders = std::to_array<std::pair<std::string_view, std::string_view>>({
     {"promote", "made a moderator of"},
+    {"demote", "took a moderator's rights back from"},
     {"unban", "allowed back"},
     {"replace_invite", "replaced the link"},
     {"set_council", "changed who stores the meeting's events"},
@@ -114,7 +115,7 @@ std::optional<Narration> narration_of(const CallEvent& event) {
   const bool has_no_author = event.name == event.target;
   switch (event.type) {
     case Type::kJoin:
-      return Narration{"join", "joined"};
+      return Narration{"join", event.by_service ? "joined as a service" : "joined"};
     case Type::kLeave:
       return Narration{"leave", "left"};
     case Type::kMute:
@@ -144,6 +145,24 @@ std::optional<Narration> narration_of(const CallEvent& event) {
     case Type::kWhoMayShare:
       return Narration{"order", event.text == "everyone" ? "let everyone share a screen"
                                                          : "let only moderators share a screen"};
+    case Type::kWhoMaySpeak:
+      return Narration{
+          "order", event.text == "everyone" ? "let everyone speak" : "let only moderators speak"};
+    case Type::kWhoMayRecord:
+      return Narration{
+          "order", event.text == "everyone" ? "let everyone record" : "let only moderators record"};
+    case Type::kGiveFloor:
+      return Narration{"order", "gave the floor to", event.target};
+    case Type::kTakeFloor:
+      return Narration{"order", "took the floor back from", event.target};
+    case Type::kTitle:
+      return Narration{"order", "named the meeting", event.text};
+    case Type::kVoteOpened:
+      return Narration{"vote", "opened a vote:", event.text.substr(0, event.text.find('\n'))};
+    case Type::kBallot:
+      return Narration{"ballot", "voted", event.text};
+    case Type::kVoteClosed:
+      return Narration{"vote", "closed the vote:", event.text};
     case Type::kDoor:
       return Narration{"door", event.text == "open"    ? "opened the door"
                                : event.text == "lobby" ? "switched the lobby on"
@@ -173,6 +192,13 @@ std::string words_for_order(Action action, std::string_view argument) {
       {Action::kMuteAll, "Mute everyone"},
       {Action::kWhoMayChat, "Who may write: {}"},
       {Action::kWhoMayShare, "Who may share a screen: {}"},
+      {Action::kWhoMaySpeak, "Who may speak: {}"},
+      {Action::kWhoMayRecord, "Who may record: {}"},
+      {Action::kDemote, "Make {} a guest"},
+      {Action::kGiveFloor, "Give the floor to {}"},
+      {Action::kTakeFloor, "Take the floor back from {}"},
+      {Action::kOpenVote, "Open the vote"},
+      {Action::kCloseVote, "Close the vote"},
       {Action::kEnd, "End the meeting"},
       {Action::kDoor, "The door: {}"},
       {Action::kAdmit, "Admit {}"},

@@ -98,8 +98,7 @@ check::MemberTruth CallPlan::truth(Seat seat, const MemberPlan& member,
           .camera = has_camera(seat),
           .pins = pins_of(seat),
           .max_children = member.max_children,
-          .data_use = data_use(seat),
-          .relay_only = member.relay_only};
+          .data_use = data_use(seat)};
 }
 
 check::CallTruth CallPlan::truth() const {

@@ -13,7 +13,8 @@ namespace {
 
 bool falls_on_everyone(RequestKind kind) {
   using enum RequestKind;
-  return kind == kDeleteChat || kind == kMuteAll || kind == kEnd || kind == kReplaceInvite;
+  return kind == kDeleteChat || kind == kMuteAll || kind == kEnd || kind == kReplaceInvite ||
+         kind == kCloseVote;
 }
 
 bool ends_session(const Event& event) {
@@ -137,9 +138,10 @@ Time CallSession::close_by(Time now) const {
 }
 
 void CallSession::submit(Time now, Request request) {
-  if (request.kind != RequestKind::kPost && !is_utf8(request.text))
+  if (request.kind != RequestKind::kPost && !(is_utf8(request.text) && is_utf8(request.account)))
     return notify(Refused{request.id, "the text is not valid UTF-8"});
-  request.target = std::string(trimmed(request.target));  // as names are
+  if (request.kind != RequestKind::kVote)
+    request.target = std::string(trimmed(request.target));  // as names are
   const bool is_scope =
       request.kind == RequestKind::kDeleteChat && request.target == kOnlyThisMeeting;
   if (!request.target.empty() && !is_scope && falls_on_everyone(request.kind))
@@ -280,7 +282,7 @@ std::string CallSession::moderator_link() const {
   const bool moderates =
       (is_creator_ && !entered_) ||
       std::ranges::any_of(peer_.stats().members, [this](const MemberSummary& member) {
-        return member.id == peer_.id() && member.moderator && !member.stand_in;
+        return member.id == peer_.id() && member.moderator && !member.stand_in && !member.by_grant;
       });
   return moderates ? moderators_fragment(invite(), identity_) : "";
 }

@@ -10,6 +10,8 @@
 
 #include "core/base/wire.h"
 #include "core/crypto/cipher_suite.h"
+#include "core/crypto/spelling.h"
+#include "core/keeper/wire/authority.h"
 #include "session/pasted_text.h"
 
 namespace lanternhall {
@@ -251,6 +253,12 @@ Result<std::optional<Secret>> identity_in(std::string_view text) {
 }
 
 bool has_invite_prefix(std::string_view text) { return !beginnings_in(letters_in(text)).empty(); }
+
+std::string call_id_of(const Invite& invite) {
+  if (invite.deed == DeedId::kNone) return {};
+  const keeper::RecordId salt = keeper::record_of(real_suite(), beacon_of(invite));
+  return to_hex(keeper::owned_record(real_suite(), invite.deed, salt));
+}
 
 Secret beacon_of(const Invite& invite) {
   Secret call{};

@@ -47,6 +47,9 @@ std::string moderators_fragment(Invite invite, const Secret& identity);
 // Nothing if the text holds only an ordinary invite or link.
 Result<std::optional<Secret>> identity_in(std::string_view text);
 
+// See CallId. Empty for a call from before release 0.6.
+std::string call_id_of(const Invite& invite);
+
 // See PeerConfig::beacon.
 Secret beacon_of(const Invite& invite);
 

@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "core/crypto/cipher_suite.h"
+#include "core/crypto/spelling.h"
 #include "core/keeper/wire/authority.h"
+#include "core/membership/grant.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -19,7 +21,22 @@ std::vector<Secret> known_secrets(const StoredProfile& profile) {
   return secrets;
 }
 
+// Only the call knows its owner's key, and so whether the signature is good.
+std::string fault_in_grant(const Applicant& applicant, std::string_view name) {
+  if (applicant.grant.empty()) return {};
+  const Result<Grant> grant = read_grant(applicant.grant);
+  if (!grant) return grant.why();
+  if (to_hex(grant->call) != call_id_of(applicant.invite)) return "the grant is for another call";
+  if (to_base64url(grant->device) != device_of(applicant.identity))
+    return "the grant is for another device's key";
+  return grant->name == name ? "" : "the grant is for the name " + printable(grant->name);
+}
+
 }  // namespace
+
+std::string device_of(const Secret& identity) {
+  return to_base64url(real_suite().signing_key(identity).key);
+}
 
 Result<std::string> checked_label(std::string_view what, std::string_view given) {
   const std::string_view label = trimmed(given);
@@ -43,6 +60,8 @@ Result<Membership> membership_of(Applicant applicant) {
   if (name->empty()) return Failure{"a name is needed"};
   const Result<std::string> region = checked_label("region", applicant.region);
   if (!region) return Failure{region.why()};
+  applicant.grant = std::string(trimmed(applicant.grant));
+  if (std::string fault = fault_in_grant(applicant, *name); !fault.empty()) return Failure{fault};
 
   const MemberId member = real_suite().member_id_of_identity(applicant.identity);
   if (applicant.creates_call) {
@@ -87,6 +106,7 @@ Result<Membership> membership_of(Applicant applicant) {
                     .is_linked_device = applicant.is_linked_device && !was_let_in,
                     .owner = applicant.owner,
                     .name = *name,
+                    .grant = applicant.grant,
                     .region = *region,
                     .wall_clock = applicant.wall_clock,
                     .applied_requests = profile.requests->applied,

@@ -14,6 +14,7 @@ struct Applicant {
   bool is_linked_device = false;
   std::string name;  // empty: the stored one
   std::string region;
+  std::string grant;
   Secret identity{};      // random when first made, and stored by the platform
   Secret entropy{};       // random, and fresh for each run
   Duration wall_clock{};  // Unix time
@@ -39,6 +40,9 @@ struct Membership {
 };
 
 Result<Membership> membership_of(Applicant applicant);
+
+// That identity's public key, as a grant names its device.
+std::string device_of(const Secret& identity);
 
 // A name or a region without the space around it, if it is fit to be one. Empty stays empty.
 Result<std::string> checked_label(std::string_view what, std::string_view given);

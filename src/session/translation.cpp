@@ -16,16 +16,35 @@ static_assert(mirrors(Action::kUnban, RequestKind::kUnban));
 static_assert(mirrors(Action::kDeleteChat, RequestKind::kDeleteChat));
 static_assert(mirrors(Action::kSetCouncil, RequestKind::kSetCouncil));
 static_assert(mirrors(Action::kTurnAway, RequestKind::kTurnAway));
+static_assert(mirrors(Action::kCloseVote, RequestKind::kCloseVote));
 static_assert(mirrors(CallState::kWaiting, PeerState::kWaiting));
 static_assert(mirrors(Door::kLocked, DoorState::kLocked));
 static_assert(mirrors(Type::kChat, EventKind::kChat));
 
 // Released types lie between the log's first kinds and its later ones.
 constexpr Type type_of(EventKind kind) {
+  if (const int place = static_cast<int>(kind) - static_cast<int>(EventKind::kWhoMayJoin);
+      place >= 0)
+    return static_cast<Type>(static_cast<int>(Type::kWhoMayJoin) + place);
   constexpr int kBetween = static_cast<int>(Type::kPost) - static_cast<int>(EventKind::kPost);
   return static_cast<Type>(static_cast<int>(kind) + (kind > EventKind::kChat ? kBetween : 0));
 }
 static_assert(type_of(EventKind::kTurnAway) == Type::kTurnAway);
+static_assert(type_of(EventKind::kVoteClosed) == Type::kVoteClosed);
+
+CallVote translated(const VoteState& vote) {
+  return {vote.index,      vote.question, vote.choices,     vote.totals,
+          vote.electorate, vote.is_open,  vote.fingerprint, vote.yet_to_vote};
+}
+
+// As minutes have it.
+std::string words_for(const VoteState& result) {
+  std::string words;
+  for (size_t at = 0; at < result.choices.size(); ++at)
+    words += fmt::format("{}: {}, ", result.choices[at], result.totals[at]);
+  return fmt::format("{}of {} who could vote. Fingerprint {}", words, result.electorate,
+                     result.fingerprint);
+}
 
 CallEvent translated(const Applied& event) {
   CallEvent outer{type_of(event.kind), event.from, event.target, event.text, event.index};
@@ -33,6 +52,12 @@ CallEvent translated(const Applied& event) {
   outer.begins_meeting = event.begins_meeting;
   outer.after_meeting = event.after_meeting;
   outer.target_was_present = event.target_was_present;
+  outer.id = static_cast<uint64_t>(event.author);
+  outer.account = event.account;
+  outer.by_service = event.by_service;
+  outer.target_id = static_cast<uint64_t>(event.subject);
+  outer.target_account = event.target_account;
+  if (event.result) outer.text = words_for(*event.result);
   return outer;
 }
 
@@ -98,6 +123,14 @@ struct Translator {
   }
   CallEvent operator()(const Forgotten& event) const { return translated(event); }
   CallEvent operator()(const OrderApplied& event) const { return translated(event); }
+  CallEvent operator()(const MessageCame& event) const {
+    return {.type = Type::kMessage,
+            .name = event.from,
+            .target = event.is_private ? session.name() : "",
+            .text = event.body,
+            .id = static_cast<uint64_t>(event.author),
+            .account = event.account};
+  }
   CallEvent operator()(const ChatDeleted& event) const {
     return {.type = Type::kChatDeleted, .name = event.by, .index = event.through};
   }
@@ -152,7 +185,8 @@ std::vector<CallMember> translated(const std::vector<MemberSummary>& members) {
   for (const MemberSummary& one : members) {
     outer.push_back({one.name, one.moderator, one.muted, one.devices.microphone, one.devices.camera,
                      one.availability.away, one.availability.silent, one.stand_in,
-                     static_cast<uint64_t>(one.id), one.relay_only});
+                     static_cast<uint64_t>(one.id), one.relay_only, one.account, one.by_grant,
+                     one.is_service});
   }
   return outer;
 }
@@ -174,7 +208,13 @@ CallMeeting translated(const MeetingState& meeting) {
                     .hands = meeting.hands,
                     .recording = meeting.recording,
                     .only_moderators_chat = meeting.only_moderators_chat,
-                    .only_moderators_share = meeting.only_moderators_share};
+                    .only_moderators_share = meeting.only_moderators_share,
+                    .only_moderators_speak = meeting.only_moderators_speak,
+                    .only_moderators_record = meeting.only_moderators_record,
+                    .demands_grants = meeting.demands_grants,
+                    .floor = meeting.floor,
+                    .title = meeting.title};
+  if (meeting.vote) outer.vote = translated(*meeting.vote);
   for (const MeetingState::Visitor& visitor : meeting.waiting)
     outer.waiting.push_back({.name = visitor.name,
                              .silent = visitor.is_silent,
@@ -236,7 +276,7 @@ bool may_change_members(const CallEvent& event) {
 
 Request request_for(Action action, std::string_view argument) {
   Request request{.kind = static_cast<RequestKind>(action)};
-  (has_text(request.kind) ? request.text : request.target) = argument;
+  (takes_text(request.kind) ? request.text : request.target) = argument;
   return request;
 }
 
@@ -244,6 +284,18 @@ Request request_for(Action order, const CallMember& target) {
   Request request = request_for(order, target.name);
   request.meant = MemberId{target.id};
   return request;
+}
+
+Request ballot_for(uint64_t vote, std::string_view choice) {
+  return {.kind = RequestKind::kVote, .target = std::string(choice), .vote = vote};
+}
+
+Request message_for(std::string_view body, const CallMember& to, Duration lifetime) {
+  return {.kind = RequestKind::kMessage,
+          .target = to.name,
+          .text = std::string(body),
+          .meant = MemberId{to.id},
+          .lifetime = lifetime};
 }
 
 CallEvent packet_event(std::string_view speaker, const MediaPacket& packet) {

@@ -20,6 +20,8 @@ CallStats stats_of(const CallSession& session);
 bool may_change_members(const CallEvent& event);
 
 // The other way. Neither has an id yet.
+Request ballot_for(uint64_t vote, std::string_view choice);
+Request message_for(std::string_view body, const CallMember& to, Duration lifetime);
 Request request_for(Action action, std::string_view argument);
 Request request_for(Action order, const CallMember& target);
 Watching watching_for(const WatchOptions& options);

@@ -219,6 +219,7 @@ void SimulatedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
   const bool watches = !config.relay_only;
   config.owner = owner_;
   config.deed = plan_.deed(suite_, owner_);
+  if (outfit_) outfit_(config);
   observer_.started(world_.now, seat, disk);
   machines_[seat]->start(std::move(config));
   if (!watches) return;

@@ -21,6 +21,8 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   void set_tap(Tap* tap) { world_.tap = tap; }
   // Before any member starts.
   void let_founder_own() { owner_.reset(); }
+  // Has the last word on each run's configuration.
+  void set_outfitter(std::function<void(PeerConfig&)> outfit) { outfit_ = std::move(outfit); }
   // For whoever plays the call by hand. It must not call into a peer.
   void listen(std::function<void(Seat, const Event&)> listener) { listener_ = std::move(listener); }
 
@@ -122,6 +124,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   std::vector<std::string> faults_;
   std::function<void(Seat, const Event&)> listener_;
   std::optional<PublicKey> owner_ = scenario::kAbsentOwner;
+  std::function<void(PeerConfig&)> outfit_;
 };
 
 }  // namespace lanternhall::sim

@@ -40,6 +40,20 @@ TEST(KeepersList, LetsAFormerGuestWithTheNewInviteBeginAMeetingPastTheLobby) {
   EXPECT_TRUE(call[1].connects());
 }
 
+TEST(KeepersList, TakesADemotedModeratorForAGuest) {
+  World call;
+  call.gather(2);
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m1")));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kDemote, "m1")));
+  call[1].leave();
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
+  ASSERT_TRUE(call[0].is_acked(call[0].chat("about m1")));
+  call[0].leave();
+  call[1].start();
+  EXPECT_FALSE(call[1].connects()) << "with the old invite";
+  EXPECT_THAT(call[1].applied(EventKind::kChat), IsEmpty());
+}
+
 TEST(KeepersList, ForgetsWhomTheLedgerForgets) {
   World call;
   call.gather(2);

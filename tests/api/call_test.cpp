@@ -7,6 +7,7 @@
 
 #include "api/event_queue.h"
 #include "lanternhall/lanternhall.h"
+#include "lanternhall/owner.h"
 #include "rtp/packet.h"
 #include "rtp/rtcp.h"
 #include "runtime/fixtures.h"
@@ -67,6 +68,29 @@ class Library : public testing::Test {
   LocalRendezvous rendezvous;
   std::string invite;
 };
+
+TEST_F(Library, AnOwnerCreatesACallAndOrdersFromOutsideInBothLanguages) {
+  const std::string owner = scratch / "owner.key";
+  const OwnedCall made =
+      create_call({.rendezvous = rendezvous.address(), .owner = owner, .title = "Budget"});
+  EXPECT_EQ(made.id.size(), 32);
+  EXPECT_EQ(device_key(owner).size(), 43);
+  invite = made.invite;
+  const auto bo = enter("bo");
+  give_order(owner, invite, Action::kMute, "bo");
+  EXPECT_EQ(await(*bo, Type::kMute).target, "bo");
+  EXPECT_THROW(give_order_on_account(owner, invite, Action::kKick, "u7"), std::runtime_error);
+  EXPECT_EQ(lh_give_order(owner.c_str(), invite.c_str(), LH_KICK, "nobody", nullptr), -1);
+  EXPECT_EQ(lh_give_order(owner.c_str(), invite.c_str(), LH_END, nullptr, nullptr), 0);
+  await(*bo, Type::kEnded);
+
+  char id[33];
+  char second[512];
+  ASSERT_GT(lh_create_call(rendezvous.address().c_str(), owner.c_str(), 1, id, second, 512), 0);
+  EXPECT_NE(id, made.id);
+  Call stranger({.invite = second, .name = "eve", .listen = "127.0.0.1:0"});
+  EXPECT_THAT(await(stranger, Type::kEnded).text, HasSubstr("needs a grant"));
+}
 
 TEST_F(Library, EventsThatWereNeverTakenComeAgainInTheNextRun) {
   auto ada = enter("ada");
@@ -294,8 +318,8 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   if (sizeof(void*) != 8) return;
   EXPECT_EQ(sizeof(lh_options), 64);
   EXPECT_EQ(sizeof(lh_event), 96);
-  EXPECT_EQ(sizeof(CallOptions), 9 * sizeof(std::string) + 16);
-  EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 48);
+  EXPECT_EQ(sizeof(CallOptions), 10 * sizeof(std::string) + 24);
+  EXPECT_EQ(sizeof(CallEvent), 5 * sizeof(std::string) + 2 * sizeof(Bytes) + 72);
 }
 
 TEST_F(Library, ALoneFounderWaitsForTheServersUnderEitherCouncil) {

@@ -4,8 +4,8 @@ add_library(fuzz_room OBJECT EXCLUDE_FROM_ALL room.cpp)
 target_include_directories(fuzz_room PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_room PUBLIC lanternhall_browser lanternhall_runtime)
 
-foreach(name datagrams door endpoint gateway invite keeper native_end page_messages rtp
-             state_folder stored_state tab)
+foreach(name datagrams door endpoint gateway grant invite keeper minutes native_end page_messages
+             rtp state_folder stored_state tab)
   add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${name}.cpp)
   target_compile_options(fuzz_${name} PRIVATE ${lanternhall_warnings})
   target_link_libraries(fuzz_${name} PRIVATE fuzz_room)

@@ -34,7 +34,7 @@ struct Ambush {
     edit.apply(bytes, head, sealed ? kTagBytes : 0);
   }
 
-  static constexpr uint8_t kUnsealed = static_cast<uint8_t>(Channel::kMedia) + 1;
+  static constexpr uint8_t kUnsealed = static_cast<uint8_t>(Channel::kCourier) + 1;
   static constexpr uint8_t kTypes = 16;  // a higher type stands for any
 
   uint8_t channel;
@@ -63,11 +63,11 @@ void play(FuzzedDataProvider& input) {
       room.post({Room::address(any_seat()), to, some_bytes(input, 2047)});
     } else if (step == Step::kRequest) {
       const auto kind = static_cast<RequestKind>(
-          input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kTurnAway)));
+          input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kMessage)));
       const std::string word =
           input.PickValueInArray({"open", "lobby", "locked", "moderators", "on"});
       const std::string target = input.ConsumeBool() ? Room::name(any_seat()) : word;
-      room.peer(seat)->submit(room.now(), {id, kind, target, "hello"});
+      room.peer(seat)->submit(room.now(), {id, kind, target, "Hello?\non\nopen"});
     } else if (step == Step::kRestart) {
       // An edited entry may have reached the disk.
       room.disk(seat) = {};

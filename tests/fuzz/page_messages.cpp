@@ -11,7 +11,7 @@ namespace {
 using namespace lanternhall;
 using nlohmann::json;
 
-constexpr std::array<std::string_view, 14> kRequests{
+constexpr std::array<std::string_view, 17> kRequests{
     R"({"do":"chat","text":"hello"})",
     R"({"do":"kick","target":"bo","id":"7"})",
     R"({"do":"transfer_host","target":"bo"})",
@@ -20,6 +20,9 @@ constexpr std::array<std::string_view, 14> kRequests{
     R"({"do":"screen","on":true})",
     R"({"do":"screen","on":true,"sound":true})",
     R"({"do":"door","to":"lobby"})",
+    R"({"do":"open_vote","question":"Now?","choices":["Yes","No"]})",
+    R"({"do":"vote","vote":3,"choice":"Yes"})",
+    R"({"do":"message","body":"x","life_ms":9,"target":"bo","id":"7"})",
     R"({"do":"react","with":"agree"})",
     R"({"do":"quality","on":true})",
     R"({"do":"clock","unix_ms":1798761600000,"utc_offset_minutes":-210})",

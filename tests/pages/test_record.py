@@ -1,6 +1,9 @@
 """Minutes and recordings cannot be made again, so nothing loses them unsaid."""
 
+import json
+import subprocess
 import time
+from typing import Any
 
 import pytest
 
@@ -26,6 +29,7 @@ SLOW_TO_FINISH = """{
     return name.startsWith("recording") ? held.then(() => finished) : held;
   };
 }"""
+CUES = bytes.fromhex("1c53bb6b")
 LONGER_THAN_A_MEETING_WAITS_S = 35
 
 
@@ -85,6 +89,33 @@ def test_a_recording_that_the_browser_ends_is_told_of_and_goes_on(call: TabCall)
     saved(ada, "recording-*.webm")
     until(lambda: ada.evaluate("recorders[1]?.state") == "recording", "the next file")
     all_see([ada], "#recorded", "recorded by you")
+
+
+@pytest.mark.parametrize("kind", ["chromium", "firefox"])
+def test_a_recording_has_a_duration_and_an_index(call: TabCall, kind: str) -> None:
+    call.camera = "testsrc2=160x90:5"
+    ada = call.enter(call.open_browser(kind))
+    press(ada, "#open-menu", "#record")
+    until(lambda: ada.evaluate(PARTS_STORED), "a part of the recording")
+    time.sleep(10)
+    press(ada, "#open-menu", "#record")
+    file = saved(ada, "recording-*.webm")
+    entries = ["-show_entries", "format=duration:packet=pts_time,flags"]
+
+    def probe(*more: str) -> Any:
+        done = subprocess.run(["ffprobe", "-v", "warning", "-of", "json", *entries, *more, file],
+                              capture_output=True, text=True, check=True)
+        assert done.stderr == ""
+        return json.loads(done.stdout)
+
+    whole = probe()
+    last = max(float(each["pts_time"]) for each in whole["packets"])
+    assert last > 10 and float(whole["format"]["duration"]) == pytest.approx(last, abs=0.1)
+    pictures = probe("-select_streams", "v")["packets"]
+    keyframe = [each for each in pictures if "K" in each["flags"]][-1]
+    there = f"{keyframe['pts_time']}%+#1"
+    assert probe("-select_streams", "v", "-read_intervals", there)["packets"] == [keyframe]
+    assert file.read_bytes().index(CUES) < 1000
 
 
 def test_an_empty_second_file_is_not_called_a_lost_recording(call: TabCall) -> None:

@@ -26,6 +26,12 @@ struct RecordingParticipant final : Participant {
     requests.emplace_back(action, target.name, target.id);
     return requests.size();
   }
+  uint64_t vote(uint64_t /*index*/, std::string_view /*choice*/) override { return 0; }
+  uint64_t send_message(std::string_view body, const CallMember& to,
+                        std::chrono::milliseconds /*life*/) override {
+    messages.emplace_back(body, to.name);
+    return 0;
+  }
   std::string watch(const WatchOptions& options) override {
     if (options.tiles > 49) return "too many tiles";
     tiles = options.tiles;
@@ -50,6 +56,7 @@ struct RecordingParticipant final : Participant {
   std::vector<StoppedTrack> stopped;
   std::vector<std::tuple<Action, std::string, uint64_t>> requests;
   std::vector<std::pair<Track, int>> sent;
+  std::vector<std::pair<std::string, std::string>> messages;
   std::set<Track> on{Track::kAudio, Track::kVideo};
   uint32_t tiles = 9;
   bool screen_sound = false;

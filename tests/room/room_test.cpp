@@ -182,7 +182,7 @@ TEST_F(RoomTest, TheChatKeepsItsLastThousandLinesWhateverTheirBytes) {
 }
 
 TEST_F(RoomTest, AnOrderKeepsAllOfItsTargetsId) {
-  ask({{"do", "kick"}, {"target", "bo"}, {"id", "18446744073709551614"}});
+  ask({{"do", "kick"}, {"target", "bo"}, {"id", "fffffffffffffffe"}});
   EXPECT_THAT(ada.requests, ElementsAre(FieldsAre(Action::kKick, "bo", UINT64_MAX - 1)));
 }
 

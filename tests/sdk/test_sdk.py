@@ -101,6 +101,28 @@ def test_typescript_knows_the_package(folder: Path) -> None:
                     "es2022", "app.ts"], cwd=folder, check=True)
 
 
+def test_an_applications_own_track_is_followed_and_its_recording_announced(call: TabCall) -> None:
+    call.camera = "testsrc2=160x90:5"
+    chair = call.add_native("chair", audio_out=None)
+    app = App(call.open_browser("chromium"))
+    app.prepare(link=call.invite)
+    assert app.join(name="ada") is None
+    assert app.get("call.post({ x: 1 })")["threw"] == "TypeError"
+
+    assert app.get("""navigator.mediaDevices.getUserMedia({ audio: true }).then(
+        (stream) => call.devices.set("microphone", (window.own = stream.getTracks()[0])))""")
+    app.get("call.devices.choose('microphone', 'default').then(() => (own.enabled = false))")
+    app.wait_for("!call.devices.get('microphone').track.enabled")
+    app.get("own.stop()")
+    app.wait_for("!call.self.microphone")
+
+    record = "call.request({ do: 'record', on: true }).then(() => call.meeting.recording)"
+    assert app.get(record) == ["ada"]
+    chair.request("who_may_record", to="moderators").acked()
+    app.wait_for("!call.may.record")
+    assert app.get(record)["threw"] == "Refused"
+
+
 def test_requests_get_their_fates_and_a_page_can_join_again(call: TabCall) -> None:
     call.camera = "testsrc2=160x90:15"
     chair = call.add_native("chair")

@@ -97,6 +97,8 @@ class Story final : private sim::Tap {
   void join_all(const Names& names, const Person& person = {});
   // Only starts it.
   void arrive(const std::string& name, const Person& person = {});
+  // Changes each later run's configuration, as to give it a grant.
+  void outfit(std::function<void(PeerConfig&)> change) { call_.set_outfitter(std::move(change)); }
   // Moves the child there if it is elsewhere, and runs until the old slot has drained.
   void place(const std::string& child, const std::string& parent);
   void give_floor(const std::string& name, uint32_t floor = 0);

@@ -27,6 +27,10 @@ class ThriftySuite final : public CipherSuite {
   std::optional<Secret> agree(const Secret& mine, const PublicKey& theirs) const override {
     return real_.agree(mine, theirs);
   }
+  std::optional<Secret> agree_as_identity(const Secret& mine,
+                                          const PublicKey& theirs) const override {
+    return real_.agree_as_identity(mine, theirs);
+  }
   Secret hash(const Secret& key, ByteView bytes) const override { return real_.hash(key, bytes); }
   void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
             std::span<uint8_t> out) const override {

@@ -5,11 +5,11 @@ import { pictureOf } from "../media/pictures.js";
 import { unseenVideo } from "../media/playing.js";
 import { contextWithoutDevice } from "../peer/silence.js";
 import { Devices } from "./devices.js";
-import { Gone, messageOf, Refused, Replaced } from "./errors.js";
+import { Gone, messageOf, Refused, Replaced, Unknown } from "./errors.js";
 import { Requests } from "./requests.js";
 import { WorkerRoom } from "./worker_room.js";
 
-/** @import { Meeting, Member, Room, RoomRequest, SwitchNotes, View, Visit } from "../types.js" */
+/** @import { Meeting, Member, Room, RoomRequest, SwitchNotes, View, Visit, Vote } from "../types.js" */
 
 /**
  * As `lanternhall --json` prints it. docs/cli.md lists the events.
@@ -22,7 +22,11 @@ import { WorkerRoom } from "./worker_room.js";
  * @property {number} index
  * @property {string} kind such as "join", "leave", "chat", "post", "mute" or "kick"
  * @property {string} from
+ * @property {string} id of that member
+ * @property {string} [account] as its grant names it
  * @property {string} [target]
+ * @property {string} [target_id]
+ * @property {string} [target_account]
  * @property {string} [text] of a chat line
  * @property {string} [body] of a post
  * @property {number} [time_ms]
@@ -39,12 +43,14 @@ import { WorkerRoom } from "./worker_room.js";
  * @typedef {object} Listeners
  * @property {() => void} change of anything that the call's properties show
  * @property {(event: Applied) => void} applied
+ * @property {(message: { from: string, id: string, account?: string, body: string, private: boolean }) => void} message
  * @property {(event: CallEvent) => void} event
  * @property {(sentence: string) => void} notice for the user, of a picture that this browser cannot code
  */
 
 /**
- * @typedef {"mute" | "unmute" | "kick" | "promote" | "mute_microphone" | "admit" | "turn_away" | "lower_hand" | "unban"} Order
+ * @typedef {"mute" | "unmute" | "kick" | "promote" | "demote" | "mute_microphone" | "admit" | "turn_away" | "lower_hand"
+ *   | "give_floor" | "take_floor" | "unban"} Order
  */
 
 /** @type {Call | undefined} A page has one loudspeaker, and one set of devices. */
@@ -76,7 +82,7 @@ export class Call {
   #room;
   #requests;
   /** @type {{ [Type in keyof Listeners]: Set<Listeners[Type]> }} */
-  #listeners = { change: new Set(), applied: new Set(), event: new Set(), notice: new Set() };
+  #listeners = { change: new Set(), applied: new Set(), message: new Set(), event: new Set(), notice: new Set() };
   /** @type {"new" | "starting" | "running" | "ended"} */
   #stage = "new";
   #isTakingView = false;
@@ -155,6 +161,11 @@ export class Call {
     return this.view?.meeting;
   }
 
+  /** What the meeting's rules and this member's role allow. */
+  get may() {
+    return this.view?.may;
+  }
+
   /** The browser waits for a click before it plays sound. Call wake() in one. */
   get needsClick() {
     return media.isHeld();
@@ -193,6 +204,9 @@ export class Call {
   async join(visit) {
     if (this.#stage !== "new") throw new Error("A call is joined once, so make a new one to join again.");
     if (typeof visit?.name !== "string") throw new TypeError("Joining takes a name, as in join({ name }).");
+    if (visit.grant !== undefined && typeof visit.grant !== "function") {
+      throw new TypeError("A grant is for one device, so give a function that fetches it.");
+    }
     this.#stage = "starting";
     const failed = this.ended.then(({ message }) => Promise.reject(new Refused(message || "The call ended before it was joined.")));
     failed.catch(() => {});
@@ -291,6 +305,32 @@ export class Call {
   }
 
   /**
+   * A message that is not stored. A private one resolves once its recipient has opened it.
+   * @param {string} body up to 900 bytes
+   * @param {{ to?: Member, lifeMs?: number }} options
+   */
+  async message(body, options = {}) {
+    const { to, lifeMs = 5000 } = options;
+    if ("to" in options && !to?.id) throw new TypeError("A private message is for one of the call's members.");
+    return this.request({ do: "message", body, life_ms: lifeMs, target: to?.name, id: to?.id });
+  }
+
+  /**
+   * Casts this member's one ballot in that vote.
+   * @param {Vote} vote
+   * @param {string} choice
+   */
+  vote({ vote }, choice) {
+    return this.request({ do: "vote", vote, choice });
+  }
+
+  /** For a moderator: this meeting's events so far, as the text of a file that `lanternhall verify` checks. */
+  async signedMinutes() {
+    const { files = [] } = await this.send({ do: "save", what: "signed_minutes" });
+    return files[0].text;
+  }
+
+  /**
    * A moderator's order for that very member. It is refused if someone else has taken the name since.
    * @param {Order} order
    * @param {{ name: string, id?: string }} member
@@ -303,8 +343,34 @@ export class Call {
    * Resolves once the call has stored it, and rejects with Refused or Unknown.
    * @param {RoomRequest} request docs/sdk.md lists them
    */
-  request(request) {
-    return this.#stage === "running" ? this.#requests.decide(request) : Promise.reject(new Refused("This member is not in the call."));
+  async request(request) {
+    if (this.#stage !== "running") throw new Refused("This member is not in the call.");
+    for (const text of [request.text, request.body]) {
+      if (text !== undefined && !(typeof text === "string" && text.isWellFormed())) throw new TypeError("A text or a body must be a well-formed string.");
+    }
+    return request.do === "record" ? this.#announceRecording(request) : this.#requests.decide(request);
+  }
+
+  /**
+   * The room takes this as a wish, which it repeats in each meeting, so only the view tells of its fate.
+   * @param {RoomRequest} request
+   * @returns {Promise<{ index?: number }>}
+   */
+  async #announceRecording(request) {
+    const sent = this.send(request);
+    await sent;
+    let forget = () => {};
+    return new Promise((resolve, reject) => {
+      const look = () => {
+        const { view } = this;
+        if (this.#stage === "ended") return reject(new Unknown("this member stopped before the call answered"));
+        if (!view || view.taken < sent.number) return;
+        if (view.records !== request.on) return reject(new Refused("A moderator or a later request has overruled that."));
+        if (view.meeting.recording.includes(view.name) === request.on) resolve({});
+      };
+      forget = this.on("change", look);
+      look();
+    }).finally(() => forget());
   }
 
   /**
@@ -340,7 +406,7 @@ export class Call {
   #takeEvent(event) {
     this.#requests.follow(event);
     this.#tell("event", event);
-    if (event.event === "applied") this.#tell("applied", event);
+    if (event.event === "applied" || event.event === "message") this.#tell(event.event, event);
   }
 
   #change() {

@@ -23,6 +23,7 @@ import { isLoss, messageOf } from "./errors.js";
  * @property {string} [trouble] why it is off, unless the user or a moderator did that
  * @property {MediaStreamTrack} [track]
  * @property {MediaStreamTrack} [sound] of a shared tab
+ * @property {MediaStreamTrack} [own] the application's, of which `track` is a copy
  * @property {boolean} [byUser]
  * @property {boolean} [told] the room knows
  * @property {boolean} [live] the track is in the preview or the call
@@ -32,6 +33,7 @@ import { isLoss, messageOf } from "./errors.js";
 const REMEMBERED = ["microphone", "camera"];
 /** @type {Device[]} */
 const DEVICES = [...REMEMBERED, "screen"];
+const FOLLOW_OWN_EVERY_MS = 40;
 const ENDED = {
   microphone: "Nobody can hear you, because your microphone was unplugged or taken away.",
   camera: "Nobody can see you, because your camera was unplugged or taken away.",
@@ -86,7 +88,7 @@ export class Devices {
     this.#notes = notes;
   }
 
-  /** By a moderator. Nothing can be switched on meanwhile. */
+  /** By a moderator, or because only moderators may speak. Nothing can be switched on meanwhile. */
   get muted() {
     return this.#muted;
   }
@@ -119,13 +121,14 @@ export class Devices {
   }
 
   /**
-   * Changes to another microphone or camera, without switching it on.
+   * Changes to another microphone or camera, without switching it on. It never replaces the application's own track.
    * @param {Device} device
    * @param {string} id
    */
   async choose(device, id) {
     this.preferred[device] = id;
-    if (isWanted(this.#latest[device])) await this.#set(device, true);
+    const press = this.#latest[device];
+    if (isWanted(press) && !press.own) await this.#set(device, true);
   }
 
   /**
@@ -171,7 +174,7 @@ export class Devices {
    * @param {View} view
    */
   follow({ muted, mutes, quietings, may }) {
-    this.#muted = muted;
+    this.#muted = muted || !may.speak;
     this.#mayShare = may.share;
     if (!may.share && this.#latest.screen.on) this.#set("screen", false, NO_SHARING);
     if (may.share && this.#latest.screen.trouble === NO_SHARING) this.#set("screen", false);
@@ -191,7 +194,7 @@ export class Devices {
     if (on && device === "screen" && !this.#mayShare) return this.#set(device, false, NO_SHARING);
     stop(this.#latest[device]);
     /** @type {Press} */
-    const press = (this.#latest[device] = { on, trouble });
+    const press = (this.#latest[device] = { on, trouble, own });
     const wanted = isWanted(press);
     // In the preview, the user may yet turn out to be someone else.
     if (REMEMBERED.includes(device) && (this.#joined || !wanted)) this.#notes.set(this.#name, device, wanted ? "wanted" : "off");
@@ -205,11 +208,25 @@ export class Devices {
       if (this.#latest[device] !== press) return stop(press);
       press.track.onended = () => this.#fail(device, press, ENDED[device]);
       press.track.onmute = press.track.onunmute = this.#onChange;
+      this.#followOwn(device, press);
     }
     if (this.#joined) return this.#publish(device, press);
     press.live = on;
     this.#onChange();
   };
+
+  /**
+   * An application mutes its track by stopping or disabling it, and neither has an event.
+   * @param {Device} device
+   * @param {Press} press
+   */
+  #followOwn(device, press) {
+    const { own, track } = press;
+    if (!own || track?.readyState !== "live") return;
+    if (own.readyState === "ended") return void this.#set(device, false);
+    track.enabled = own.enabled;
+    setTimeout(() => this.#followOwn(device, press), FOLLOW_OWN_EVERY_MS);
+  }
 
   /**
    * Every way in which a device goes off by itself ends here, so that none goes unsaid.

@@ -10,6 +10,7 @@ export { whyUnsupported } from "../peer/peer.js";
 /** @typedef {import("../types.js").Device} Device */
 /** @typedef {import("../types.js").Meeting} Meeting */
 /** @typedef {import("../types.js").Member} Member */
+/** @typedef {import("../types.js").Vote} Vote */
 /** @typedef {import("./call.js").CallEvent} CallEvent */
 /** @typedef {import("./call.js").Ending} Ending */
 /** @typedef {import("./devices.js").DeviceState} DeviceState */

@@ -16,7 +16,7 @@ export class WorkerRoom {
   #news = [];
   #onNews = () => {};
   /** @type {Record<string, ((message: any) => void)[]>} The room answers each kind of question in order. */
-  #awaiting = { answer: [], visits: [], kept_minutes: [] };
+  #awaiting = { answer: [], visits: [], kept_minutes: [], wants_grant: [] };
   #removed = "";
   #hasJoined = false;
 
@@ -69,14 +69,18 @@ export class WorkerRoom {
   };
 
   /** @param {Visit} visit */
-  async join(visit) {
+  async join({ name, token, isSomeoneElse, grant }) {
     const why = whyUnsupported();
     if (why) throw new Error(why);
     const peer = this.#prepared();
     this.#removed = "";
-    const joining = peer.join({ ...visit, link: this.#link }, (stopped) => this.#take({ stopped }));
+    const joining = peer.join({ name, token, isSomeoneElse, link: this.#link, awaitsGrant: Boolean(grant) }, (stopped) => this.#take({ stopped }));
+    const granting = grant && this.#next("wants_grant").then(grant).then((text) => {
+      if (typeof text !== "string") throw new TypeError("The function for the grant must give it as text.");
+      peer.giveGrant(text);
+    });
     try {
-      await Promise.race([joining, this.#checkOrigin().then(() => joining)]);
+      await Promise.race([joining, Promise.all([this.#checkOrigin(), granting, joining])]);
     } catch (error) {
       peer.close();
       this.#peer = null;

@@ -159,7 +159,6 @@ export const media = {
 
   /** @param {Device} device */
   sent: (device) => tracks[device],
-  sharesSound: () => sharedSound?.readyState === "live",
   /** @type {Sound["tap"]} */
   tap: (onStream) => sound?.tap(onStream),
   /** Whether the browser waits for a click before it plays or records. */

@@ -18,7 +18,8 @@
  */
 
 /**
- * @typedef {{kind: "start", name: string, link: string, token: string, isSomeoneElse: boolean}
+ * @typedef {{kind: "start", name: string, link: string, token: string, isSomeoneElse: boolean, awaitsGrant: boolean}
+ *   | {kind: "grant", text: string}
  *   | {kind: "prepare", server: string}
  *   | {kind: "look", link: string}
  *   | {kind: "kept minutes", number: number}

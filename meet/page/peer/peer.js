@@ -61,11 +61,12 @@ export class Peer {
 
   /**
    * Call this once, and from a click, since a browser starts the carrier's silent audio only then.
-   * @param {{name: string, link: string, token?: string, isSomeoneElse?: boolean}} visit An empty link starts a meeting.
+   * @param {{name: string, link: string, token?: string, isSomeoneElse?: boolean, awaitsGrant?: boolean}} visit An empty link
+   *   starts a meeting. If it awaits a grant, a message of "wants_grant" asks for that.
    * @param {(why: string) => void} [onCrash] The member has stopped, and only a new one can go on.
    * @returns {Promise<void>} Rejects with one sentence.
    */
-  join({ name, link, token = "", isSomeoneElse = false }, onCrash = () => {}) {
+  join({ name, link, token = "", isSomeoneElse = false, awaitsGrant = false }, onCrash = () => {}) {
     return new Promise((resolve, reject) => {
       if (this.#failure) throw new Error(this.#failure);
       this.#onFailed = (why) => reject(new Error(why));
@@ -74,8 +75,13 @@ export class Peer {
         resolve();
       };
       this.#connections.keepRunning();
-      this.#tell({ kind: "start", name, link, token, isSomeoneElse });
+      this.#tell({ kind: "start", name, link, token, isSomeoneElse, awaitsGrant });
     });
+  }
+
+  /** @param {string} text */
+  giveGrant(text) {
+    this.#tell({ kind: "grant", text });
   }
 
   /** @param {string} text */

@@ -79,7 +79,7 @@ void ChairRules::follow(Seat witness, const Applied& event) {
   using enum EventKind;
   const std::string& name = event.target.empty() ? event.from : event.target;
   if (event.kind == kHandRaised || event.kind == kHandLowered || event.kind == kLeave ||
-      event.kind == kKick) {
+      event.kind == kKick || event.kind == kGiveFloor) {
     std::vector<std::string> hands = hands_from_.rbegin()->second;
     if (event.kind != kHandRaised) std::erase(hands, name);
     if (event.kind == kHandRaised && std::ranges::count(hands, name) == 0) hands.push_back(name);

@@ -47,6 +47,24 @@ std::optional<EventKind> event_kind_of(RequestKind kind) {
       return EventKind::kAdmit;
     case RequestKind::kTurnAway:
       return EventKind::kTurnAway;
+    case RequestKind::kWhoMayJoin:
+      return EventKind::kWhoMayJoin;
+    case RequestKind::kWhoMaySpeak:
+      return EventKind::kWhoMaySpeak;
+    case RequestKind::kWhoMayRecord:
+      return EventKind::kWhoMayRecord;
+    case RequestKind::kGiveFloor:
+      return EventKind::kGiveFloor;
+    case RequestKind::kTakeFloor:
+      return EventKind::kTakeFloor;
+    case RequestKind::kSetTitle:
+      return EventKind::kTitle;
+    case RequestKind::kOpenVote:
+      return EventKind::kVoteOpened;
+    case RequestKind::kVote:
+      return EventKind::kBallot;
+    case RequestKind::kCloseVote:
+      return EventKind::kVoteClosed;
     default:
       return std::nullopt;
   }
@@ -54,7 +72,9 @@ std::optional<EventKind> event_kind_of(RequestKind kind) {
 
 bool names_a_setting(EventKind kind) {
   return kind == EventKind::kRecording || kind == EventKind::kWhoMayChat ||
-         kind == EventKind::kWhoMayShare || kind == EventKind::kDoor;
+         kind == EventKind::kWhoMayShare || kind == EventKind::kDoor ||
+         kind == EventKind::kBallot ||
+         (kind >= EventKind::kWhoMayJoin && kind <= EventKind::kWhoMayRecord);
 }
 
 }  // namespace

@@ -106,30 +106,29 @@ void MeetingRules::follow(Seat witness, const Applied& event) {
                                                      : kNoSeat;
   if (gone != kNoSeat) {
     SeatState& state = seats_[gone];
-    state.is_present = false;
+    // A service may wait for the first person, but keeps no meeting open.
+    is_over_ |= std::exchange(state.is_present, false) && !state.is_service && !has_people();
     state.left_at = event.kind == EventKind::kLeave ? event.index : 0;
     state.may_have_said_goodbye = state.leaves_asked > 0;
     state.leaves_asked = std::max(state.leaves_asked - 1, 0);
   }
   was_ended_ |= event.kind == EventKind::kEnd;
-  // A member that only relays may wait for the first person, but keeps no meeting open.
-  const bool person_went = gone != kNoSeat && !call_.members[gone].relay_only;
-  bool is_open = false;
-  for (Seat seat = 0; seat < call_.seats(); ++seat)
-    is_open |= seats_[seat].is_present && !(person_went && call_.members[seat].relay_only);
-  is_over_ |= was_ended_ || !is_open;
+  is_over_ |= was_ended_ || std::ranges::none_of(seats_, &SeatState::is_present);
   if (is_over_ && ends_.size() < first_indexes_.size()) ends_.emplace_back(event.index, call_.now);
 }
 
 void MeetingRules::follow_join(Seat witness, Seat joiner, const Applied& event) {
   note_company();
-  if (event.begins_meeting != is_over_) {
+  // A meeting in which services have waited is dated anew by its first person.
+  const bool follows_services = !is_over_ && !event.by_service && !has_people();
+  if (event.begins_meeting != (is_over_ || follows_services)) {
     call_.violated(Violation::kOrder, witness, "applied {}'s join at index {}, {}", event.from,
                    event.index, is_over_ ? "in no meeting" : "as a meeting's first");
   }
   if (std::exchange(is_over_, false)) follow_next_meeting(witness, event);
   SeatState& state = seats_[joiner];
   state.is_present = true;
+  state.is_service = event.by_service;
   state.left_at = 0;
   state.heard_by = kNoSeat;
   state.last_meeting = first_indexes_.size();
@@ -165,6 +164,11 @@ void MeetingRules::follow_next_meeting(Seat witness, const Applied& join) {
   was_ended_ = false;
   longest_vacancy_ = {};
   hosted_at_ = call_.now;
+}
+
+bool MeetingRules::has_people() const {
+  return std::ranges::any_of(
+      seats_, [](const SeatState& state) { return state.is_present && !state.is_service; });
 }
 
 bool MeetingRules::may_end_orders() const {

@@ -39,6 +39,7 @@ class MeetingRules {
     uint64_t lowest_index = UINT64_MAX;
     uint64_t highest_index = 0;
     bool is_present = false;
+    bool is_service = false;
     bool is_muted = false;
     uint64_t lowest_text = UINT64_MAX;
     uint64_t backlog_from = 0;  // the first index whose text it may be given
@@ -70,6 +71,7 @@ class MeetingRules {
   void follow_join(Seat witness, Seat joiner, const Applied& event);
   void follow_next_meeting(Seat witness, const Applied& join);
   void follow_mute(Seat witness, const Applied& event);
+  bool has_people() const;
   bool may_end_orders() const;
   bool must_end_orders() const;
   void note_company();

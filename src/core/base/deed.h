@@ -14,6 +14,9 @@ struct Deed {
   static void fields(auto& self, auto& codec) { codec(self.owner, self.founder); }
 };
 
+// Names a call that has a deed, to its servers and in grants. It is no secret.
+using CallId = std::array<uint8_t, 16>;
+
 // A deed's hash, which every invite to its call has.
 enum class DeedId : uint64_t { kNone };
 

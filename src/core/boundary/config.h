@@ -45,7 +45,9 @@ struct PeerConfig {
   bool is_set_aside = false;  // its log is one that the call went on without
   bool is_tab = false;        // of a browser. It may vanish with its storage, so it holds no seat
   bool relay_only = false;    // as in Member
+  bool is_service = false;    // see Member
   std::string name;
+  std::string grant;         // the owner's word on who this is. See Grant
   std::string region;        // empty: derived from the public address
   uint32_t uplink_kbps = 0;  // only a claim; 0: unknown
   uint32_t max_children = 8;

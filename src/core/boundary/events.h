@@ -64,6 +64,15 @@ enum class EventKind : uint8_t {
   kDoor,
   kAdmit,
   kTurnAway,
+  kWhoMayJoin,
+  kWhoMaySpeak,
+  kWhoMayRecord,
+  kGiveFloor,
+  kTakeFloor,
+  kTitle,
+  kVoteOpened,
+  kBallot,
+  kVoteClosed,
 };
 
 constexpr std::string_view word_for(EventKind kind) {
@@ -84,7 +93,16 @@ constexpr std::string_view word_for(EventKind kind) {
                               "end",
                               "door",
                               "admit",
-                              "turn_away"};
+                              "turn_away",
+                              "who_may_join",
+                              "who_may_speak",
+                              "who_may_record",
+                              "give_floor",
+                              "take_floor",
+                              "title",
+                              "vote_opened",
+                              "ballot",
+                              "vote_closed"};
   return static_cast<size_t>(kind) < kWords.size() ? kWords[static_cast<size_t>(kind)] : "other";
 }
 
@@ -101,6 +119,21 @@ struct Applied {
   bool was_foretold = false;   // a mute of this peer, of which UnsavedMutes has told
   bool after_meeting = false;  // a leave or the end of a mute, logged once its meeting was over
   bool target_was_present = false;  // a kick of someone who had not left
+  MemberId author = kNobody;
+  std::string account;  // these two by their grants, if they have any
+  std::string target_account;
+  bool by_service = false;
+  std::string proof;                // of kBallot: the encoded Ballot
+  std::optional<VoteState> result;  // of kVoteClosed
+};
+
+// An application's message that is not stored.
+struct MessageCame {
+  std::string from;
+  MemberId author = kNobody;
+  std::string account;
+  std::string body;
+  bool is_private = false;
 };
 
 // A line of chat that cannot be stored just now. It is told of once as it arrives, and once more
@@ -146,8 +179,16 @@ struct ChatDeleted {
 
 // An order that has no index, in its place among the events that have one.
 struct OrderApplied {
-  // The last has no author: a kick or a new invite makes a lobby of an open door.
-  enum class Kind : uint8_t { kPromote, kUnban, kReplaceInvite, kSetCouncil, kDeleteChat, kLobby };
+  // kLobby has no author: a kick or a new invite makes a lobby of an open door.
+  enum class Kind : uint8_t {
+    kPromote,
+    kUnban,
+    kReplaceInvite,
+    kSetCouncil,
+    kDeleteChat,
+    kLobby,
+    kDemote
+  };
 
   Kind kind = Kind::kPromote;
   std::string by;
@@ -157,8 +198,8 @@ struct OrderApplied {
 };
 
 constexpr std::string_view word_for(OrderApplied::Kind kind) {
-  constexpr std::array kWords{"promote",     "unban",       "replace_invite",
-                              "set_council", "delete_chat", "lobby"};
+  constexpr std::array kWords{"promote",     "unban", "replace_invite", "set_council",
+                              "delete_chat", "lobby", "demote"};
   return kWords[static_cast<size_t>(kind)];
 }
 
@@ -167,7 +208,7 @@ struct MicrophoneMuted {
   uint64_t index = 0;  // 0 while the order is not yet saved
   std::string by;
   bool came_ahead = false;     // it was told of then, and only its index is news
-  bool is_whole_mute = false;  // so camera and screen go off too. Only a CallSession says so
+  bool is_whole_mute = false;  // so camera and screen go off too
 
   // No moderator asks: this member has heard nobody for 30 s, or its meeting has ended without it.
   // Camera and screen go off too.
@@ -221,10 +262,10 @@ struct ModeratorsChanged {
   std::vector<std::string> names;
 };
 
-using Event =
-    std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
-                 InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged, DevicesChanged,
-                 PresenceChanged, Showing, SendAdvice, HistoryBegan, ModeratorsChanged, UnsavedLine,
-                 UnsavedMutes, Forgotten, ChatDeleted, MeetingState, MicrophoneMuted, OrderApplied>;
+using Event = std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused,
+                           JoinRefused, InviteReplaced, KeyframeWanted, SpeakersChanged,
+                           RootChanged, DevicesChanged, PresenceChanged, Showing, SendAdvice,
+                           HistoryBegan, ModeratorsChanged, UnsavedLine, UnsavedMutes, Forgotten,
+                           ChatDeleted, MeetingState, MicrophoneMuted, OrderApplied, MessageCame>;
 
 }  // namespace lanternhall

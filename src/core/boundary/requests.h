@@ -4,10 +4,13 @@
 #include <string>
 
 #include "core/base/ids.h"
+#include "core/base/time.h"
 
 namespace lanternhall {
 
 inline constexpr size_t kMaxChatBytes = 900;
+inline constexpr size_t kMaxTitleBytes = 200;
+inline constexpr Duration kLongestMessageLife = 30s;
 
 enum class RequestKind : uint8_t {
   kChat,
@@ -34,14 +37,30 @@ enum class RequestKind : uint8_t {
   kDoor,  // its target is a word of kDoorWords
   kAdmit,
   kTurnAway,
+  kDemote,
+  kWhoMayJoin,    // its target is a word of kWhoMayJoinWords
+  kWhoMaySpeak,   // its target is a word of kWhoMayWords
+  kWhoMayRecord,  // likewise
+  kGiveFloor,
+  kTakeFloor,
+  kSetTitle,
+  kOpenVote,  // its text is a Motion
+  kCloseVote,
+  kVote,     // its target is the choice
+  kMessage,  // is not stored. With a target it is private
 };
 
 // As the target of kReopen: it does not wait for absent members.
 inline constexpr std::string_view kForce = "force";
 
-// Any other kind has its argument in `target`.
+// It is stored and deleted as chat.
 constexpr bool has_text(RequestKind kind) {
   return kind == RequestKind::kChat || kind == RequestKind::kPost;
+}
+// Any other kind has its argument in `target`.
+constexpr bool takes_text(RequestKind kind) {
+  using enum RequestKind;
+  return has_text(kind) || kind == kSetTitle || kind == kOpenVote || kind == kMessage;
 }
 
 using RequestId = uint64_t;
@@ -58,6 +77,9 @@ struct Request {
   MemberId meant = kNobody;  // if given, an order is refused unless its name still leads there
   RequestToken token = 0;    // 0 if it is never retried
   bool may_be_retry = false;
+  std::string account;     // in place of a target, for an order about whoever has its grant
+  uint64_t vote = 0;       // of a kVote: the index of the event that opened it
+  Duration lifetime = 5s;  // of a kMessage
 };
 
 }  // namespace lanternhall

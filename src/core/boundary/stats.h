@@ -43,6 +43,9 @@ struct MemberSummary {
   bool stand_in = false;
   MemberId id = kNobody;
   bool relay_only = false;
+  std::string account;
+  bool by_grant = false;
+  bool is_service = false;
 };
 
 enum class ShortLink : uint8_t {

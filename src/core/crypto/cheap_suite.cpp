@@ -49,6 +49,11 @@ class CheapSuite final : public CipherSuite {
     return squeeze<Secret>(absorb(0, exchange_key(mine)) + absorb(0, theirs));
   }
 
+  std::optional<Secret> agree_as_identity(const Secret& seed,
+                                          const PublicKey& theirs) const override {
+    return agree(seed, theirs);
+  }
+
   Secret hash(const Secret& key, ByteView bytes) const override {
     return squeeze<Secret>(absorb(absorb(0, key), bytes));
   }

@@ -11,6 +11,10 @@ namespace lanternhall {
 
 inline constexpr size_t kTagBytes = 16;
 
+inline ByteView bytes_of_text(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
 struct SigningKey {
   Secret seed{};
   PublicKey key{};
@@ -46,6 +50,9 @@ class CipherSuite {
   virtual PublicKey exchange_key(const Secret& mine) const = 0;
   // Nothing if `theirs` would give a predictable result.
   virtual std::optional<Secret> agree(const Secret& mine, const PublicKey& theirs) const = 0;
+  // The same between two identities: the seed of one's signing key, and the other's public key.
+  virtual std::optional<Secret> agree_as_identity(const Secret& seed,
+                                                  const PublicKey& theirs) const = 0;
 
   // A keyed hash, for authenticators and for deriving keys.
   virtual Secret hash(const Secret& key, ByteView bytes) const = 0;
@@ -61,7 +68,7 @@ class CipherSuite {
 
   // A hash under a key of its own for each purpose.
   Secret derive(const Secret& key, std::string_view purpose) const {
-    return hash(key, {reinterpret_cast<const uint8_t*>(purpose.data()), purpose.size()});
+    return hash(key, bytes_of_text(purpose));
   }
   // The first eight bytes of hash().
   uint64_t short_hash(const Secret& key, ByteView bytes) const {

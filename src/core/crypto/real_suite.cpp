@@ -60,6 +60,17 @@ class RealSuite final : public CipherSuite {
     return shared;
   }
 
+  std::optional<Secret> agree_as_identity(const Secret& seed,
+                                          const PublicKey& theirs) const override {
+    const auto joined =
+        std::bit_cast<std::array<uint8_t, crypto_sign_SECRETKEYBYTES>>(signing_key(seed));
+    Secret mine;
+    PublicKey other;
+    crypto_sign_ed25519_sk_to_curve25519(mine.data(), joined.data());
+    if (crypto_sign_ed25519_pk_to_curve25519(other.data(), theirs.data()) != 0) return std::nullopt;
+    return agree(mine, other);
+  }
+
   Secret hash(const Secret& key, ByteView bytes) const override {
     Secret digest;
     crypto_generichash(digest.data(), digest.size(), bytes.data(), bytes.size(), key.data(),

@@ -17,7 +17,7 @@
 namespace lanternhall {
 
 // Which part of the receiver a message is for.
-enum class Channel : uint8_t { kLink, kLog, kTree, kFeed, kPresence, kMedia };
+enum class Channel : uint8_t { kLink, kLog, kTree, kFeed, kPresence, kMedia, kCourier };
 
 // Most paths carry a message of this size in one datagram. Any that does not fit is split.
 inline constexpr size_t kMessageBudget = 1160;

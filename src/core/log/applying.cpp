@@ -57,6 +57,22 @@ void ControlLog::follow_snapshot() {
   }
 }
 
+// A former member can still fetch the log, and must not be shown it unless it may come back. Only a
+// leader is sure to have all of it. Any other peer is answered by the host.
+bool ControlLog::lacks_grant() {
+  if (caught_up_ || replica_.ledger().applied() >= replica_.commit()) return false;
+  const Ledger& whole = replica_.whole_ledger();
+  if (!whole.demands_grants() || whole.present(replica_.seat())) return false;
+  const PeerConfig& config = replica_.context.config;
+  Entry join{.author = replica_.seat(), .name = config.name, .key = replica_.transport.self().key};
+  join.grant = config.grant;
+  const Verdict verdict = whole.judge_grant(join, replica_.date_for_grants());
+  // The other device may be about to be signed off, with a meeting that is over.
+  if (verdict == Verdict::kAccepted || verdict == Verdict::kAccountPresent) return false;
+  if (leader()) stop(Standing::kRefused, explain(verdict), false);
+  return true;
+}
+
 void ControlLog::apply_committed() {
   // A folder that holds nothing would pass for a newcomer's, and its next run would skip events.
   if (LogStore& store = replica_.store; store.durable() == 0 && !leader()) {
@@ -68,6 +84,7 @@ void ControlLog::apply_committed() {
     return;
   }
   follow_snapshot();
+  if (!stopped() && lacks_grant()) return;
   const Ledger& ledger = replica_.ledger();
   // Only its join shows a newcomer which events are of an earlier meeting.
   if (!caught_up_ && ledger.applied() < replica_.commit() && !leader() &&

@@ -54,6 +54,7 @@ void ControlLog::start() {
   if (config.deed != DeedId::kNone) {
     first.rules = rules_of(Release{});  // earlier rules' snapshots have no room for it
     first.deed = {config.owner.value_or(replica_.transport.self().key), replica_.id()};
+    first.call = record_of(config);
   }
   store.append(store.term(), encode(first));
   store.hurry();
@@ -181,6 +182,11 @@ void ControlLog::submit(Request request) {
   if (outbox_.answers().answer_if_retry(request.id)) return;
   if (const std::string_view why = objection_to(request); !why.empty())
     return outbox_.answers().refuse(request.id, why);
+  if (request.kind == RequestKind::kVote) {
+    const Result<std::string> ballot = ballot_for(request, replica_);
+    if (!ballot) return outbox_.answers().refuse(request.id, ballot.why());
+    request.text = *ballot;
+  }
   request.kind == RequestKind::kReopen ? reopen(request) : outbox_.submit(request, serial);
   settle();
 }

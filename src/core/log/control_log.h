@@ -123,6 +123,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   // The ledger shows the call as it is now, with this member in it.
   bool is_current() const { return caught_up_ || replica_.attendance.is_vouched_for(); }
   bool shows_roster() const;
+  bool lacks_grant();
   // Reads the message if it is of one of these types. False if it is of none.
   template <class... Bodies>
   bool receive_any(const Contact& from, Reader& in);

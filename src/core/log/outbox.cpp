@@ -144,6 +144,11 @@ void Outbox::offer(const Submit& submit, const OfferTimer& timer) {
       role_.leader()->on_submit(replica_.transport.self(), submit);
     return;
   }
+  // The keeper knows nothing of grants, and elects whoever has the link.
+  if (const Ledger& ledger = replica_.ledger(); ledger.demands_grants() &&
+                                                replica_.leader.id() != kNobody &&
+                                                !ledger.account(replica_.leader.id()))
+    return;
   const MemberId parent = replica_.tree.parent();
   // A new root is most likely being elected, and need not first say so.
   const MemberId root = replica_.tree.root();

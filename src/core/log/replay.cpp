@@ -53,6 +53,7 @@ std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& e
   };
   using enum OrderApplied::Kind;
   if (entry.kind == EntryKind::kPromote) return order(kPromote);
+  if (entry.kind == EntryKind::kDemote) return order(kDemote);
   if (entry.kind == EntryKind::kUnban) return order(kUnban);
   if (entry.kind == EntryKind::kReplaceInvite) return order(kReplaceInvite);
   if (entry.kind == EntryKind::kSetCouncil) return order(kSetCouncil);
@@ -80,13 +81,17 @@ std::optional<Account> Replay::run(const StoredState& stored, std::vector<Stored
       if (!later.restore(start)) continue;
       on_event(ledger.gap_to(later));
       ledger = std::move(later);
-      for (const Member& present : ledger.roster().members()) on_present(present.name);
+      for (const Member& present : ledger.roster().members()) {
+        if (!present.is_service) on_present(present.name);
+      }
     }
     const LogStore store(context, stretch_after(start, stored));
     while (store.failure().empty() && ledger.applied() < std::min(store.last(), through)) {
       const Entry entry = store.entry_at(ledger.applied() + 1);
       const bool was_stranger = ledger.account(member) == nullptr;
       const std::optional<Event> event = apply(ledger, entry);
+      if (on_grant && entry.kind == EntryKind::kJoin && entry.author.member == member)
+        on_grant(entry.grant);
       const bool is_stored = ledger.applied() <= std::max(store.kept(), stored.snapshot.covers);
       if (!is_stored && !std::exchange(in_doubt, true)) on_doubt();
       const Applied* applied = event ? std::get_if<Applied>(&*event) : nullptr;
@@ -95,11 +100,12 @@ std::optional<Account> Replay::run(const StoredState& stored, std::vector<Stored
       // Under the rules of 0.5.0, whoever had not said goodbye came back with no event.
       if (applied ? !applied->begins_meeting : entry.kind != EntryKind::kJoin) continue;
       for (const Member& present : ledger.roster().members()) {
-        if (ledger.account(present.id)->incarnation > ledger.meeting_began())
+        if (!present.is_service && ledger.account(present.id)->incarnation > ledger.meeting_began())
           on_present(present.name);
       }
     }
   }
+  if (on_end) on_end(ledger);
   const Account* account = ledger.account(member);
   return account ? std::optional(*account) : std::nullopt;
 }

@@ -22,6 +22,9 @@ struct Replay {
   std::function<void()> on_foreign;
   // The log's holder never learned whether the call stored the events that follow.
   std::function<void()> on_doubt;
+  // These two may be left out. The first is told of each grant with which the holder has joined.
+  std::function<void(std::string_view grant)> on_grant;
+  std::function<void(const Ledger&)> on_end;
 
   // `starts` are the snapshots that followed the log's gaps, oldest first. A stretch that has none,
   // or is damaged, is passed over. Gives that member's account, as it stands at the end.

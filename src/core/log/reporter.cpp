@@ -36,8 +36,9 @@ void Reporter::report_moderators() {
   for (const Member& member : replica_.ledger().roster().members()) {
     if (member.moderator) names.push_back(member.name);
   }
-  const bool stand_in = replica_.ledger().roster().stand_in() != nullptr;
-  const bool same_rights = std::exchange(has_stand_in_, stand_in) == stand_in;
+  const auto appointed =
+      std::ranges::count_if(replica_.ledger().roster().members(), &Member::appointed);
+  const bool same_rights = std::exchange(appointed_, appointed) == appointed;
   if (std::exchange(moderators_, names) == names && same_rights) return;
   replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
 }

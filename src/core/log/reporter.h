@@ -32,7 +32,7 @@ class Reporter {
 
   Replica& replica_;
   std::vector<std::string> moderators_;
-  bool has_stand_in_ = false;
+  std::ptrdiff_t appointed_ = 0;
   bool may_vote_ = false;
   MeetingState meeting_;
   uint64_t reported_revision_ = 0;

@@ -43,6 +43,7 @@ Stream* Relay::open_stream(const StreamName& name, Stage stage) {
 bool Relay::is_silenced(MemberId speaker) const {
   const Member* member = call_.roster().find(speaker);
   return (member != nullptr && member->relay_only) || call_.silences(speaker) ||
+         call_.is_in_audience(speaker) ||
          call_.is_of_earlier_meeting(speaker, transport_.self().id);
 }
 

@@ -262,7 +262,8 @@ void Switchboard::gather_sources(const Allowance& upload) {
   if (is_root_) {
     ranking_.on_offer(context_.now, self(), own_);
     ranking_.write(
-        context_.now, [this](MemberId id) { return !call_.silences(id); }, lineup_);
+        context_.now,
+        [this](MemberId id) { return !call_.silences(id) && !call_.is_in_audience(id); }, lineup_);
   }
   sources_ = lineup_.sources;
   for (const Source& own : own_) {

@@ -33,6 +33,10 @@ bool CallView::may_share(MemberId member) const {
   return !shows_roster || ledger->may_share(member);
 }
 
+bool CallView::is_in_audience(MemberId member) const {
+  return shows_roster && !ledger->may_speak(member);
+}
+
 bool CallView::awaits_join(const control::Seat& run) const {
   const control::Account* account = ledger->account(run.member);
   return account && account->boot != run.boot;

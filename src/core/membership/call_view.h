@@ -76,6 +76,8 @@ struct CallView {
   // That run is on the roster, by a join that is older than the member's latest.
   bool joined_before(const control::Seat& run, MemberId member) const;
   bool may_share(MemberId member) const;
+  // Only moderators may speak, and those whom they give the floor, and it is neither.
+  bool is_in_audience(MemberId member) const;
   // The log knows its member only by another run.
   bool awaits_join(const control::Seat& run) const;
   // Muted or kicked.

@@ -12,17 +12,23 @@ DoorState Ledger::door() const {
 bool Ledger::may_chat(MemberId member) const {
   const Account* found = account(member);
   const bool chairs =
-      found && (rules_ == Rules::kFirst ? found->member.moderator : found->member.appointed());
+      found && (rules_ == Rules::kFirst ? found->member.moderator : found->member.chairs());
   return !proceedings_.only_moderators_chat || chairs;
 }
 
 bool Ledger::may_share(MemberId member) const {
   const Account* found = account(member);
-  return !proceedings_.only_moderators_share || (found && found->member.appointed());
+  return !proceedings_.only_moderators_share || (found && found->member.chairs());
+}
+
+bool Ledger::may_speak(MemberId member) const {
+  if (proceedings_.speech_limited_by == kNobody || proceedings_.floor.contains(member)) return true;
+  const Account* found = account(member);
+  return found && found->member.chairs();
 }
 
 MeetingState Ledger::meeting() const {
-  const auto names_of = [this](const std::vector<MemberId>& members) {
+  const auto names_of = [this](const auto& members) {
     std::vector<std::string> names;
     for (const MemberId id : members) {
       if (const Member* member = roster_.find(id)) names.push_back(member->name);
@@ -33,7 +39,13 @@ MeetingState Ledger::meeting() const {
                        .hands = names_of(proceedings_.hands),
                        .recording = names_of(proceedings_.recorders),
                        .only_moderators_chat = proceedings_.only_moderators_chat,
-                       .only_moderators_share = proceedings_.only_moderators_share};
+                       .only_moderators_share = proceedings_.only_moderators_share,
+                       .only_moderators_speak = proceedings_.speech_limited_by != kNobody,
+                       .only_moderators_record = proceedings_.only_moderators_record,
+                       .demands_grants = demands_grants_,
+                       .floor = names_of(proceedings_.floor),
+                       .title = title_,
+                       .vote = vote_state()};
   for (const Visitor& visitor : lobby_.visitors()) {
     if (visitor.stage == Visitor::Stage::kWaiting)
       meeting.waiting.push_back({visitor.run.member, visitor.name, visitor.is_silent});
@@ -60,6 +72,7 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
     Applied applied = next_event(kind, author);
     applied.subject = subject;
     applied.target = name;
+    if (const Account* known = account(subject)) applied.target_account = known->member.account;
     return applied;
   };
   const bool has_account = has_target(request.kind) && !answers_visitor(request.kind);
@@ -90,6 +103,27 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
       proceedings_.only_moderators_share = on;
       for (SuspendedLimits& older : suspended_) older.only_moderators_share = false;
       return event(EventKind::kWhoMayShare, kWhoMayWords[request.setting]);
+    case EntryKind::kWhoMaySpeak:
+      proceedings_.speech_limited_by = on ? author.member.id : kNobody;
+      proceedings_.floor.clear();
+      return event(EventKind::kWhoMaySpeak, kWhoMayWords[request.setting]);
+    case EntryKind::kGiveFloor:
+      proceedings_.floor.insert(subject.id);
+      proceedings_.set_hand(subject.id, false);
+      return event_about(EventKind::kGiveFloor, subject.id, subject.name);
+    case EntryKind::kTakeFloor:
+      proceedings_.floor.erase(subject.id);
+      return event_about(EventKind::kTakeFloor, subject.id, subject.name);
+    case EntryKind::kWhoMayRecord:
+      // A guest who records stays listed until it says that it has stopped.
+      proceedings_.only_moderators_record = on;
+      return event(EventKind::kWhoMayRecord, kWhoMayWords[request.setting]);
+    case EntryKind::kWhoMayJoin:
+      demands_grants_ = on;
+      return event(EventKind::kWhoMayJoin, kWhoMayJoinWords[request.setting]);
+    case EntryKind::kSetTitle:
+      title_ = request.payload;
+      return event(EventKind::kTitle, title_);
     case EntryKind::kEnd:
       end_meeting(Sitting::kEnded);
       return event(EventKind::kEnd);

@@ -12,6 +12,12 @@ constexpr size_t kMostReplacedRuns = 256;
 constexpr size_t kMostRefusedRuns = 256;
 constexpr uint8_t kRulesFollow = 128;  // in a snapshot's byte for the door
 
+bool lasts_for_a_meeting(EntryKind kind) {
+  using enum EntryKind;
+  return kind == kMute || kind == kWhoMayChat || kind == kWhoMayShare || kind == kWhoMaySpeak ||
+         kind == kWhoMayRecord;
+}
+
 }  // namespace
 
 std::string_view explain(Verdict verdict) {
@@ -30,7 +36,38 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kOwnKick:
       return "moderators cannot kick themselves";
     case Verdict::kOwnerStays:
-      return "the call's owner cannot be kicked";
+      return "the call's owner cannot be kicked or demoted";
+    case Verdict::kNeedsGrant:
+      return "this meeting needs a grant. Sign in where you were invited to it";
+    case Verdict::kBadGrant:
+      return "the grant was not signed by this call's owner";
+    case Verdict::kGrantExpired:
+      return "the grant has expired. Sign in again";
+    case Verdict::kOtherAccount:
+      return "this device has been in the call under another account";
+    case Verdict::kAccountBanned:
+      return "a moderator has removed this account from the call";
+    case Verdict::kAccountPresent:
+      return "this account is in the meeting on another device. Leave there first, or wait half a "
+             "minute if that one has stopped";
+    case Verdict::kBeyondGrant:
+      return "a grant does not give that right, which needs the owner or a promoted moderator";
+    case Verdict::kOnlyOwner:
+      return "only the call's owner may do that";
+    case Verdict::kNoOwner:
+      return "that needs a call that was started with release 0.6 or later";
+    case Verdict::kIsGuest:
+      return "that member is no moderator";
+    case Verdict::kOnlyModeratorsRecord:
+      return "only moderators may record just now";
+    case Verdict::kVoteIsOpen:
+      return "another vote is still open";
+    case Verdict::kNoVote:
+      return "that vote is not open";
+    case Verdict::kMayNotVote:
+      return "you have voted already, or came after the vote was opened";
+    case Verdict::kMalformed:
+      return "the request is malformed, or wrongly signed";
     case Verdict::kOverruled:
       return "another moderator ordered otherwise while this order waited";
     case Verdict::kOwnMute:
@@ -140,6 +177,16 @@ std::optional<TransferTicket> Ledger::crown_of(MemberId member) const {
 }
 
 const Account* Ledger::target_of(const Entry& order) const {
+  if (order.names_account) {
+    const Account* device = device_of(order.name);
+    const bool fits =
+        device && (device->presence == Presence::kKicked) == (order.kind == EntryKind::kUnban);
+    // The keeper takes these only for the very identity that their author has signed.
+    const bool is_endorsed =
+        fits && (order.kind == EntryKind::kUnban || order.kind == EntryKind::kPromote ||
+                 device->member.appointed());
+    return fits && (!is_endorsed || order.targets.contains(device->member.id)) ? device : nullptr;
+  }
   if (order.kind == EntryKind::kUnban) {
     const Account* meant = order.targets.empty() ? nullptr : account(order.targets[0]);
     return meant && meant->presence == Presence::kKicked ? meant : nullptr;
@@ -202,6 +249,7 @@ Verdict Ledger::judge_join(const Entry& join) const {
     return Verdict::kOutOfTurn;
   if (known && join.number != known->incarnation) return Verdict::kStaleIncarnation;
   if (join.name.empty()) return Verdict::kBadName;
+  if (const Verdict verdict = judge_grant(join); verdict != Verdict::kAccepted) return verdict;
   if (known && known->presence == Presence::kPresent) {
     return known->member.name == join.name ? Verdict::kAccepted : Verdict::kOtherName;
   }
@@ -220,23 +268,27 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (author->member.relay_only && entry.kind != EntryKind::kLeave) return Verdict::kOnlyRelays;
   if (entry.kind == EntryKind::kChat && !may_chat(author->member.id))
     return Verdict::kOnlyModeratorsChat;
+  if (entry.kind == EntryKind::kRecording && entry.setting != 0 &&
+      proceedings_.only_moderators_record && !author->member.chairs())
+    return Verdict::kOnlyModeratorsRecord;
+  if (entry.kind == EntryKind::kBallot) return judge_voting(entry, *author);
   if (!is_order(entry.kind)) return Verdict::kAccepted;
   if (!author->member.moderator) return Verdict::kNotModerator;
   if (!verifier_->verify(author->key, signed_part(entry), entry.signature)) {
     return Verdict::kBadSignature;
   }
   if (entry.is_carried && judged_orders_.is_overruled(entry)) return Verdict::kOverruled;
-  // These would outlast the stand-in, and could shut a moderator out or undo its kick.
-  const bool lasting = entry.kind == EntryKind::kPromote || entry.kind == EntryKind::kUnban ||
-                       (!has_target(entry.kind) && entry.kind != EntryKind::kMuteAll);
-  if (author->member.stand_in && lasting) return Verdict::kBeyondStandIn;
+  if (const Verdict verdict = judge_rank(entry, author->member); verdict != Verdict::kAccepted)
+    return verdict;
+  if (is_of_vote(entry.kind)) return judge_voting(entry, *author);
+  if (entry.payload.size() > kMaxTitleBytes) return Verdict::kMalformed;
   if (!has_target(entry.kind)) return Verdict::kAccepted;
   if (answers_visitor(entry.kind)) return judge_answer(entry);
   const Account* target = target_of(entry);
   if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
   if (entry.kind == EntryKind::kPromote && target->member.relay_only) return Verdict::kOnlyRelays;
-  if (!entry.targets.empty()) {
+  if (!entry.targets.empty() && !entry.names_account) {
     // Its author may have meant the name's new holder, or its event be taken for one about them.
     // Only an author who saw the rename has made sure that a former name had none.
     const bool in_doubt = entry.name == target->member.name
@@ -244,7 +296,13 @@ Verdict Ledger::judge(const Entry& entry) const {
                               : !entry.follows_name || roster_.find(entry.name) != nullptr;
     if (in_doubt) return Verdict::kNamePassedOn;
   }
-  if (author->member.stand_in && target->member.appointed()) return Verdict::kBeyondStandIn;
+  if (author->member.stand_in && target->member.chairs()) return Verdict::kBeyondStandIn;
+  if (entry.kind == EntryKind::kKick && author->member.by_grant && target->member.appointed())
+    return Verdict::kBeyondGrant;
+  if (entry.kind == EntryKind::kDemote) {
+    if (target->member.id == owner_) return Verdict::kOwnerStays;
+    return target->member.chairs() ? Verdict::kAccepted : Verdict::kIsGuest;
+  }
   if (entry.kind == EntryKind::kKick && target != author && target->member.id == owner_)
     return Verdict::kOwnerStays;
   if (target != author) return Verdict::kAccepted;
@@ -315,7 +373,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (entry.number != author->incarnation) return {Verdict::kOutOfTurn};
   Account& expired = accounts_[entry.author.member];
   if (rules_ >= Rules::kThird && in_session() && !has_said_goodbye(expired.member.id) &&
-      !expired.member.relay_only)
+      !expired.member.is_service)
     owe_goodbye_.insert(expired.member.id);
   remove(expired, Presence::kExpired);
   return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
@@ -323,7 +381,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
 
 void Ledger::apply_council(const Entry& entry) {
   const CouncilPolicy in_force = applied_ == 1 ? entry.seating.policy : policy();
-  if (applied_ == 1) deed_ = entry.deed;
+  if (applied_ == 1) std::tie(deed_, call_) = std::tie(entry.deed, entry.call);
   if (proceedings_.first_index > last_index_) proceedings_.first_index += entry.skipped_indexes;
   last_index_ += entry.skipped_indexes;
   summary_.council_position = applied_;
@@ -347,7 +405,9 @@ Outcome Ledger::apply_join(const Entry& join) {
   const bool creator =
       deed_ ? is_first_join && join.author.member == deed_->founder : accounts_.empty();
   const bool restarted = roster_.find(join.author.member) != nullptr;
-  if (rules_ > Rules::kFirst && roster_.members().empty())
+  // Services may have been waiting for days.
+  if (rules_ > Rules::kFirst &&
+      (roster_.members().empty() || (!join.is_service && !restarted && !roster_.has_people())))
     proceedings_.first_index = last_index_ + 1;
   Account& joined = accounts_[join.author.member];
   joined.member.id = join.author.member;
@@ -360,12 +420,15 @@ Outcome Ledger::apply_join(const Entry& join) {
   owe_goodbye_.erase(join.author.member);
   said_goodbye_.erase(join.author.member);
   joined.member.moderator |= creator || joined.member.id == owner_;
+  joined.member.is_service = join.is_service;
+  orders_await_people_ &= join.is_service;
+  outcome.forgotten = apply_grant(join, joined);
   joined.member.muted |= join.follows_name;
   if (join.binds) bound_.insert(joined.member.id);
   if (join.binds && !join.targets.empty() && outdated_mutes_.contains(join.targets[0]))
     outdated_mutes_.insert(joined.member.id);
   lobby_.on_joined(joined.member.id);
-  if (joined.member.appointed()) end_stand_in();
+  if (join.is_service ? joined.member.stand_in : joined.member.chairs()) end_stand_in();
   const bool recorded = std::ranges::count(proceedings_.recorders, joined.member.id) > 0;
   if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
   if (join.rejoin && is_left_over(join.author)) apply_rejoin(joined, *join.rejoin);
@@ -382,7 +445,8 @@ Outcome Ledger::apply_join(const Entry& join) {
     outcome.event = next_event(EventKind::kRecording, joined);
     outcome.event->text = kSwitchWords[0];
   }
-  if (accounts_.size() > kMostAccounts) outcome.forgotten = forget_longest_gone();
+  if (accounts_.size() > kMostAccounts && outcome.forgotten == kNobody)
+    outcome.forgotten = forget_longest_gone();
   return outcome;
 }
 
@@ -460,13 +524,14 @@ void Ledger::remove(Account& account, Presence why) {
   proceedings_.set_hand(account.member.id, false);
   if (why != Presence::kExpired) {
     proceedings_.set_recording(account.member.id, false);
+    proceedings_.floor.erase(account.member.id);
     owe_goodbye_.erase(account.member.id);
   }
   said_goodbye_.erase(account.member.id);
   account.presence = why;
   const bool was_present = roster_.find(account.member.id) != nullptr;
   publish(account);
-  end_meeting_if_empty(was_present && !account.member.relay_only);
+  end_meeting_if_empty(was_present && !account.member.is_service);
 }
 
 // No moderator of this history gave the order, so applications see a leave.
@@ -497,10 +562,13 @@ Outcome Ledger::apply_request(const Entry& request) {
 Outcome Ledger::carry_out(const Entry& request) {
   Account& author = accounts_[request.author.member];
   Outcome outcome;
+  orders_await_people_ |=
+      lasts_for_a_meeting(request.kind) && author.member.is_service && !roster_.has_people();
   const bool changes_role = request.kind == EntryKind::kKick || request.kind == EntryKind::kPromote;
   warrants_.note(request, author.key, changes_role && target_of(request)->member.appointed());
-  if (request.kind >= EntryKind::kPost) {
-    outcome.event = apply_to_meeting(request, author);
+  if (request.kind >= EntryKind::kPost && request.kind != EntryKind::kDemote) {
+    outcome.event = is_of_vote(request.kind) ? apply_voting(request, author)
+                                             : apply_to_meeting(request, author);
     outcome.subject = outcome.event->subject;
     return outcome;
   }
@@ -534,10 +602,13 @@ Outcome Ledger::carry_out(const Entry& request) {
       break;
     case EntryKind::kPromote:
       subject.member.moderator = true;
-      subject.member.stand_in = false;
+      subject.member.stand_in = subject.member.by_grant = false;
+      break;
+    case EntryKind::kDemote:
+      demote(subject, request);
       break;
     case EntryKind::kUnban:  // it is then like any guest who has said goodbye
-      subject.member.moderator = false;
+      subject.member.moderator = subject.member.by_grant = false;
       subject.presence = Presence::kLeft;
       break;
     default:
@@ -550,6 +621,7 @@ Outcome Ledger::carry_out(const Entry& request) {
       const bool passed_on = lost_their_names_.contains(subject.member.id);
       outcome.event->target = passed_on ? request.name : std::string_view(subject.member.name);
       outcome.event->subject = subject.member.id;
+      outcome.event->target_account = subject.member.account;
     }
     outcome.event->text = request.text;
   }
@@ -592,7 +664,7 @@ void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
     if (!account.member.muted || account.presence == Presence::kPresent) continue;
     const bool listed = order.targets.contains(id) || order.unseen.contains(id);
     if (!listed && account.member.name != order.name) continue;
-    if (author.member.stand_in && account.member.appointed()) continue;
+    if (author.member.stand_in && account.member.chairs()) continue;
     account.member.muted = false;
     publish(account);
   }
@@ -600,7 +672,12 @@ void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
 
 Applied Ledger::next_event(EventKind kind, const Account& from) {
   last_answer_ = applied_;
-  return {.index = ++last_index_, .kind = kind, .from = from.member.name};
+  return {.index = ++last_index_,
+          .kind = kind,
+          .from = from.member.name,
+          .author = from.member.id,
+          .account = from.member.account,
+          .by_service = from.member.is_service};
 }
 
 void Ledger::publish(const Account& account) {
@@ -634,26 +711,37 @@ MemberId Ledger::forget_longest_gone() {
   const auto claim = [this](const auto& each) {
     const Account& account = each.second;
     const bool gone = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
-    const bool needed = !gone || account.member.muted || account.member.moderator ||
+    const bool needed = !gone || account.member.muted || account.member.appointed() ||
                         (deed_ && each.first == deed_->founder);
     return std::tuple(needed, account.presence, account.incarnation);
   };
   const auto weakest = std::ranges::min_element(accounts_, {}, claim);
   if (std::get<0>(claim(*weakest))) return kNobody;
-  lost_their_names_.erase(weakest->first);
-  present_at_replacement_.erase(weakest->first);
-  gone_since_replacement_.erase(weakest->first);
-  last_mutes_.erase(weakest->first);
-  crowns_.erase(weakest->first);
-  owe_goodbye_.erase(weakest->first);
-  proceedings_.set_recording(weakest->first, false);
-  return accounts_.extract(weakest).key();
+  const MemberId member = weakest->first;
+  forget(member);
+  return member;
+}
+
+void Ledger::forget(MemberId member) {
+  for (std::set<MemberId>* members :
+       {&lost_their_names_, &present_at_replacement_, &gone_since_replacement_, &owe_goodbye_,
+        &bound_, &outdated_mutes_, &proceedings_.floor})
+    members->erase(member);
+  last_mutes_.erase(member);
+  crowns_.erase(member);
+  proceedings_.set_recording(member, false);
+  std::erase(roster_.silenced_, member);
+  accounts_.erase(member);
 }
 
 StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
   size_t items = accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4;
   items += suspended_.size() + warrants().size() + judged_orders_.encode().size() / kRoomForEach;
+  items += (encode_grants().size() + (vote_ ? vote_->encode().size() : 0) + title_.size() +
+            proceedings_.floor.size() * sizeof(MemberId)) /
+               kRoomForEach +
+           1;
   StoredSnapshot snapshot{
       applied_,
       Bytes(items * kRoomForEach + retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
@@ -711,14 +799,21 @@ void Ledger::write_additions(Writer& out) const {
   if (rules_ < Rules::kThird) return;
   const Bytes orders = judged_orders_.encode();
   const Bytes keys = keys_of_absent_moderators();
-  const std::array<ByteView, 2> blobs{orders, keys};
   std::set<MemberId> relays;
   for (const auto& [id, account] : accounts_) {
     if (account.member.relay_only) relays.insert(id);
   }
-  Encoder{out}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
-                          extension<16>(said_goodbye_), extension<25>(blobs[0]),
-                          extension<26>(blobs[1]), extension<55>(relays));
+  const Bytes grants = encode_grants();
+  const Bytes vote = vote_ ? vote_->encode() : Bytes{};
+  const std::array<ByteView, 4> blobs{orders, keys, grants, vote};
+  const std::string_view title = title_;
+  Encoder{out}.extensions(
+      extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
+      extension<16>(said_goodbye_), extension<25>(blobs[0]), extension<26>(blobs[1]),
+      extension<55>(relays), extension<90>(call_), extension<91>(blobs[2]),
+      extension<92>(demands_grants_), extension<93>(proceedings_.speech_limited_by),
+      extension<94>(proceedings_.only_moderators_record), extension<95>(proceedings_.floor),
+      extension<96>(title), extension<97>(blobs[3]), extension<98>(orders_await_people_));
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -780,13 +875,23 @@ void Ledger::read_additions(Reader& in) {
   ByteView orders;
   ByteView keys;
   std::set<MemberId> relays;
-  Decoder{in}.extensions(extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
-                         extension<16>(said_goodbye_), extension<25>(orders), extension<26>(keys),
-                         extension<55>(relays));
+  ByteView grants;
+  ByteView vote;
+  std::string_view title;
+  Decoder{in}.extensions(
+      extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
+      extension<16>(said_goodbye_), extension<25>(orders), extension<26>(keys),
+      extension<55>(relays), extension<90>(call_), extension<91>(grants),
+      extension<92>(demands_grants_), extension<93>(proceedings_.speech_limited_by),
+      extension<94>(proceedings_.only_moderators_record), extension<95>(proceedings_.floor),
+      extension<96>(title), extension<97>(vote), extension<98>(orders_await_people_));
   for (auto& [id, account] : accounts_) {
     account.member.relay_only = relays.contains(id);
     if (account.member.relay_only) publish(account);
   }
+  title_ = title;
+  if (!vote.empty()) vote_ = voting::Vote::decode(vote);
+  if (!restore_grants(grants) || vote.empty() == vote_.has_value()) in.fail();
   if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }
 

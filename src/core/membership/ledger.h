@@ -6,10 +6,12 @@
 #include "core/base/succession.h"
 #include "core/link/transport.h"
 #include "core/log/store/entry.h"
+#include "core/membership/grant.h"
 #include "core/membership/judged_orders.h"
 #include "core/membership/lobby.h"
 #include "core/membership/proceedings.h"
 #include "core/membership/roster.h"
+#include "core/membership/vote.h"
 #include "core/membership/warrants.h"
 
 namespace lanternhall::control {
@@ -58,6 +60,21 @@ enum class Verdict : uint8_t {
   kOtherPart,
   kOutdated,
   kCallSuspended,
+  kNeedsGrant,
+  kBadGrant,
+  kGrantExpired,
+  kOtherAccount,
+  kAccountBanned,
+  kAccountPresent,
+  kBeyondGrant,
+  kOnlyOwner,
+  kNoOwner,
+  kIsGuest,
+  kOnlyModeratorsRecord,
+  kVoteIsOpen,
+  kNoVote,
+  kMayNotVote,
+  kMalformed,
 };
 
 std::string_view explain(Verdict verdict);
@@ -82,6 +99,7 @@ struct Account {
   uint64_t lines = 0;             // of chat, by that run
   Position reads_after = 0;       // where the meeting that first admitted it began
   Position microphone_muted = 0;  // where that run was last told to switch it off
+  uint64_t demoted_ms = 0;        // only a grant that was issued later makes it a moderator
 
   static void fields(auto& self, auto& codec) {
     codec(self.member.id, self.member.moderator, self.member.muted, self.boot, self.incarnation,
@@ -96,7 +114,7 @@ struct Account {
   }
   // Only a guest who says goodbye gives its name up. Anyone else may be back at any moment.
   bool keeps_name() const {
-    return presence == Presence::kLeft ? member.moderator : presence != Presence::kKicked;
+    return presence == Presence::kLeft ? member.appointed() : presence != Presence::kKicked;
   }
 };
 
@@ -200,6 +218,15 @@ class Ledger {
   const std::optional<Deed>& deed() const { return deed_; }
   // Nobody until the owner has joined.
   MemberId owner() const { return owner_; }
+  const std::optional<CallId>& call() const { return call_; }
+  bool demands_grants() const { return demands_grants_; }
+  // No new identity gets the target back in, so strangers need no code.
+  bool kick_leaves_door_open() const { return demands_grants_ && !invite_code_; }
+  // The identity with which that account of the owner's last joined, or one that is banned.
+  const Account* device_of(std::string_view account) const;
+  // Members' clocks differ, so only a host gives the `date`, and no stored verdict rests on it.
+  Verdict judge_grant(const Entry& join, Duration date = {}) const;
+  const std::optional<voting::Vote>& vote() const { return vote_; }
   std::span<const Warrant> warrants() const { return warrants_.all(); }
   // The account, if this very run of the member is in the call.
   const Account* present(const Seat& run) const;
@@ -265,6 +292,9 @@ class Ledger {
   const Lobby& lobby() const { return lobby_; }
   bool may_chat(MemberId member) const;
   bool may_share(MemberId member) const;
+  bool may_speak(MemberId member) const;
+  // The moderator who has made an audience of the guests, or nobody.
+  MemberId speech_limited_by() const { return proceedings_.speech_limited_by; }
   // Those whose mutes have ended with all other orders. The host logs the end of each.
   const std::set<MemberId>& outdated_mutes() const { return outdated_mutes_; }
   MeetingState meeting() const;
@@ -280,6 +310,19 @@ class Ledger {
     return last;
   }
   Verdict judge_join(const Entry& join) const;
+  Verdict judge_rank(const Entry& order, const Member& author) const;
+  // Nothing unless the owner has signed it for this call, and for that device and name.
+  std::optional<Grant> grant_in(std::string_view token, const PublicKey& key,
+                                std::string_view name) const;
+  // Returns the account's last identity, if that is now forgotten.
+  MemberId apply_grant(const Entry& join, Account& joined);
+  static void demote(Account& subject, const Entry& order);
+  Bytes encode_grants() const;
+  bool restore_grants(ByteView bytes);
+  bool may_vote(const Member& member) const;
+  Verdict judge_voting(const Entry& request, const Account& author) const;
+  Applied apply_voting(const Entry& request, const Account& author);
+  std::optional<VoteState> vote_state() const;
   Verdict judge_answer(const Entry& order) const;
   Outcome apply_undated(const Entry& entry);
   void apply_council(const Entry& entry);
@@ -303,7 +346,7 @@ class Ledger {
   void apply_mark(const Entry& council);
   void end_meeting(Sitting how);
   void end_orders();
-  // A relay that came first may wait for people, but not once the last of them has gone.
+  // A service that came first may wait for people, but not once the last of them has gone.
   void end_meeting_if_empty(bool person_has_gone = false);
   void suspend_limits();
   void resume_limits(const Account& account);
@@ -322,6 +365,7 @@ class Ledger {
   void remove(Account& account, Presence why);
   void publish(const Account& account);
   MemberId forget_longest_gone();
+  void forget(MemberId member);
   void write_additions(Writer& out) const;
   void read_additions(Reader& in);
   // False if it is malformed, and the ledger then holds a part of it.
@@ -343,6 +387,11 @@ class Ledger {
   JudgedOrders judged_orders_;
   std::optional<Deed> deed_;
   MemberId owner_ = kNobody;
+  std::optional<CallId> call_;
+  bool demands_grants_ = false;
+  bool orders_await_people_ = false;  // a service has given some with nobody there
+  std::string title_;
+  std::optional<voting::Vote> vote_;
   Roster roster_;
   Proceedings proceedings_;
   std::vector<SuspendedLimits> suspended_;  // oldest first. Empty from Rules::kThird on

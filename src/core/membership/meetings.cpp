@@ -28,8 +28,10 @@ void Ledger::apply_mark(const Entry& council) {
 void Ledger::end_meeting(Sitting how) {
   if (!in_session()) return;
   lobby_.clear();
+  vote_.reset();
+  orders_await_people_ &= how != Sitting::kEnded;
   for (const Member& member : roster_.members()) {
-    if (!has_said_goodbye(member.id) && !member.relay_only) owe_goodbye_.insert(member.id);
+    if (!has_said_goodbye(member.id) && !member.is_service) owe_goodbye_.insert(member.id);
   }
   if (rules_ == Rules::kSecond && how == Sitting::kLapsed) suspend_limits();
   if (rules_ < Rules::kThird || how == Sitting::kEnded || owe_goodbye_.empty()) end_orders();
@@ -43,9 +45,13 @@ void Ledger::end_meeting(Sitting how) {
   meeting_began_ = meeting_ended_ = applied_;
 }
 
-// The host then logs the end of each mute.
+// The host then logs the end of each mute. Orders that were given ahead are for the next meeting.
 void Ledger::end_orders() {
+  if (orders_await_people_) return;
   proceedings_.only_moderators_chat = proceedings_.only_moderators_share = false;
+  proceedings_.only_moderators_record = false;
+  proceedings_.speech_limited_by = kNobody;
+  proceedings_.floor.clear();
   judged_orders_.cut_off(applied_);
   owe_goodbye_.clear();
   outdated_mutes_ = bound_;

@@ -26,12 +26,31 @@ const Account* Ledger::author_of(const Entry& request) const {
   return !run && outlives_its_run ? moderator(request.author.member) : run;
 }
 
+Verdict Ledger::judge_rank(const Entry& order, const Member& author) const {
+  using enum EntryKind;
+  const EntryKind kind = order.kind;
+  // These would outlast the stand-in, and could shut a moderator out or undo its kick.
+  const bool lasting = kind == kPromote || kind == kUnban || kind == kDemote ||
+                       (!has_target(kind) && kind != kMuteAll);
+  if (author.stand_in && lasting) return Verdict::kBeyondStandIn;
+  // The keeper cannot read a grant, so it would not carry these out.
+  const bool changes_access = kind == kPromote || kind == kDemote || kind == kUnban ||
+                              kind == kDoor || kind == kReplaceInvite || kind == kDeleteChat ||
+                              kind == kSetCouncil;
+  if (author.by_grant && changes_access) return Verdict::kBeyondGrant;
+  if (kind != kWhoMayJoin) return Verdict::kAccepted;
+  return !call_                ? Verdict::kNoOwner
+         : author.id == owner_ ? Verdict::kAccepted
+                               : Verdict::kOnlyOwner;
+}
+
 // A sleeper may bring an order long after it was given. Only orders about people outlive their
 // meeting, and none counts once its author has come back in a later run and gone on without it.
 bool Ledger::is_too_late_for(const Entry& order) const {
   using enum EntryKind;
-  const bool outlives_meeting =
-      order.kind == kKick || order.kind == kUnban || order.kind == kMute || order.kind == kUnmute;
+  const bool outlives_meeting = order.kind == kKick || order.kind == kUnban ||
+                                order.kind == kMute || order.kind == kUnmute ||
+                                order.kind == kDemote;
   if (judged_orders_.has_lapsed(order) || (!outlives_meeting && order.seen < meeting_ended_))
     return true;
   const Account* author = account(order.author.member);
@@ -57,8 +76,10 @@ Outcome Ledger::apply_order(const Entry& order) {
   judged_orders_.note(order, verdict == Verdict::kAccepted, applied_);
   last_answer_ = applied_;
   if (verdict != Verdict::kAccepted) return {verdict};
-  // Its waiting orders must not come back to life with an unban and a new promotion.
-  if (const Account* kicked = order.kind == EntryKind::kKick ? target_of(order) : nullptr;
+  // Its waiting orders must not come back to life with a new promotion.
+  if (const Account* kicked = order.kind == EntryKind::kKick || order.kind == EntryKind::kDemote
+                                  ? target_of(order)
+                                  : nullptr;
       kicked && kicked->member.moderator)
     judged_orders_.cut_off({kicked->member.id, kicked->boot}, applied_);
   return carry_out(order);

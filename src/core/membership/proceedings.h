@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "core/base/codec.h"
@@ -15,6 +16,10 @@ struct Proceedings {
   std::vector<MemberId> recorders;
   bool only_moderators_chat = false;
   bool only_moderators_share = false;
+  // The ledger's snapshot has these among its extensions.
+  MemberId speech_limited_by = kNobody;
+  bool only_moderators_record = false;
+  std::set<MemberId> floor;
 
   // A hand that is up already keeps its place.
   void set_hand(MemberId member, bool raised);

@@ -24,7 +24,7 @@ const Member* Roster::find_by_sight(std::string_view name) const {
 
 bool Roster::has_moderator() const { return std::ranges::any_of(members_, &Member::moderator); }
 
-bool Roster::has_people() const { return !std::ranges::all_of(members_, &Member::relay_only); }
+bool Roster::has_people() const { return !std::ranges::all_of(members_, &Member::is_service); }
 
 const Member* Roster::stand_in() const {
   const auto found = std::ranges::find_if(members_, &Member::stand_in);

@@ -19,12 +19,17 @@ struct Member {
   bool moderator = false;
   bool muted = false;
   bool stand_in = false;  // a moderator only among guests, and only while no other attends
-  // It only lends its machine: it is never seen or heard, has no say, and keeps no meeting open. An
-  // identity is that for good, or never.
+  bool by_grant = false;  // a moderator only for as long as its grants say so
+  // A bot or a relay. It never stands in or votes, and the meeting ends without waiting for it.
+  bool is_service = false;
+  // A service that only lends its machine: it is never seen or heard, and has no say. An identity
+  // is that for good, or never.
   bool relay_only = false;
+  std::string account;  // as its grant names it
 
-  // The creator, or promoted.
-  bool appointed() const { return moderator && !stand_in; }
+  bool chairs() const { return moderator && !stand_in; }
+  // The creator, or promoted. The keeper knows only of these.
+  bool appointed() const { return chairs() && !by_grant; }
 };
 
 // Who is in the call, going by the events that this peer has applied.
@@ -36,7 +41,7 @@ class Roster {
   // The member that a person means by the name: the one who has it, or else one that looks alike.
   const Member* find_by_sight(std::string_view name) const;
   bool has_moderator() const;
-  // Anyone who does more than relay.
+  // Anyone who is no service.
   bool has_people() const;
   const Member* stand_in() const;
   // Muted or kicked. False for a member whose join has not been applied yet.

@@ -230,7 +230,7 @@ void Links::on_message(Link& link, const Route& route, const Session::Opened& op
                        Channel channel, Reader& body) {
   if (channel == Channel::kLink) {
     on_link_message(link, route, opened, body);
-  } else if (channel > Channel::kMedia) {
+  } else if (channel > Channel::kCourier) {
     body.fail();
   } else if (accept(link, std::nullopt)) {
     note_heard(link, route, opened.advance, false);
@@ -248,7 +248,7 @@ bool Links::doubts_age(MemberId sender) {
 
 void Links::on_piece(Link& link, Reader& body) {
   const auto piece = read_as<link::Piece>(body);
-  if (!body.ok() || piece.channel > Channel::kMedia) return body.fail();
+  if (!body.ok() || piece.channel > Channel::kCourier) return body.fail();
   const std::optional<Bytes> whole = reassembly_.add(context_.now, link.boot(), piece);
   if (!whole) return;
   Reader message(*whole);

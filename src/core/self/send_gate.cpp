@@ -20,7 +20,7 @@ SendGate::Verdict SendGate::judge(Source source, Time taken) const {
 }
 
 Devices SendGate::allowed() const {
-  if (away_) return {false, false, false};
+  if (away_ || in_audience_) return {false, false, false};
   return {switches_.microphone, switches_.camera, switches_.screen && !screen_barred_,
           switches_.screen_sound};
 }
@@ -43,6 +43,11 @@ void SendGate::set_away(bool away, Time since) {
 
 void SendGate::set_screen_barred(bool barred, Time since) {
   screen_barred_ = barred;
+  note_switched_on(since);
+}
+
+void SendGate::set_in_audience(bool in_audience, Time since) {
+  in_audience_ = in_audience;
   note_switched_on(since);
 }
 

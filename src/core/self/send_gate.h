@@ -35,14 +35,16 @@ class SendGate {
   bool is_away() const { return away_; }
   // As the member has set them.
   const Devices& switches() const { return switches_; }
-  // What the others are told: none while away, and no screen that is barred or whose encoder has
-  // ended.
+  // What the others are told: none while away or in the audience, and no screen that is barred or
+  // whose encoder has ended.
   Devices live() const;
 
   // What these three switch on was off until `since`.
   void set_switches(Devices switches, Time since);
   void set_away(bool away, Time since);
   void set_screen_barred(bool barred, Time since);
+  void set_in_audience(bool in_audience, Time since);
+  bool is_in_audience() const { return in_audience_; }
   bool is_screen_barred() const { return screen_barred_; }
   void set_screen_ended(bool ended) { screen_ended_ = ended; }
   bool has_screen_ended() const { return screen_ended_; }
@@ -58,6 +60,7 @@ class SendGate {
   Devices switches_;
   bool away_ = false;
   bool screen_barred_ = false;  // only moderators may share
+  bool in_audience_ = false;    // only they may speak, and those whom they give the floor
   bool screen_ended_ = false;
   std::array<Time, 3> on_since_{kLongAgo, kLongAgo, kLongAgo};  // by Source. kNever while off
   Time unmuted_since_ = kLongAgo;                               // kNever while muted

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "core/crypto/cipher_suite.h"
+#include "core/membership/grant.h"
 #include "runtime/os/entropy.h"
 #include "runtime/os/or_throw.h"
 #include "runtime/session/folder_choice.h"
@@ -183,6 +184,8 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   Invite invite = invite_for(options);
   const std::optional<Secret> linked = or_throw(identity_in(options.invite));
   std::string name = label("name", options.name);
+  if (!options.grant.empty() && name.empty())
+    name = label("name", or_throw(read_grant(trimmed(options.grant))).name);
   const std::string region = label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
   std::vector<std::string> warnings;
@@ -229,6 +232,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
                                                   .is_linked_device = linked.has_value(),
                                                   .name = name,
                                                   .region = region,
+                                                  .grant = options.grant,
                                                   .identity = identity,
                                                   .entropy = random_secret(),
                                                   .stored = std::move(stored),
@@ -250,6 +254,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   config.uplink_kbps = options.uplink_kbps;
   config.max_children = options.max_children;
   config.relay_only = options.relay_only;
+  config.is_service = options.service;
   config.earlier_mappings = read_mappings(folder.path());
   membership.given_rendezvous = is_url(options.rendezvous) ? invite.rendezvous : given;
   membership.warnings = std::move(warnings);

@@ -5,6 +5,7 @@
 #include <sodium.h>
 #include <sys/stat.h>
 
+#include "core/base/wire.h"
 #include "runtime/os/entropy.h"
 #include "runtime/os/files.h"
 #include "session/text.h"
@@ -13,6 +14,7 @@ namespace lanternhall {
 namespace {
 
 constexpr size_t kMaxFileBytes = 1024;
+constexpr std::string_view kPemHead = "-----BEGIN PRIVATE KEY-----";
 
 void create(const std::filesystem::path& file, std::string_view label, const Secret& secret) {
   make_private_folder(std::filesystem::absolute(file).parent_path());
@@ -25,15 +27,32 @@ std::string read_private(const std::filesystem::path& file, std::string_view lab
   std::string text(kMaxFileBytes, '\0');
   text.resize(checked(read(fd.get(), text.data(), text.size()), "cannot read it"));
   // Only once it is known to be a key: a mistyped path must not change some other file.
-  if (struct stat status{}; trimmed(text).starts_with(label) && fstat(fd.get(), &status) == 0 &&
-                            (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+  if (struct stat status{};
+      (trimmed(text).starts_with(label) || trimmed(text).starts_with(kPemHead)) &&
+      fstat(fd.get(), &status) == 0 && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     // A mounted secret, or a file on FAT, has the mode that its mount gives it.
     fchmod(fd.get(), status.st_mode & S_IRWXU);
   }
   return text;
 }
 
+// PKCS #8, in which libraries for grants take their keys. RFC 8410 fixes all but the seed.
+Secret parse_pem(std::string_view text) {
+  constexpr std::array<uint8_t, 16> kEd25519{0x30, 0x2e, 2,    1,    0, 0x30, 5, 6,
+                                             3,    0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20};
+  text.remove_prefix(kPemHead.size());
+  text = text.substr(0, text.find("-----"));
+  std::array<uint8_t, kEd25519.size() + sizeof(Secret)> bytes{};
+  size_t size = 0;
+  if (sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(), " \r\n", &size,
+                        nullptr, sodium_base64_VARIANT_ORIGINAL) != 0 ||
+      size != bytes.size() || !std::equal(kEd25519.begin(), kEd25519.end(), bytes.begin()))
+    throw std::runtime_error("it is no Ed25519 key, as `openssl genpkey -algorithm ed25519` makes");
+  return Reader(ByteView(bytes).subspan(kEd25519.size())).fixed<Secret>();
+}
+
 Secret parse(std::string_view text, std::string_view label, const std::string& noun) {
+  if (text.starts_with(kPemHead)) return parse_pem(text);
   if (!text.starts_with(label)) throw std::runtime_error("it is damaged, or holds no " + noun);
   text.remove_prefix(label.size());
   Secret seed{};

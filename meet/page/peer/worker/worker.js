@@ -110,21 +110,22 @@ function prepare(server) {
     .then(([groups]) => input("prepare", new URL(server).hostname, groups ?? "", Number(groups !== undefined)));
 }
 
-/** @param {{name: string, link: string, token: string, isSomeoneElse: boolean}} visit */
-async function start({ name, link, token, isSomeoneElse }) {
+/** @param {{name: string, link: string, token: string, isSomeoneElse: boolean, awaitsGrant: boolean}} visit */
+async function start({ name, link, token, isSomeoneElse, awaitsGrant }) {
   try {
     await loading;
   } catch (error) {
     console.error(error);
     return tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
   }
-  input("start", name, link, token, Number(isSomeoneElse));
+  input("start", name, link, token, Number(isSomeoneElse), Number(awaitsGrant));
 }
 
 /** @param {MessageEvent<ToWorker>} event */
 function obey({ data }) {
   if (data.kind === "prepare") prepare(data.server);
   if (data.kind === "start") start(data);
+  if (data.kind === "grant") input("grant", data.text);
   if (data.kind === "look") loading.then(() => input("look", data.link));
   if (data.kind === "kept minutes") input("save_kept_minutes", data.number, -new Date().getTimezoneOffset());
   if (data.kind === "room") input("page_message", data.text);

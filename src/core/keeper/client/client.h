@@ -92,10 +92,11 @@ struct View {
   Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
   uint32_t chat_days = 0;     // after which a server erases chat, or 0
   uint32_t minutes_behind = 0;  // is this member's date, by the servers'
-  bool may_take_back = false;   // whoever reopened the record had no right to
-  bool wants_recalls = false;   // nobody has given them whose word reaches as far back
-  MemberId founder = kNobody;   // who that was, or else who created it
-  MemberId kicker = kNobody;    // of this member, if it is banned
+  uint32_t minutes_ahead = 0;
+  bool may_take_back = false;  // whoever reopened the record had no right to
+  bool wants_recalls = false;  // nobody has given them whose word reaches as far back
+  MemberId founder = kNobody;  // who that was, or else who created it
+  MemberId kicker = kNobody;   // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
   bool is_dormant = false;                    // see Report. A quorum says so
   bool is_closed = false;                     // see Report

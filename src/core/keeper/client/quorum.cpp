@@ -153,6 +153,7 @@ void Quorum::review_log() {
     view_.uptime = std::max(view_.uptime, report.uptime);
     view_.minutes_behind = std::max(newest ? view_.minutes_behind : 0, report.minutes_behind);
     view_.finalised = std::max(newest ? view_.finalised : Release{}, report.finalised);
+    view_.minutes_ahead = std::max(newest ? view_.minutes_ahead : 0, report.minutes_ahead);
     view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;
   }

@@ -70,7 +70,7 @@ bool AccessList::needs_endorsement(const Change& change) const {
   if (change.kind == kBan) return role_of(change.member) == Role::kModerator;
   if (change.kind == kDoor) return change.door < door_ || change.door == Door::kOpen;
   return change.kind == kPromote || change.kind == kUnban || change.kind == kLink ||
-         change.kind == kDelete;
+         change.kind == kDelete || change.kind == kDemote;
 }
 
 void AccessList::apply(const Change& change, Position position, const CipherSuite& suite,
@@ -162,6 +162,12 @@ void AccessList::apply_unchecked(const Change& change) {
       return;
     case Change::Kind::kCode:
       code_ = change.key;
+      return;
+    case Change::Kind::kNoCode:
+      if (door_ == Door::kOpen) code_.reset();
+      return;
+    case Change::Kind::kDemote:
+      if (role == Role::kModerator) set_role(change.member, Role::kGuest);
       return;
     case Change::Kind::kMeeting:
       meeting_began_ = change.position;

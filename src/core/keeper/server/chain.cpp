@@ -131,15 +131,17 @@ void Chain::follow(Branch& branch, const ItemRow& row) const {
 
 void Chain::note(Summary& summary, const Link& link, const Item& item) const {
   const std::optional<Title>& title = summary.founding.title;
-  const auto bans_owner = [&](const Change& change) {
-    return title && change.kind == Change::Kind::kBan && change.member == title->owner;
+  const auto deposes_owner = [&](const Change& change) {
+    return title && change.member == title->owner &&
+           (change.kind == Change::Kind::kBan || change.kind == Change::Kind::kDemote);
   };
   switch (item.kind) {
     case Item::Kind::kEntry:
       // An opening's list is already as its last entry leaves it.
       if (summary.opening) return;
       for (const Change& change : item.changes) {
-        if (!bans_owner(change)) summary.access.apply(change, item.end.position, suite_, record_);
+        if (!deposes_owner(change))
+          summary.access.apply(change, item.end.position, suite_, record_);
       }
       return;
     case Item::Kind::kSnapshotPart: {
@@ -163,7 +165,7 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
         } else if (change.endorsement) {
           summary.access.use_up(*change.endorsement, suite_);
           summary.access.note_kick(change, suite_);
-        } else if (!bans_owner(change)) {
+        } else if (!deposes_owner(change)) {
           summary.access.apply_unchecked(change);
         }
       }

@@ -146,6 +146,8 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     report.chat_days = context_.config.limits.chat_days;
     report.minutes_behind = static_cast<uint32_t>(
         std::max(context_.journal.meta().calendar.date() - visitor.date, {}) / 1min);
+    report.minutes_ahead = static_cast<uint32_t>(
+        std::max(visitor.date - context_.journal.meta().calendar.date(), {}) / 1min);
     report.withheld = {record->access().deleted_through(),
                        record->withheld_from(visitor.holder.member)};
     report.wants_recalls = record->access().wants_recalls_from(visitor.holder.member);

@@ -57,6 +57,8 @@ struct Change {
     kRecall,   // a former guest whom an opening of release 0.5.0 left out, or at last nobody.
                // Endorsed by any member, whose word counts only as far back as it may read itself
     kPresence,
+    kDemote,  // endorsed
+    kNoCode,  // after a ban, in a call whose hosts admit nobody without a grant
   };
 
   Kind kind = Kind::kAdmit;
@@ -73,6 +75,7 @@ struct Change {
   static Change leave(MemberId member) { return {Kind::kLeave, member}; }
   static Change ban(MemberId member) { return {Kind::kBan, member}; }
   static Change promote(MemberId member) { return {Kind::kPromote, member}; }
+  static Change demote(MemberId member) { return {Kind::kDemote, member}; }
   static Change unban(MemberId member) { return {Kind::kUnban, member}; }
   static Change forget(MemberId member) { return {Kind::kForget, member}; }
   static Change set_door(Door door) { return {.kind = Kind::kDoor, .door = door}; }
@@ -94,7 +97,7 @@ struct Change {
     if (self.kind == Kind::kLink) codec(self.wrapped);
     if (self.kind == Kind::kPresence) codec(self.presence);
     codec(self.endorsement);
-    codec.require(self.kind <= Kind::kPresence && self.door <= Door::kLocked);
+    codec.require(self.kind <= Kind::kNoCode && self.door <= Door::kLocked);
   }
 };
 

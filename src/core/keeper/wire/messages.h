@@ -255,10 +255,11 @@ struct Report {
   Duration uptime{};
   uint32_t chat_days = 0;       // see Limits
   uint32_t minutes_behind = 0;  // is the client's date
-  bool may_take_back = false;   // the record, from whoever reopened it
-  bool is_dormant = false;      // the server has run for kOrdersEndAfter since it last heard a host
-  bool is_closed = false;       // nobody has joined since the log ended a meeting
-  bool wants_recalls = false;   // see Change::Kind::kRecall
+  uint32_t minutes_ahead = 0;
+  bool may_take_back = false;  // the record, from whoever reopened it
+  bool is_dormant = false;     // the server has run for kOrdersEndAfter since it last heard a host
+  bool is_closed = false;      // nobody has joined since the log ended a meeting
+  bool wants_recalls = false;  // see Change::Kind::kRecall
   Withheld withheld;
   // For one who is shut out: its link was the call's once, and is not just newer than this log.
   bool link_was_replaced = false;
@@ -273,7 +274,7 @@ struct Report {
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder, self.withheld);
     if (self.standing == Standing::kBanned) codec(self.kicker);
     if (self.standing == Standing::kShutOut) codec(self.link_was_replaced);
-    codec.trailing_extensions(extension<80>(self.finalised));
+    codec.trailing_extensions(extension<80>(self.finalised), extension<90>(self.minutes_ahead));
   }
 };
 

@@ -29,6 +29,16 @@ constexpr auto kEntryKinds = std::to_array<std::pair<RequestKind, EntryKind>>({
     {RequestKind::kAdmit, EntryKind::kAdmit},
     {RequestKind::kTurnAway, EntryKind::kTurnAway},
     {RequestKind::kLowerHand, EntryKind::kLowerHand},
+    {RequestKind::kDemote, EntryKind::kDemote},
+    {RequestKind::kWhoMayJoin, EntryKind::kWhoMayJoin},
+    {RequestKind::kWhoMaySpeak, EntryKind::kWhoMaySpeak},
+    {RequestKind::kWhoMayRecord, EntryKind::kWhoMayRecord},
+    {RequestKind::kGiveFloor, EntryKind::kGiveFloor},
+    {RequestKind::kTakeFloor, EntryKind::kTakeFloor},
+    {RequestKind::kSetTitle, EntryKind::kSetTitle},
+    {RequestKind::kOpenVote, EntryKind::kOpenVote},
+    {RequestKind::kCloseVote, EntryKind::kCloseVote},
+    {RequestKind::kVote, EntryKind::kBallot},
 });
 
 // What a request that sets something may have as its target.
@@ -49,6 +59,10 @@ Choice choice_in(EntryKind kind) {
       return {kDoorWords, "the door is `open`, `lobby` or `locked`"};
     case EntryKind::kRecording:
       return {kSwitchWords, "recording is `on` or `off`"};
+    case EntryKind::kWhoMayJoin:
+      return {kWhoMayJoinWords, "those who may join are `everyone` or `granted`"};
+    case EntryKind::kWhoMaySpeak:
+    case EntryKind::kWhoMayRecord:
     case EntryKind::kWhoMayChat:
     case EntryKind::kWhoMayShare:
       return {kWhoMayWords, "those who may are `everyone` or `moderators`"};
@@ -72,6 +86,17 @@ std::optional<Verdict> aim_at_visitor(Entry& order, const Request& request, cons
   return Verdict::kNotWaiting;
 }
 
+std::optional<Verdict> aim_at_account(Entry& order, const Request& request, Knowledge knowledge,
+                                      const Ledger& ledger) {
+  const Account* device = ledger.device_of(request.account);
+  if (!device && knowledge == Knowledge::kUnsure) return std::nullopt;
+  if (!device) return Verdict::kNoSuchMember;
+  order.targets.push_back(device->member.id);
+  order.name = request.account;
+  order.names_account = true;
+  return Verdict::kAccepted;
+}
+
 }  // namespace
 
 std::optional<EntryKind> entry_kind(const Request& request) {
@@ -88,6 +113,12 @@ std::string fault_in(const Request& request) {
   const Choice choice = choice_in(*kind);
   if (!choice.words.empty() && choice.place_of(request.target) == choice.words.size())
     return std::string(choice.refusal);
+  if (!request.account.empty() &&
+      (!has_target(*kind) || answers_visitor(*kind) || !request.target.empty()))
+    return "an account stands in place of the target of an order about a member";
+  if (kind == EntryKind::kOpenVote) return voting::read_motion(request.text).why();
+  if (kind == EntryKind::kSetTitle && request.text.size() > kMaxTitleBytes)
+    return "the title is longer than " + std::to_string(kMaxTitleBytes) + " bytes";
   if (is_order(*kind) || request.text.size() <= kMaxChatBytes) return {};
   const std::string what = kind == EntryKind::kPost ? "the post" : "the chat message";
   return what + " is longer than " + std::to_string(kMaxChatBytes) + " bytes";
@@ -97,6 +128,7 @@ Entry draft(const Request& request) {
   Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat), .token = request.token};
   const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
   if (has_text(entry.kind)) entry.text = request.text;
+  if (entry.kind == EntryKind::kSetTitle || is_of_vote(entry.kind)) entry.payload = request.text;
   if (entry.kind == EntryKind::kSetCouncil) entry.seating.policy = CouncilPolicy{chosen};
   if (settings_of(entry.kind) > 0)
     entry.setting = request.kind == RequestKind::kRaiseHand ? 1 : chosen;
@@ -106,10 +138,30 @@ Entry draft(const Request& request) {
   return entry;
 }
 
+Result<std::string> ballot_for(const Request& request, const Replica& replica) {
+  const std::optional<voting::Vote>& vote = replica.ledger().vote();
+  if (!vote || !vote->is_open || vote->count.vote() != request.vote)
+    return Failure{std::string(explain(Verdict::kNoVote))};
+  const std::vector<std::string> choices = vote->count.motion().choices;
+  const PeerConfig& config = replica.context.config;
+  voting::Ballot ballot{
+      .vote = request.vote,
+      .choice = static_cast<uint32_t>(std::ranges::find(choices, request.target) - choices.begin()),
+      .after = vote->count.ballots(),
+      .name = config.name,
+      .key = replica.transport.self().key,
+      .grant = config.grant};
+  const std::optional<Bytes> signed_part = vote->count.signed_part(ballot);
+  if (!signed_part) return Failure{"that is none of the vote's choices"};
+  ballot.signature = replica.transport.sign(*signed_part);
+  return encode(ballot);
+}
+
 std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
                            Knowledge knowledge, const Ledger& ledger) {
   if (!has_target(order.kind)) return Verdict::kAccepted;
   if (answers_visitor(order.kind)) return aim_at_visitor(order, request, meant, knowledge, ledger);
+  if (!request.account.empty()) return aim_at_account(order, request, knowledge, ledger);
   const bool unbans = order.kind == EntryKind::kUnban;
   const Verdict nobody = unbans ? Verdict::kNotBanned : Verdict::kNoSuchMember;
   Targets targets = targets_of(request, ledger);

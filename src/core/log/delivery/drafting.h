@@ -12,6 +12,9 @@ std::string fault_in(const Request& request);
 // The entry for a well-formed request, without an author, a number or a target.
 Entry draft(const Request& request);
 
+// Signs this member's choice in the vote that is open, for the text of its request.
+Result<std::string> ballot_for(const Request& request, const Replica& replica);
+
 // How much the ledger is known to hold of what was committed when an order was given.
 enum class Knowledge : uint8_t {
   kUnsure,

@@ -23,7 +23,8 @@ void OrderQueue::submit(const Request& request, uint64_t serial) {
   }
   if (request.meant != kNobody) {
     given.meant.push_back(request.meant);
-  } else if (has_target(draft(request).kind) && has_caught_up(replica_)) {
+  } else if (has_target(draft(request).kind) && request.account.empty() &&
+             has_caught_up(replica_)) {
     given.meant = targets_of(request, ledger);
   }
   sign_more();
@@ -157,7 +158,9 @@ void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
     } else if (has_skipped && (order.is_offered || order.is_spread)) {
       refuse(order, "its answer is among events that are no longer kept", true);
     } else if (ledger.is_too_late_for(entry)) {
-      refuse(order, explain(Verdict::kMeetingOver));
+      const Account* own = ledger.account(replica_.id());
+      const bool was_demoted = own && own->demoted_ms != 0 && !own->member.moderator;
+      refuse(order, explain(was_demoted ? Verdict::kNotModerator : Verdict::kMeetingOver));
     } else {
       refuse(order, "a later order was stored first, so give this one again");
     }

@@ -24,6 +24,8 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
       return Change::unban(target);
     case EntryKind::kPromote:
       return Change::promote(target);
+    case EntryKind::kDemote:
+      return Change::demote(target);
     case EntryKind::kReplaceInvite:
       return Change::link(suite, order.secret);
     case EntryKind::kDoor:
@@ -62,13 +64,20 @@ std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const
   // The keeper makes a stranger of the unbanned, and the ledger a guest who has left.
   if (entry.kind == EntryKind::kUnban && ledger.may_read(outcome.subject))
     return {*change, Change::admit(outcome.subject), Change::leave(outcome.subject)};
+  if (entry.kind == EntryKind::kKick && ledger.kick_leaves_door_open())
+    return {*change, {.kind = Change::Kind::kNoCode}};
+  if (entry.kind == EntryKind::kDemote &&
+      ledger.account(outcome.subject)->presence == Presence::kLeft)
+    return {*change, Change::leave(outcome.subject)};
   return {*change};
 }
 
 }  // namespace
 
 std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
-  const auto present = [&] { return ledger.roster().members().size(); };
+  const auto present = [&] {
+    return std::ranges::count(ledger.roster().members(), false, &Member::is_service);
+  };
   const auto is_meeting = [&] { return ledger.in_session() && present() > 0; };
   const auto [before, was_meeting] = std::pair(present(), is_meeting());
   const Outcome outcome = ledger.apply(entry);

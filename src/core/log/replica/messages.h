@@ -143,6 +143,8 @@ struct Knock {
   std::optional<LogMark> only_after;  // it joins no log that lacks this entry
   bool relay_only = false;
   Release release;
+  std::string_view grant;
+  bool is_service = false;
 
   bool shows(const Secret& its_secret_pass) const {
     return secret_pass == its_secret_pass || folders_pass == its_secret_pass;
@@ -150,7 +152,8 @@ struct Knock {
   static void fields(auto& self, auto& codec) {
     codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.folders_pass,
           self.rejoin, self.only_after);
-    codec.extensions(extension<55>(self.relay_only), extension<80>(self.release));
+    codec.extensions(extension<55>(self.relay_only), extension<80>(self.release),
+                     extension<90>(self.grant), extension<91>(self.is_service));
   }
 };
 

@@ -30,6 +30,13 @@ class Replica {
     return std::max(context.driver.date().value_or(context.config.wall_clock + (now() - started)),
                     {});
   }
+  // To within a minute, it is the servers' date once they have said it.
+  Duration date_for_grants() const {
+    const keeper::Client* client = keeper.client();
+    if (!client) return wall_clock();
+    return wall_clock() + 1min * client->view().minutes_behind -
+           1min * client->view().minutes_ahead;
+  }
   MemberId id() const { return transport.self().id; }
   Seat seat() const { return {id(), transport.self().boot}; }
 

@@ -185,7 +185,8 @@ void Replication::append(Entry entry) {
     entry.rules = std::max(entry.rules, rules_of(Release{}));
     entry.seating.tag = tag_of(term_, replica_.seat().boot);
   } else {
-    entry.time_ms = replica_.wall_clock() / 1ms;
+    const bool outdates_grants = entry.kind == EntryKind::kDemote;
+    entry.time_ms = (outdates_grants ? replica_.date_for_grants() : replica_.wall_clock()) / 1ms;
     entry.date_lag = has_text(entry.kind) ? keeper().view().minutes_behind : 0;
   }
   // Only the host of the newest term writes, and only after entries of no later term.

@@ -101,7 +101,7 @@ bool bears_on_orders(const Entry& entry) {
          entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick ||
          entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire ||
          entry.kind == EntryKind::kUnban || entry.kind == EntryKind::kDoor ||
-         entry.kind == EntryKind::kEnd;
+         entry.kind == EntryKind::kEnd || entry.kind == EntryKind::kDemote;
 }
 
 Bytes encode(const Entry& entry) {

@@ -83,6 +83,18 @@ enum class EntryKind : uint8_t {
   kMuteResumed,  // only in stored logs: its subject's mute stands again, and binds if number is 1
   kChatDays,     // the keeper erases each line after this number of days, or never if it is 0
   kGoodbye,      // made by the host: its subject's run has said that it ends, and sends no leave
+  // Orders with a target.
+  kDemote,
+  kGiveFloor,
+  kTakeFloor,
+  // And with none.
+  kWhoMayJoin,
+  kWhoMaySpeak,
+  kWhoMayRecord,
+  kSetTitle,
+  kOpenVote,
+  kCloseVote,
+  kBallot,  // any member's request
 
   kCount,  // not a kind: new ones go above it
 };
@@ -90,12 +102,12 @@ enum class EntryKind : uint8_t {
 constexpr bool is_order(EntryKind kind) {
   using enum EntryKind;
   return (kind >= kMute && kind <= kReplaceInvite) || (kind >= kUnban && kind <= kDeleteChat) ||
-         (kind >= kLowerHand && kind <= kDoor);
+         (kind >= kLowerHand && kind <= kDoor) || (kind >= kDemote && kind <= kCloseVote);
 }
 constexpr bool has_target(EntryKind kind) {
   using enum EntryKind;
   return (kind >= kMute && kind <= kPromote) || kind == kUnban ||
-         (kind >= kLowerHand && kind <= kTurnAway);
+         (kind >= kLowerHand && kind <= kTurnAway) || (kind >= kDemote && kind <= kTakeFloor);
 }
 // Its target is in the lobby, and has no account.
 constexpr bool answers_visitor(EntryKind kind) {
@@ -106,7 +118,11 @@ constexpr bool has_text(EntryKind kind) {
 }
 constexpr bool is_request(EntryKind kind) {
   using enum EntryKind;
-  return kind == kLeave || kind == kChat || (kind >= kPost && kind <= kHand) || is_order(kind);
+  return kind == kLeave || kind == kChat || (kind >= kPost && kind <= kHand) || kind == kBallot ||
+         is_order(kind);
+}
+constexpr bool is_of_vote(EntryKind kind) {
+  return kind >= EntryKind::kOpenVote && kind <= EntryKind::kBallot;
 }
 // A run's orders are stored in their turn within each lane. One in the first lane may pass an
 // earlier one in another, so that no mute or kick is held up.
@@ -124,6 +140,7 @@ constexpr OrderLane lane_of(EntryKind kind) {
 constexpr size_t settings_of(EntryKind kind) {
   using enum EntryKind;
   if (kind == kDoor) return 3;
+  if (kind >= kWhoMayJoin && kind <= kWhoMayRecord) return 2;
   return kind == kRecording || kind == kHand || kind == kWhoMayChat || kind == kWhoMayShare ? 2 : 0;
 }
 
@@ -227,15 +244,22 @@ struct Entry {
   UnknownExtensions unknown_extensions;
   // In an entry with text: the minutes by which `time_ms` was behind the keeper's date.
   uint32_t date_lag = 0;
-  bool ends_orders = false;  // with `begins_meeting`: the call has had no host for six hours
-  bool relay_only = false;   // in a join
+  bool ends_orders = false;    // with `begins_meeting`: the call has had no host for six hours
+  bool relay_only = false;     // in a join
+  std::optional<CallId> call;  // with the deed
+  std::string_view grant;      // in a join
+  std::string_view payload;    // a title, a Motion or a Ballot. Unlike text, it is never erased
+  bool names_account = false;  // in an order: `name` is its target's account
+  bool is_service = false;     // in a join
 
   static void extensions(auto& self, auto& codec) {
-    codec.extensions(self.unknown_extensions, extension<1>(self.skipped_indexes),
-                     extension<2>(self.deed), extension<10>(self.date_lag),
-                     extension<15>(self.ends_orders), extension<25>(self.seen),
-                     extension<26>(self.seen_index), extension<27>(self.is_carried),
-                     extension<35>(self.follows_order), extension<55>(self.relay_only));
+    codec.extensions(
+        self.unknown_extensions, extension<1>(self.skipped_indexes), extension<2>(self.deed),
+        extension<10>(self.date_lag), extension<15>(self.ends_orders), extension<25>(self.seen),
+        extension<26>(self.seen_index), extension<27>(self.is_carried),
+        extension<35>(self.follows_order), extension<55>(self.relay_only), extension<90>(self.call),
+        extension<91>(self.grant), extension<92>(self.payload), extension<93>(self.names_account),
+        extension<94>(self.is_service));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }

@@ -50,7 +50,7 @@ MemberId ActingModerator::choose(bool missed) const {
   const Roster& roster = replica_.ledger().roster();
   const Member* best = nullptr;
   for (const Member& member : roster.members()) {
-    if (member.appointed() || member.muted || member.relay_only) continue;
+    if (member.chairs() || member.muted || member.is_service) continue;
     if (!best || drawback_of(member) < drawback_of(*best)) best = &member;
   }
   const Member* sitting = roster.stand_in();
@@ -71,7 +71,7 @@ void ActingModerator::review() {
   bool attended = false;
   bool moderator_attends = false;
   for (const Member& member : roster.members()) {
-    if (!member.moderator) continue;
+    if (!member.moderator || member.is_service) continue;
     // A host that the council does not answer is more likely to be the one who is cut off.
     const Progress* progress = replication_.find(member.id);
     if (progress && progress->silence(replica_.now()) >= kStandInAfter &&
@@ -81,7 +81,7 @@ void ActingModerator::review() {
     any_answers = true;
     if (is_away(member) || is_behind(member)) continue;
     attended = true;
-    moderator_attends |= member.appointed();
+    moderator_attends |= member.chairs();
   }
   unattended_since_ = attended ? kNever : std::min(unattended_since_, replica_.now());
   const bool missed = !any_answers || replica_.now() - kStandInAfter >= unattended_since_;

@@ -40,6 +40,12 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
        knock.pass != pass_for(*config.suite, *config.invite_code, from.key))) {
     return;
   }
+  if (const Ledger& ledger = replica_.ledger();
+      ledger.demands_grants() && !invites_shown_.contains(from.id)) {
+    Entry join{.author = {from.id, from.boot}, .name = knock.name, .key = from.key};
+    join.grant = knock.grant;
+    if (ledger.judge_grant(join) != Verdict::kAccepted) return;
+  }
   if (invites_shown_.size() >= kMaxMembers) invites_shown_.clear();
   const std::pair shown(config.call_secret, config.invite_code);
   knocks_ += std::exchange(invites_shown_[from.id], shown) != shown;
@@ -55,7 +61,7 @@ Trust GuestList::trust_in(MemberId member, bool caught_up) const {
 
 bool GuestList::is_unknown(MemberId member, bool has_bans) const {
   const Ledger& ledger = replica_.ledger();
-  return (ledger.invite_code() || ledger.secret() || has_bans) &&
+  return (ledger.invite_code() || ledger.secret() || ledger.demands_grants() || has_bans) &&
          (!ledger.account(member) || ledger.has_lapsed(member)) &&
          !ledger.lobby().is_admitted(member);
 }

@@ -54,6 +54,8 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
              .rejoin = knock.rejoin};
   join.relay_only = knock.relay_only;
   join.beyond_limit = account && account->member.appointed();
+  join.grant = knock.grant;
+  join.is_service = knock.is_service || knock.relay_only;
   if (must_wait(join)) return std::nullopt;
   Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
@@ -97,7 +99,8 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
 // lack the invite cannot make the log grow.
 std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
   const bool may_change = why == Verdict::kNameTaken || why == Verdict::kNameKept ||
-                          why == Verdict::kOtherName || why == Verdict::kCallFull;
+                          why == Verdict::kOtherName || why == Verdict::kCallFull ||
+                          why == Verdict::kAccountPresent || why == Verdict::kGrantExpired;
   if (!may_change || run == replica_.seat()) return TurnedAway{why};
   replication_.append(
       Entry{.kind = EntryKind::kRefusal, .author = run, .number = static_cast<uint64_t>(why)});
@@ -112,6 +115,7 @@ bool JoinPolicy::must_wait(const Entry& join) const {
     if (entry.begins_meeting || entry.kind == EntryKind::kNextMeeting) return true;
     if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kDoor)
       return account == nullptr;
+    if (entry.kind == EntryKind::kWhoMayJoin || entry.names_account) return true;
     if (entry.kind == EntryKind::kReplaceInvite) return !account || !account->keeps_name();
     if (is_order(entry.kind)) {
       if (!has_target(entry.kind)) return false;
@@ -155,8 +159,18 @@ Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
     if (ledger.ordered_door() == DoorState::kLobby || knock.pass != pass(*code))
       return Verdict::kMustWait;
   }
-  const Verdict verdict = ledger.judge(join);
+  Verdict verdict = ledger.judge(join);
+  if (verdict == Verdict::kAccepted && !join.grant.empty()) verdict = judge_grant(join);
   return verdict == Verdict::kAccepted ? judge_name(join) : verdict;
+}
+
+Verdict JoinPolicy::judge_grant(const Entry& join) const {
+  const Ledger& ledger = replica_.ledger();
+  // The join would have the ledger forget that device, which may still be voting.
+  const Account* other = ledger.device_of(read_grant(join.grant)->account);
+  if (other && other->member.id != join.author.member && replica_.has_seat(other->member.id))
+    return Verdict::kAccountPresent;
+  return ledger.judge_grant(join, replica_.date_for_grants());
 }
 
 // A guest's name is free once it is off the roster, since it may come back from another browser. A
@@ -198,6 +212,7 @@ void JoinPolicy::note_last_holder(Entry& join) const {
 // The target is sent the log up to its kick, so the new code must follow that. Should only a part
 // of these three outlive this host, the first keeps the door shut until the next host makes a code.
 void JoinPolicy::append_kick(const Entry& kick) {
+  if (replica_.whole_ledger().kick_leaves_door_open()) return replication_.append(kick);
   replication_.append(Entry{.kind = EntryKind::kInviteCode, .secret = kDoorShut});
   replication_.append(kick);
   append_new_code();

@@ -50,6 +50,7 @@ class JoinPolicy {
   bool must_wait(const Entry& join) const;
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
+  Verdict judge_grant(const Entry& join) const;
   bool holds_name(const Account& account) const;
   Verdict judge_name(const Entry& join) const;
   void note_last_holder(Entry& join) const;

@@ -50,6 +50,8 @@ Knock Joiner::knock() const {
   knock.only_after = only_after_;
   knock.relay_only = config.relay_only;
   knock.release = this_release();
+  knock.grant = config.grant;
+  knock.is_service = config.is_service;
   return knock;
 }
 
@@ -64,6 +66,8 @@ bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) {
   const MemberId leader = likely_leader();
   const bool may_lead = leader == kNobody ? is_listed : stranger == leader;
   const bool slow = replica_.now() - replica_.started >= kKnockAheadAfter;
+  // A greeting has no room for a grant.
+  if (!replica_.context.config.grant.empty()) return false;
   // One who leaves knocks only where it has a link, on which its farewell can follow.
   if (replica_.attendance.has_joined() || !may_lead || !slow || replica_.attendance.is_leaving())
     return false;

@@ -43,7 +43,7 @@ void Reentry::on_knock(const Contact& from, bool mute_waits,
     const Contact* contact = replica_.transport.find(id);
     const Member* member = ledger.roster().find(id);
     return id == from.id || (contact && contact->last_heard >= since) ||
-           (member && !member->appointed() && has_left(id));
+           (member && !member->chairs() && has_left(id));
   };
   replica_.post.send(from.id, testimony(mute_waits, counts));
 }
@@ -99,7 +99,8 @@ void Reentry::ask_missing_witnesses(Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   size_t missing = 0;
   for (const auto& [id, account] : ledger.accounts()) {
-    const bool could_know = ledger.roster().find(id) || account.is_appointed();
+    const bool could_know = ledger.roster().find(id) ||
+                            (account.member.chairs() && account.presence != Presence::kKicked);
     if (!could_know || id == replica_.id() || witnesses_.contains(id)) continue;
     if (++missing <= kAskedPerRound) replica_.post.send(id, joiner_.knock());
   }
@@ -139,7 +140,7 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
     is_silenced |=
         keeper_has_more && outcome.verdict == Verdict::kAccepted &&
         ((mutes && outcome.subject == self) ||
-         (entry->kind == EntryKind::kMuteAll && !applied.account(self)->member.appointed()));
+         (entry->kind == EntryKind::kMuteAll && !applied.account(self)->member.chairs()));
   }
   if (!is_listed_in(later)) return Grant::kNothing;
   const Account& own = *later.account(self);

@@ -1,0 +1,294 @@
+#include "json/signed_minutes.h"
+
+#include <fmt/format.h>
+
+#include "core/crypto/spelling.h"
+#include "core/keeper/wire/encoding.h"
+#include "core/log/replay.h"
+#include "core/log/replica/access_list.h"
+#include "session/text.h"
+
+namespace lanternhall {
+namespace {
+
+// Its keys are sorted, so that a tool which reorders or respaces a line changes nothing.
+using Line = nlohmann::json;
+
+constexpr int kMostDepth = 4;
+
+std::string text_in(const Line& line, const char* key) {
+  const auto field = line.find(key);
+  return field != line.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
+uint64_t number_in(const Line& line, const char* key) {
+  const auto field = line.find(key);
+  return field != line.end() && field->is_number_unsigned() ? field->get<uint64_t>() : 0;
+}
+
+Line parsed(std::string_view text) {
+  bool is_too_deep = false;
+  const auto bound_depth = [&](int depth, Line::parse_event_t /*event*/, const Line& /*value*/) {
+    is_too_deep |= depth > kMostDepth;
+    return depth <= kMostDepth;
+  };
+  Line line = Line::parse(text, bound_depth, /*allow_exceptions=*/false);
+  return line.is_object() && !is_too_deep ? line : Line();
+}
+
+Secret chained(const Secret& so_far, const Line& line) {
+  return real_suite().hash(so_far,
+                           bytes_of_text(line.dump(-1, ' ', true, Line::error_handler_t::replace)));
+}
+
+Bytes signed_part(const Secret& digest) {
+  return keeper::encode(std::string_view("lanternhall minutes"), digest);
+}
+
+struct Replayed {
+  std::vector<Json> lines;
+  std::string grant;  // the holder's latest that made it a moderator
+};
+
+Replayed replayed(const StoredState& stored, MemberId member, uint64_t known_through,
+                  std::function<void(const control::Ledger&)> on_end = {}) {
+  Replayed log;
+  bool is_in_doubt = false;
+  const auto on_event = [&](const Event& event) {
+    if (const auto* applied = std::get_if<Applied>(&event)) {
+      log.lines.push_back(json_of(*applied));
+      if (is_in_doubt && applied->index > known_through) log.lines.back()["unconfirmed"] = true;
+    } else if (const auto* gap = std::get_if<Forgotten>(&event)) {
+      if (gap->first <= gap->last) log.lines.push_back(json_of(*gap));
+    } else if (const auto* order = std::get_if<OrderApplied>(&event);
+               order && order->kind == OrderApplied::Kind::kDeleteChat) {
+      for (Json& line : log.lines) {
+        if (!line.contains("kind") || (line["kind"] != "chat" && line["kind"] != "post")) continue;
+        if (line["index"] <= order->through)
+          line = json_of(Forgotten{line["index"], line["index"]});
+      }
+    }
+  };
+  const control::Replay replay{.on_event = on_event,
+                               .on_present = [](const std::string& /*name*/) {},
+                               .on_foreign = [&] { log.lines.clear(); },
+                               .on_doubt = [&] { is_in_doubt = true; },
+                               .on_grant = [&](std::string_view grant) { log.grant = grant; },
+                               .on_end = std::move(on_end)};
+  replay.run(stored, stored.starts, UINT64_MAX, member);
+  return log;
+}
+
+std::span<const Json> latest_meeting(std::span<const Json> lines) {
+  const auto is_in_doubt = [](const Json& line) { return line.contains("unconfirmed"); };
+  lines = {lines.begin(), std::ranges::find_if(lines, is_in_doubt)};
+  const auto has_substance = [](const Json& line) {
+    return line.contains("kind") && line["kind"] != "join" && line["kind"] != "leave";
+  };
+  const auto begins = [](const Json& line) { return line.contains("begins_meeting"); };
+  const auto last = std::find_if(lines.rbegin(), lines.rend(), has_substance);
+  if (last == lines.rend()) return {};
+  const auto first = std::find_if(last, lines.rend(), begins);
+  return {first == lines.rend() ? lines.begin() : first.base() - 1,
+          std::find_if(last.base(), lines.end(), begins)};
+}
+
+// Checks a file's lines in their order.
+class Auditor {
+ public:
+  // Each returns what is wrong, or nothing.
+  std::string take_signer(const Line& line);
+  std::string take(const Line& line);
+
+  VerifiedMinutes minutes;
+
+ private:
+  std::optional<Grant> grant_of(std::string_view token, const PublicKey& key,
+                                std::string_view name) const;
+  std::string open_vote(const Line& line);
+  std::string count_ballot(const Line& line);
+  std::string close_vote(const Line& line);
+
+  CallId call_{};
+  PublicKey owner_{};
+  uint64_t next_index_ = 0;
+  std::optional<voting::Count> count_;
+  std::set<voting::Vote::Voter> voters_;
+};
+
+std::optional<Grant> Auditor::grant_of(std::string_view token, const PublicKey& key,
+                                       std::string_view name) const {
+  Result<Grant> grant = read_grant(token);
+  const bool holds = grant && grant->is_for(call_, key, name) &&
+                     real_suite().verify(owner_, grant->signed_part(), grant->signature);
+  return holds ? std::optional(std::move(*grant)) : std::nullopt;
+}
+
+std::string Auditor::take_signer(const Line& line) {
+  const CipherSuite& suite = real_suite();
+  PublicKey key{};
+  const auto authority = keeper::decode<keeper::Authority>(
+      from_base64url(text_in(line, "authority")).value_or(Bytes{}));
+  const bool is_whole = authority && fill(call_, from_hex(text_in(line, "call"))) &&
+                        fill(key, from_base64url(text_in(line, "key")));
+  const auto title =
+      is_whole ? keeper::title_of(suite, call_, suite.member_id(key), *authority) : std::nullopt;
+  if (!title) return "the signature is not of the call that it names";
+  owner_ = authority->deed.owner;
+  minutes.call = to_hex(call_);
+  minutes.signer = text_in(line, "name");
+  const std::optional<Grant> grant = grant_of(text_in(line, "grant"), key, minutes.signer);
+  if (grant) minutes.signers_account = grant->account;
+  return title->is_moderator() || (grant && grant->moderates)
+             ? ""
+             : "nothing shows that its signer has been a moderator of the call";
+}
+
+std::string Auditor::take(const Line& line) {
+  const bool is_gap = text_in(line, "event") == "forgotten";
+  const uint64_t first = number_in(line, is_gap ? "first" : "index");
+  const uint64_t last = is_gap ? number_in(line, "last") : first;
+  if (first == 0 || last < first) return "it is no event";
+  // A reopening skips indexes, and the stored log has no line for that.
+  constexpr uint64_t kLeastSkip = 1'000'000;
+  if (next_index_ != 0 && first != next_index_ &&
+      (first < next_index_ || first - next_index_ < kLeastSkip))
+    return fmt::format("event {} was left out, or is out of place", next_index_);
+  next_index_ = last + 1;
+  (is_gap ? minutes.forgotten : minutes.events) += last - first + 1;
+  const std::string kind = is_gap ? "" : text_in(line, "kind");
+  if (kind == "vote_opened") return open_vote(line);
+  if (kind == "ballot" && count_) return count_ballot(line);
+  if (kind != "vote_closed") return {};
+  if (count_) return close_vote(line);
+  ++minutes.partial_votes;
+  return {};
+}
+
+std::string Auditor::open_vote(const Line& line) {
+  std::string text = text_in(line, "question");
+  for (const Line& choice : line.value("choices", Line()))
+    text += '\n' + (choice.is_string() ? choice.get<std::string>() : "");
+  const Result<voting::Motion> motion = voting::read_motion(text);
+  if (!motion) return motion.why();
+  count_.emplace(call_, number_in(line, "index"), text);
+  voters_.clear();
+  minutes.votes.push_back({{.index = count_->vote(),
+                            .question = motion->question,
+                            .choices = motion->choices,
+                            .totals = count_->totals(),
+                            .fingerprint = count_->fingerprint()}});
+  return {};
+}
+
+std::string Auditor::count_ballot(const Line& line) {
+  const Bytes proof = from_base64url(text_in(line, "proof")).value_or(Bytes{});
+  const std::string bytes(proof.begin(), proof.end());
+  const std::optional<voting::Ballot> ballot = voting::decode_ballot(bytes);
+  const std::optional<Bytes> part = ballot ? count_->signed_part(*ballot) : std::nullopt;
+  if (!part || !real_suite().verify(ballot->key, *part, ballot->signature))
+    return "this ballot, an earlier one or the question was changed, or a ballot was left out";
+  RecountedVote& vote = minutes.votes.back();
+  const std::optional<Grant> grant = grant_of(ballot->grant, ballot->key, ballot->name);
+  const RecountedVote::Ballot cast{std::string(ballot->name), grant ? grant->account : "",
+                                   vote.result.choices[ballot->choice]};
+  if (grant.has_value() == ballot->grant.empty() || cast.name != text_in(line, "from") ||
+      cast.account != text_in(line, "account") || cast.choice != text_in(line, "choice"))
+    return "the ballot does not say what its voter signed";
+  if (!voters_.insert(voting::Vote::voter(real_suite().member_id(ballot->key), cast.account))
+           .second)
+    return "its voter has voted before";
+  count_->add(*ballot);
+  vote.ballots.push_back(cast);
+  vote.result.totals = count_->totals();
+  vote.result.fingerprint = count_->fingerprint();
+  return {};
+}
+
+std::string Auditor::close_vote(const Line& line) {
+  const voting::Count count = *std::exchange(count_, std::nullopt);
+  if (text_in(line, "fingerprint") != count.fingerprint() ||
+      line.value("totals", Line()) != Line(count.totals()))
+    return "the result is not that of the ballots above, so one was changed or left out";
+  VoteState& result = minutes.votes.back().result;
+  result.is_open = false;
+  result.electorate = static_cast<uint32_t>(number_in(line, "electorate"));
+  return {};
+}
+
+}  // namespace
+
+std::vector<Json> logged_lines(const StoredState& stored, MemberId member, uint64_t known_through) {
+  return replayed(stored, member, known_through).lines;
+}
+
+std::string signed_lines(std::span<const Json> lines, const SigningKey& key, const Signer& signer) {
+  std::string file;
+  Secret digest{};
+  for (const Json& line : lines) {
+    const std::string text = line_of(line);
+    digest = chained(digest, parsed(text));
+    file += text;
+  }
+  Json last{{"event", "signature"},  {"call", signer.call},
+            {"name", signer.name},   {"key", to_base64url(key.key)},
+            {"grant", signer.grant}, {"authority", to_base64url(signer.authority)}};
+  digest = chained(digest, parsed(line_of(last)));
+  last["signature"] = to_base64url(real_suite().sign(key, signed_part(digest)));
+  file += line_of(last);
+  return file;
+}
+
+Result<std::string> sign_minutes(const StoredState& stored, const StoredProfile& profile,
+                                 const Secret& identity, uint64_t known_through) {
+  const CipherSuite& suite = real_suite();
+  const SigningKey key = suite.signing_key(identity);
+  const PeerConfig config{.suite = &suite, .beacon = beacon_of(profile.invite)};
+  std::optional<keeper::Authority> authority;
+  std::optional<Member> own;
+  const Replayed log = replayed(stored, profile.member, known_through, [&](const auto& ledger) {
+    authority = control::authority_of(profile.member, ledger, config);
+    if (const control::Account* account = ledger.account(profile.member)) own = account->member;
+  });
+  if (suite.member_id(key.key) != profile.member) return Failure{"that is another member's key"};
+  if (!own || !own->chairs()) return Failure{"only a moderator can sign the minutes"};
+  if (!authority) return Failure{std::string(control::explain(control::Verdict::kNoOwner))};
+  const std::span<const Json> lines = latest_meeting(log.lines);
+  if (lines.empty()) return Failure{"nothing has happened yet that the minutes could hold"};
+  const std::string file = signed_lines(
+      lines, key, {call_id_of(profile.invite), own->name, log.grant, keeper::encode(*authority)});
+  // As when this member has missed ballots.
+  if (const Result<VerifiedMinutes> check = verify_minutes(file); !check)
+    return Failure{"this member's minutes would not pass: " + check.why()};
+  return file;
+}
+
+Result<VerifiedMinutes> verify_minutes(std::string_view file) {
+  file = trimmed(file);
+  const size_t last_begins = file.rfind('\n') + 1;
+  Line last = parsed(file.substr(last_begins));
+  PublicKey key{};
+  Signature signature{};
+  if (text_in(last, "event") != "signature" || !fill(key, from_base64url(text_in(last, "key"))) ||
+      !fill(signature, from_base64url(text_in(last, "signature"))))
+    return Failure{"the file does not end with a signature, so it is no export or was cut short"};
+  Auditor auditor;
+  if (std::string fault = auditor.take_signer(last); !fault.empty()) return Failure{fault};
+  Secret digest{};
+  file = file.substr(0, last_begins);
+  for (size_t number = 1; !file.empty(); ++number) {
+    const std::string_view text = file.substr(0, file.find('\n') + 1);
+    file.remove_prefix(text.size());
+    if (trimmed(text).empty()) continue;
+    const Line line = parsed(text);
+    if (const std::string fault = auditor.take(line); !fault.empty())
+      return Failure{fmt::format("line {}: {}", number, fault)};
+    digest = chained(digest, line);
+  }
+  last.erase("signature");
+  if (!real_suite().verify(key, signed_part(chained(digest, last)), signature))
+    return Failure{"a line was changed, added or left out after the minutes were signed"};
+  return std::move(auditor.minutes);
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,135 @@
+#include "runtime/session/errand.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "runtime/os/or_throw.h"
+#include "runtime/session/native_session.h"
+#include "runtime/state/identity.h"
+
+namespace lanternhall {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPatience = 30s;
+constexpr const char* kName = "(owner)";
+
+class TemporaryFolder {
+ public:
+  TemporaryFolder() : path_(fs::temp_directory_path() / "lanternhall-XXXXXX") {
+    if (mkdtemp(path_.data()) == nullptr)
+      throw std::system_error(errno, std::generic_category(), "cannot make a temporary folder");
+  }
+  TemporaryFolder(const TemporaryFolder&) = delete;
+  ~TemporaryFolder() {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+  }
+
+  const std::string& path() const { return path_; }
+
+ private:
+  std::string path_;
+};
+
+class Errand final : CallSession::Listener {
+ public:
+  Errand(CallOptions options, std::vector<Request> requests)
+      : requests_(std::move(requests)), native_(loop_, completed(std::move(options)), *this) {}
+
+  OwnedCall run() {
+    session_.set_devices(boot_time(), {false, false, false});
+    std::ignore = session_.watch(boot_time(), {.tiles = 0});
+    patience_.set(boot_time() + kPatience);
+    loop_.run();
+    if (!failure_.empty()) throw std::runtime_error(failure_);
+    if (!is_done()) {
+      throw std::runtime_error(fmt::format(
+          "{}: {}",
+          has_asked_ ? "it is not known whether that took effect" : "the call was not reached",
+          trouble_));
+    }
+    return {call_id_of(session_.invite()), to_string(session_.invite()), native_.meeting_link()};
+  }
+
+ private:
+  CallOptions completed(CallOptions options) const {
+    options.name = kName;
+    options.state_dir = folder_.path();
+    options.max_children = 0;
+    options.service = true;
+    return options;
+  }
+  bool is_done() const { return has_asked_ && answered_ == requests_.size(); }
+
+  void on_event(const Event& event) override {
+    if (const auto* change = std::get_if<StateChanged>(&event)) on_state(*change);
+    if (const auto* refusal = std::get_if<JoinRefused>(&event)) failure_ = refusal->why;
+    if (std::holds_alternative<Acked>(event)) ++answered_;
+    const auto* refusal = std::get_if<Refused>(&event);
+    if (refusal != nullptr && !refusal->may_have_applied) failure_ = "refused: " + refusal->why;
+    if (refusal != nullptr || is_done()) leave();
+  }
+
+  void on_state(const StateChanged& change) {
+    if (!change.why.empty()) trouble_ = change.why;
+    if (change.state == PeerState::kWaiting) {
+      failure_ = "that key is not the owner's, nor that of a moderator who has been in the call";
+      return leave();
+    }
+    const bool reopens = !requests_.empty() && requests_[0].kind == RequestKind::kReopen;
+    if (change.state != PeerState::kConnected && !(reopens && change.needs_reopening)) return;
+    if (std::exchange(has_asked_, true)) return;
+    for (RequestId id = 0; Request request : requests_) {
+      request.id = ++id;
+      session_.submit(boot_time(), std::move(request));
+    }
+  }
+
+  void leave() {
+    if (!std::exchange(is_leaving_, true)) session_.leave(boot_time());
+  }
+  uint64_t taken_through() const override { return UINT64_MAX; }
+  void on_media(std::string_view /*speaker*/, const rtp::Delivery& /*delivery*/) override {}
+  void on_warning(const std::string& /*text*/) override {}
+  void on_ended() override { loop_.stop(); }
+
+  std::vector<Request> requests_;
+  size_t answered_ = 0;
+  bool has_asked_ = false;
+  bool is_leaving_ = false;
+  std::string failure_;
+  std::string trouble_ = "no answer came in time";
+  TemporaryFolder folder_;
+  EventLoop loop_;
+  NativeSession native_;
+  CallSession& session_ = native_.session();
+  Timer patience_{loop_, [this] { leave(); }};
+};
+
+}  // namespace
+
+OwnedCall create_as_owner(const NewCall& wishes) {
+  if (wishes.owner.empty()) throw std::runtime_error("the owner's key file is not given");
+  if (wishes.title.size() > kMaxTitleBytes)
+    throw std::runtime_error(fmt::format("the title is longer than {} bytes", kMaxTitleBytes));
+  std::vector<Request> orders;
+  if (wishes.demands_grants)
+    orders.push_back({.kind = RequestKind::kWhoMayJoin, .target = "granted"});
+  if (!wishes.title.empty())
+    orders.push_back({.kind = RequestKind::kSetTitle, .text = wishes.title});
+  const CallOptions options{
+      .rendezvous = wishes.rendezvous, .identity = wishes.owner, .token = wishes.token};
+  return Errand(options, std::move(orders)).run();
+}
+
+void order_as_owner(const std::string& owner, const std::string& invite, Request order) {
+  if (!fs::exists(owner)) throw std::runtime_error("there is no key file " + owner);
+  // As with a moderator's link, an empty folder then means that nothing has been lost.
+  const std::string link = moderators_fragment(or_throw(read_invite(invite)), load_identity(owner));
+  Errand({.invite = link, .identity = owner}, {std::move(order)}).run();
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,1 @@
+lanternhall_test(owner_tests lanternhall_story)

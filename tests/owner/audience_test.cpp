@@ -1,0 +1,76 @@
+#include "owner/owned_call.h"
+
+namespace lanternhall::story {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum RequestKind;
+
+class Audience : public OwnedCall {
+ protected:
+  Audience() { call.join_all({"bo", "cy"}); }
+
+  // It talks too briefly for the checker to miss it.
+  bool is_heard(const std::string& name) {
+    call.give_floor(name);
+    const Time began = call.now() + 100ms;
+    call.run_for(1500ms);
+    const bool has_arrived = call.diary("cy").arrivals.back().stamp.captured > began;
+    call.give_floor("ada");
+    call.run_for(1s);
+    return has_arrived;
+  }
+};
+
+TEST_F(Audience, IsNotHeardNorAreItsNewcomersUntilOneIsGivenTheFloor) {
+  ASSERT_TRUE(is_heard("bo"));
+  ASSERT_EQ(ask("ada", kWhoMaySpeak, "moderators"), "");
+  call.join("di");
+  EXPECT_FALSE(is_heard("bo"));
+  EXPECT_FALSE(is_heard("di"));
+  EXPECT_TRUE(call.diary("di").all<MicrophoneMuted>().at(0).is_whole_mute);
+  ASSERT_EQ(ask("di", kRaiseHand), "");
+  EXPECT_EQ(ask("bo", kGiveFloor, "bo"), "not a moderator");
+  ASSERT_EQ(ask("ada", kGiveFloor, "di"), "");
+  EXPECT_THAT(call.peer("ada").meeting().hands, IsEmpty());
+  EXPECT_THAT(call.peer("ada").meeting().floor, ElementsAre("di"));
+  EXPECT_TRUE(is_heard("di"));
+  EXPECT_FALSE(is_heard("bo"));
+  ASSERT_EQ(ask("ada", kTakeFloor, "di"), "");
+  EXPECT_FALSE(is_heard("di"));
+}
+
+TEST_F(Audience, AGuestWhoHasMissedTheOrderIsDroppedByTheOthers) {
+  call.lose(Channel::kLog).to("bo");
+  ASSERT_EQ(ask("ada", kWhoMaySpeak, "moderators"), "");
+  call.run_for(100ms);
+  call.give_floor("bo");
+  const Time began = call.now();
+  call.run_for(500ms);  // after which he would fetch the log from the server
+  EXPECT_FALSE(call.peer("bo").gate().is_in_audience());
+  EXPECT_LE(call.diary("cy").arrivals.back().stamp.captured, began);
+}
+
+TEST_F(Audience, TheLimitsAndTheFloorOutlastTheHostAndASnapshotButNotTheMeeting) {
+  ASSERT_EQ(ask("ada", kWhoMaySpeak, "moderators"), "");
+  ASSERT_EQ(ask("ada", kWhoMayRecord, "moderators"), "");
+  ASSERT_EQ(ask("ada", kGiveFloor, "bo"), "");
+  ASSERT_EQ(ask("ada", {.kind = kSetTitle, .text = "Budget"}), "");
+  ASSERT_EQ(ask("ada", kDeleteChat), "");
+  make_host_and_kill("cy");
+  call.join("di");
+  EXPECT_THAT(call.peer("di").meeting().floor, ElementsAre("bo"));
+  EXPECT_TRUE(call.peer("di").gate().is_in_audience());
+  EXPECT_THAT(ask("di", kRecording, "on"), HasSubstr("only moderators may record"));
+  EXPECT_EQ(ask("ada", kRecording, "on"), "");
+  ASSERT_EQ(ask("ada", kEnd), "");
+  call.run_for(40s);
+  come_back("di");
+  EXPECT_FALSE(call.peer("di").gate().is_in_audience());
+  EXPECT_EQ(call.peer("di").meeting().title, "Budget");
+}
+
+}  // namespace
+}  // namespace lanternhall::story

@@ -1,0 +1,59 @@
+#include "owner/owned_call.h"
+
+namespace lanternhall::story {
+namespace {
+
+using testing::IsEmpty;
+using enum RequestKind;
+
+class Services : public OwnedCall {
+ protected:
+  Services() {
+    services = {"bot"};
+    call.join_all({"bot", "bo"});
+  }
+};
+
+TEST_F(Services, AreSeenAsSuchAndNeitherStandInNorVote) {
+  EXPECT_TRUE(member("bot", "bo").is_service);
+  ASSERT_EQ(ask("ada", {.kind = kOpenVote, .text = "Now?\nYes\nNo"}), "");
+  EXPECT_EQ(call.peer("ada").meeting().vote.value_or(VoteState{}).electorate, 2);
+  ASSERT_EQ(ask("ada", kMute, "bo"), "");
+  ASSERT_EQ(call.await(call.chat("bot", "I can write")), Answer::kAcked);
+  leave("ada");
+  call.run_for(20s);
+  EXPECT_FALSE(member("bot", "bo").moderator);
+}
+
+TEST_F(Services, KeepNoMeetingOpenAndAreThereForTheNext) {
+  ASSERT_EQ(call.await(call.chat("bo", "in confidence")), Answer::kAcked);
+  ASSERT_EQ(ask("ada", kWhoMayChat, "moderators"), "");
+  leave("bo");
+  leave("ada");
+  call.run_for(1min);
+  call.join("cy");
+  EXPECT_THAT(call.chats("cy"), IsEmpty());
+  EXPECT_EQ(call.await(call.chat("cy", "hello")), Answer::kAcked);
+  EXPECT_TRUE(member("bot", "cy").is_service);
+  const std::vector<Applied> events = call.diary("cy").all<Applied>();
+  EXPECT_TRUE(std::ranges::find(events, "cy", &Applied::from)->begins_meeting);
+}
+
+TEST_F(Services, OrdersThatOneGivesWithNobodyThereAreForTheNextMeeting) {
+  ASSERT_EQ(ask("ada", kPromote, "bot"), "");
+  leave("bo");
+  leave("ada");
+  call.run_for(5s);
+  ASSERT_EQ(ask("bot", kWhoMaySpeak, "moderators"), "");
+  ASSERT_EQ(ask("bot", kDeleteChat), "");  // the next host then starts from a snapshot
+  leave("bot");
+  call.run_for(7h);
+  for (const bool is_limited : {true, false}) {
+    come_back("bo");
+    EXPECT_EQ(call.peer("bo").gate().is_in_audience(), is_limited);
+    leave("bo");
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::story

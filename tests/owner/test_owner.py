@@ -1,0 +1,201 @@
+"""A backend owns a call of real programs, with no process that stays in it."""
+
+import base64
+import hashlib
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from harness import Call, Peer, wait_until
+from harness.owner import Backend, run
+
+
+@pytest.fixture
+def backend(call: Call) -> Backend:
+    made = Backend(call.network, call.folder, call.rendezvous.address, "--demand-grants",
+                   "--title", "Budget")
+    call.invite = made.call["invite"]
+    return made
+
+
+def sign_in(call: Call, backend: Backend, name: str, account: str, **claims: object) -> Peer:
+    device = run("key", call.folder / f"{name}.key")[1].strip()
+    return call.add(name, grant=backend.grant(device, account, name, **claims))
+
+
+def connected(peer: Peer) -> Peer:
+    peer.wait_for("state", state="connected")
+    return peer
+
+
+def why_stopped(peer: Peer) -> str:
+    assert peer.run.process.wait(30) == 1
+    return peer.log.read_text()
+
+
+def test_the_owner_bans_demotes_and_ends_from_outside(call: Call, backend: Backend) -> None:
+    ada = connected(sign_in(call, backend, "Åda 李", "u1", role="moderator"))
+    bo = connected(sign_in(call, backend, "bo", "u2"))
+    assert ada.wait_for("ready")["call"] == backend.call["call"]
+    ada.wait_for("meeting", title="Budget", who_may_join="granted")
+    ada.request("mute", account="u2").acked()
+    bo.wait_for("applied", kind="mute", account="u1", target="bo", target_account="u2")
+
+    assert backend.order("demote", "--account", "u1") == (0, "")
+    assert ada.request("door", to="locked").answer()["event"] == "refused"
+    assert not any(one["moderator"] and not one["stand_in"] for one in ada.stats()["members"])
+
+    bo.stop()
+    ada.wait_for("applied", kind="leave", account="u2")
+    assert backend.order("kick", "--account", "u2") == (0, "")
+    assert "removed this account" in why_stopped(sign_in(call, backend, "bo2", "u2"))
+    assert backend.order("unban", "--account", "u2") == (0, "")
+    connected(sign_in(call, backend, "bo3", "u2"))
+    assert backend.order("kick", "--account", "u7") == (1, "lanternhall: refused: no such member\n")
+    assert backend.order("dance")[0] == 2
+
+    assert backend.order("end") == (0, "")
+    assert ada.run.process.wait(30) == 0
+
+
+def test_orders_that_are_given_ahead_hold_in_the_next_meeting(call: Call, backend: Backend) -> None:
+    bo = connected(sign_in(call, backend, "bo", "u2"))
+    bo.stop()
+    assert backend.order("mute", "--account", "u2") == (0, "")
+    assert backend.order("who_may_chat", "moderators") == (0, "")
+
+    phone = connected(sign_in(call, backend, "phone", "u2"))
+
+    assert [one["muted"] for one in phone.stats()["members"]] == [True]
+    assert phone.chat().answer()["event"] == "refused"
+
+
+def test_a_wrong_grant_is_told_what_is_wrong(call: Call, backend: Backend) -> None:
+    assert "needs a grant" in why_stopped(call.add("none"))
+    faults: list[tuple[dict[str, Any], str]] = [
+        ({"exp": 1_000_000}, "has expired"), ({"exp": 2e12}, "`exp` must be a Unix time"),
+        ({"aud": 32 * "0"}, "for another call"), ({"role": "admin"}, "`role` must be"),
+        ({"sub": 7}, "`sub` must be"), ({"padding": 500 * "x"}, "longer than 720 bytes")]
+    for number, (claims, why) in enumerate(faults):
+        assert why in why_stopped(sign_in(call, backend, f"p{number}", "u1", **claims))
+    assert "another device" in why_stopped(
+        call.add("thief", grant=backend.grant(43 * "A", "u1", "thief")))
+    subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", backend.key], check=True)
+    assert "not signed by this call's owner" in why_stopped(sign_in(call, backend, "eve", "u1"))
+    assert backend.order("end")[0] == 1
+
+
+def test_the_longest_grant_joins_and_votes(call: Call, backend: Backend) -> None:
+    name = 96 * "n"
+    device = run("key", call.folder / f"{name}.key")[1].strip()
+    grants = (backend.grant(device, "u1", name, role="moderator", x=count * "x", iat=1)
+              for count in range(300, 0, -1))
+    ada = connected(call.add(name, grant=next(one for one in grants if len(one) <= 720)))
+    vote = ada.request("open_vote", question=580 * "?").acked()["index"]
+    ada.request("vote", vote=vote, choice="Yes").acked()
+
+
+def test_the_owner_reopens_a_call_after_a_restore(call: Call, backend: Backend) -> None:
+    ada = connected(sign_in(call, backend, "ada", "u1", role="moderator"))
+    call.rendezvous.kill()
+    [folder] = [file.parent for file in call.folder.rglob("keeper.db")]
+    assert run("rendezvous", "--listen=127.0.0.1:0", "--state-dir", folder, "--restore")[0] == 0
+    call.rendezvous.launch()
+    ada.wait_for("state", needs_reopening=True)
+
+    assert backend.order("reopen", "force") == (0, "")
+
+    ada.request("chat", text="we are back").acked()
+
+
+def test_a_service_resumes_after_an_index_and_marks_where_live_begins(call: Call) -> None:
+    [ada] = call.gather(1)
+    bot = connected(call.add("bot", service=True))
+    first = ada.request("chat", text="one").acked()["index"]
+    bot.wait_for("applied", index=ada.request("chat", text="two").acked()["index"])
+    assert ada.wait_for("applied", kind="join", service=True)["from"] == "bot"
+    bot.stop()
+    bot.run.process.wait()
+    ada.request("chat", text="three").acked()
+
+    bot.launch([call.program, "join", call.invite, "--json", "--service", "--after", first,
+                "--state-dir", bot.state_dir, "--identity", bot.identity])
+
+    wait_until(lambda: bot.run.latest.get("live"), "the mark")
+    bot.wait_for("applied", index=ada.request("chat", text="four").acked()["index"])
+    lines = [one for one in bot.run.events if one["event"] in ("applied", "live")]
+    indexes = [one["index"] for one in lines if one["event"] == "applied"]
+    assert indexes == list(range(first + 1, indexes[-1] + 1))
+    assert [one.get("text", "live") for one in lines if "text" in one or "kind" not in one] == [
+        "two", "three", "live", "four"]
+
+
+def test_a_private_message_is_never_sent_to_everyone_by_a_slip(call: Call) -> None:
+    ada, bo, cy = call.gather(3)
+    slips: list[dict[str, Any]] = [{"to": "bo"}, {"target": " "}, {"target": None},
+                                   {"account": "u2"}]
+    for slip in slips:
+        assert ada.request("message", body="psst", **slip).answer()["event"] == "refused"
+    ada.request("message", body="psst", target="bo").acked()
+    ada.request("message", body="hello").acked()
+    bo.wait_for("message", body="psst", private=True)
+    assert cy.wait_for("message")["body"] == "hello"
+
+
+def signed_again(lines: list[dict[str, Any]], identity: Path) -> list[dict[str, Any]]:
+    """As docs/votes.md gives the format."""
+    last = {key: value for key, value in lines[-1].items() if key != "signature"}
+    digest = bytes(32)
+    for line in [*lines[:-1], last]:
+        text = json.dumps(line, sort_keys=True, separators=(",", ":"))
+        digest = hashlib.blake2b(text.encode(), key=digest, digest_size=32).digest()
+    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(identity.read_text().split()[1]))
+    signature = base64.urlsafe_b64encode(key.sign(b"\x13lanternhall minutes" + digest))
+    return [*lines[:-1], last | {"signature": signature.decode().rstrip("=")}]
+
+
+def test_verify_recounts_and_notices_each_change_even_by_the_chair(call: Call) -> None:
+    ada, bo, cy = call.gather(3)
+    bo.request("chat", text="I object").acked()
+    vote = ada.request("open_vote", question="A shed?", choices=["Aye", "Nay"]).acked()["index"]
+    for voter, choice in (bo, "Nay"), (cy, "Aye"), (ada, "Aye"):
+        voter.wait_for("applied", index=ada.events("applied")[-1]["index"])
+        cast = voter.request("vote", vote=vote, choice=choice).acked()
+        ada.wait_for("applied", index=cast["index"])
+    closing = bo.wait_for("applied", index=ada.request("close_vote").acked()["index"])
+    for peer in bo, ada:
+        peer.stop()
+        peer.run.process.wait()
+    assert "only a moderator" in run("export", "--state-dir", bo.state_dir,
+                                     "--identity", bo.identity)[1]
+    text = run("export", "--state-dir", ada.state_dir, "--identity", ada.identity)[1]
+    lines = [json.loads(line) for line in text.splitlines()]
+
+    def verify(edited: list[dict[str, Any]], *options: str) -> tuple[int, str]:
+        file = call.folder / "minutes.jsonl"
+        file.write_text("".join(json.dumps(line) + "\r\n" for line in edited), "utf-8-sig")
+        return run("verify", file, *options)
+
+    code, verdict = verify(lines, "--call", ada.wait_for("ready")["call"])
+    assert code == 0
+    assert "Aye: 2\n    cy\n    ada\n  Nay: 1\n    bo\n" in verdict
+    assert f"3 of 3 voted. Fingerprint {closing['fingerprint']}" in verdict
+    assert verify(signed_again(lines, ada.identity)) == (0, verdict)
+    assert verify(lines, "--call", 32 * "0")[0] == 1
+    for at, line in enumerate(lines):
+        assert verify(lines[:at] + lines[at + 1:])[0] == 1, line
+        assert verify([*lines[:at], line | {"from": "eve"}, *lines[at + 1:]])[0] == 1, line
+
+    nay = next(at for at, line in enumerate(lines) if line.get("choice") == "Nay")
+    gap = {"event": "forgotten", "first": lines[nay]["index"], "last": lines[nay]["index"]}
+    for at, forged, why in ((nay, lines[nay] | {"choice": "Aye"}, "does not say what its voter"),
+                            (nay, gap, "a ballot was left out"),
+                            (nay - 1, lines[nay - 1] | {"question": "A barn?"}, "the question")):
+        code, verdict = verify(signed_again([*lines[:at], forged, *lines[at + 1:]], ada.identity))
+        assert code == 1 and why in verdict
+    by_a_guest = lines[-1] | {"key": run("key", bo.identity)[1].strip()}
+    assert "has been a moderator" in verify(signed_again([*lines[:-1], by_a_guest], bo.identity))[1]

@@ -1,0 +1,60 @@
+"""An application's users sign in, meet from another origin, and vote while the host is killed."""
+
+import json
+import signal
+
+from harness.apps import App
+from harness.owner import Backend, run
+from harness.tabs import TabCall
+
+
+def sign_in(app: App, backend: Backend, account: str, **claims: object) -> object:
+    app.prepare(link=backend.call["link"])
+    app.get(f"""void (window.ids = null, window.joining = call.join({{ name: "{app.tab.name}",
+        grant: (ids) => new Promise((give) => Object.assign(window, {{ ids, give }})) }}))""")
+    ids = app.wait_for("ids")
+    assert ids["call"] == backend.call["call"]
+    grant = backend.grant(ids["device"], account, app.tab.name, **claims)
+    return app.get(f"(give({json.dumps(grant)}), joining)")
+
+
+def test_users_sign_in_and_vote_while_the_host_is_killed(call: TabCall) -> None:
+    backend = Backend(call.network, call.folder, "127.0.0.1:7100", "--demand-grants")
+    ada, bo, cy = (App(call.open_browser(kind)) for kind in ("chromium", "chromium", "firefox"))
+    bo.prepare(link=backend.call["link"])
+    assert bo.get("call.join({ name: 'bo', grant() { throw new RangeError('signed out'); } })") == {
+        "threw": "RangeError", "why": "signed out"}
+    assert "needs a grant" in bo.join(name="bo")["why"]
+    assert sign_in(bo, backend, "u2") is None
+    assert sign_in(ada, backend, "u1", role="moderator") is None
+    assert sign_in(cy, backend, "u3") is None
+    assert cy.get("call.members.map(({ account }) => account)") == ["u2", "u1", "u3"]
+
+    assert ada.get("call.message('psst', { to: call.members[2] })") == {}
+    assert ada.get("call.message('psst', { to: undefined })")["threw"] == "TypeError"
+    assert cy.events("message", body="psst", private=True, account="u1")
+    assert not bo.events("message")
+
+    ada.get("call.request({ do: 'transfer_host', target: 'bo' })")
+    ada.get("call.request({ do: 'open_vote', question: 'A shed?', choices: ['Yes', 'No'] })")
+    for app in ada, bo, cy:
+        app.wait_for("call.meeting.vote.open")
+    assert "index" in bo.get("call.vote(call.meeting.vote, 'No')")
+    assert ada.events("host")[-1]["name"] == "bo"
+    bo.tab.signal(signal.SIGKILL)
+    for app in ada, cy:
+        app.get("void (window.casting = call.vote(call.meeting.vote, 'Yes'))")
+    assert all("index" in app.get("casting") for app in (ada, cy))
+    assert "voted already" in cy.get("call.vote(call.meeting.vote, 'No')")["why"]
+    assert "index" in ada.get("call.request({ do: 'close_vote' })")
+
+    file = call.folder / "minutes.jsonl"
+    file.write_text(ada.get("call.signedMinutes()"))
+    code, verdict = run("verify", file, "--call", backend.call["call"])
+    assert code == 0, verdict
+    assert "Yes: 2" in verdict and "No: 1\n    bo (account u2)" in verdict
+    assert cy.wait_for("!call.meeting.vote.open && call.meeting.vote.fingerprint") in verdict
+    assert "only a moderator" in cy.get("call.signedMinutes()")["why"]
+
+    assert backend.order("kick", "--account", "u3") == (0, "")
+    assert cy.get("call.ended")["reason"] == "kicked"
