@@ -39,4 +39,6 @@ catch up with the old machine first, and learn of the move only afterwards. It m
 
 A partner stores a placement only from a run that has echoed its challenge, so the name must lead there. Otherwise a machine that was started too early would take a working server out.
 
+Partners at first looked a name up only while its server was silent. A tester left the old machine running, and the move never happened. They now look every 20 s.
+
 One case cannot be fenced. If the old machine was cut off while it held a partner's pledge, and that partner's disk is put back to before the move, the two are in a state that was once right.

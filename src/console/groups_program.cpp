@@ -75,6 +75,7 @@ class GroupsProgram {
 
  private:
   struct Server {
+    Group group;
     std::vector<std::string> command;  // empty if it is on another machine
     pid_t pid = 0;
     Time started = kLongAgo;
@@ -85,18 +86,24 @@ class GroupsProgram {
     for (const Group& group : web::load_groups(options_.file)) {
       for (size_t place = 0; place < group.servers.size(); ++place) {
         const std::string name = to_string(group.servers[place]);
-        if (!servers_.contains(name)) servers_.emplace(name, Server{command_for(group, place)});
+        Server& server = servers_[name];
+        if (server.group.servers == group.servers && server.group.urls == group.urls) continue;
+        // One whose line has changed is started again, with the new lists.
+        server.command = command_for(group, place);
+        server.group = group;
+        if (server.pid != 0) kill(server.pid, SIGTERM);
       }
     }
   }
 
-  // Each group's key follows from the operator's one, so the three machines agree on it. A folder
-  // that has a key already keeps that.
+  // Each group's key follows from the operator's one and its first server, so the three machines
+  // agree on it, also when a lone server grows. A folder that has a key already keeps that.
   void give_key(const Group& group, const fs::path& folder) const {
     const Secret given = keeper::load_key(options_.key_file);
     make_private_folder(folder);
-    keeper::load_key(folder / "keeper.key",
-                     real_suite().derive(given, "lanternhall 1 group " + group.names()));
+    keeper::load_key(
+        folder / "keeper.key",
+        real_suite().derive(given, "lanternhall 1 group " + to_string(group.servers.front())));
   }
 
   std::vector<std::string> command_for(const Group& group, size_t place) const {

@@ -77,6 +77,8 @@ void PartnerNames::review() {
       watch_.on_sent(address);
     }
   }
+  // A server may move while its old machine cannot be stopped.
+  watch_.refresh();
   timer_.set(loop_.now() + kReviewEvery);
 }
 

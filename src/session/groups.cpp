@@ -75,9 +75,9 @@ bool have_one_in_common(std::span<const HostPort> some, std::span<const HostPort
 }
 
 std::string Group::names() const {
-  std::string list;
-  for (const HostPort& server : servers) list += (list.empty() ? "" : ",") + to_string(server);
-  return list;
+  std::vector<std::string> each(servers.size());
+  std::ranges::transform(servers, each.begin(), [](const HostPort& one) { return to_string(one); });
+  return fmt::format("{}", fmt::join(each, ","));
 }
 
 Result<std::vector<Group>> read_groups(std::string_view text) {

@@ -114,6 +114,17 @@ def site(tmp_path: Path) -> Iterator[Site]:
         yield made
 
 
+def test_a_server_moves_though_its_old_machine_cannot_be_stopped(site: Site) -> None:
+    _, old, _ = site.set_up_group("abc")
+    new = site.install()
+    site.operate(new, STEPS["Copy the server"])
+    site.point("b", new)
+    site.operate(new, STEPS["Start the new machine"])
+    wait_until(lambda: site.figure(new, "keeper_serving"), "the new machine to serve", 60)
+    log = site.disk_of(old) / "tmp/log"
+    wait_until(lambda: "has moved to another machine" in log.read_text(), "the old one to give up")
+
+
 @pytest.mark.cores(3)
 @pytest.mark.timeout(400)
 def test_a_group_is_added_and_a_server_moves_while_meetings_go_on(site: Site) -> None:

@@ -61,6 +61,11 @@ def test_a_call_that_names_its_servers_is_not_moved(groups: Groups, tmp_path: Pa
         assert groups.records(1) and not groups.records(0)
 
 
+def test_servers_follow_a_line_that_is_mended(groups: Groups) -> None:
+    groups.file.write_text(groups.file.read_text().replace(":8085", ":8095"))
+    wait_until(lambda: ":8095/" in groups.log.read_text(), "the server at its new URL")
+
+
 def test_a_wrong_file_is_named_and_leaves_the_last_list(groups: Groups) -> None:
     listed = groups.listed()
     with groups.file.open("a") as file:

@@ -29,6 +29,7 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
       max_bytes_(options.max_bytes),
       has_partners_(!options.servers.empty()),
       place_(options.server),
+      has_moved_(options.placement > 0),
       key_file_(options.key_file.empty() ? folder.default_key() : options.key_file),
       writer_(
           folder.database(),
@@ -118,7 +119,9 @@ void Service::tell_of_wait() {
           : "the keeper is waiting to catch up with the other two servers. All three need the same "
             "key file and the same --servers, and must reach each other by UDP. If one is gone for "
             "good, replace it");
-  if (is_copy_) {
+  if (has_moved_) {
+    tell_("after a move, this server's name must lead here at both of the others");
+  } else if (is_copy_) {
     tell_(
         "the keeper's folder is a copy. If no other server has its original, run once with "
         "--restore if this is a backup, or with --moved if it was copied after the server's last "

@@ -130,6 +130,7 @@ class Service {
   Tell tell_;
   uint64_t max_bytes_;
   bool has_partners_;
+  bool has_moved_;
   size_t place_;
   bool is_copy_ = false;
   bool began_empty_ = false;

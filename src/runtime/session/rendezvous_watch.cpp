@@ -151,6 +151,12 @@ void RendezvousWatch::on_received(const Address& from) {
   }
 }
 
+void RendezvousWatch::refresh() {
+  for (Server& server : servers_) {
+    if (loop_.now() - server.looked_up >= kNameHoldsFor) look_up(server);
+  }
+}
+
 bool RendezvousWatch::is_gone(const HostPort& server) const {
   const auto found = std::ranges::find(servers_, server, &Server::name);
   return found != servers_.end() && found->was_asked && !found->has_answered;

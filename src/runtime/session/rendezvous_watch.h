@@ -39,6 +39,8 @@ class RendezvousWatch {
   // True once for each silence, when it has grown too long for loss to explain.
   bool on_sent(const Address& to);
   void on_received(const Address& from);
+  // Looks up each name whose last answer is old, though its server still answers.
+  void refresh();
   // It has been asked in this run, and has never answered.
   bool is_gone(const HostPort& server) const;
 
