@@ -23,6 +23,25 @@ A new call that finds its group down draws again, so a dead group stops only its
 
 The page's name stays with the first group. An authority's challenge for that name is passed among its servers at random, which would not end within ten redirects among 48.
 
+## Sixteen groups against one
+
+Each group had six calls of eight tabs on average, as processes on three crowded cores, and both ran at the same time. The figures are of all servers
+together, from the first arrival until 75 s after the last, for each call and second.
+
+| seed | CPU, ms: one | sixteen | messages: one | sixteen | connections: one | sixteen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3.44 | 3.64 | 5.2 | 5.7 | 0.35 | 0.31 |
+| 2 | 2.92 | 3.50 | 5.2 | 5.8 | 0.33 | 0.31 |
+| 3, in which the larger load fell 1.7 s behind | 3.02 | 4.61 | 6.1 | 12.2 | 0.29 | 0.32 |
+
+While tabs arrived, sixteen cost 7%, 9% and 17% more. So the target of a tenth was met on one seed of three. The CPU follows the number of messages, and six calls are too few to give a
+mean of those: they had no turnover at all in two of the calm phases. No group does any work for another, but the first serves every page. Most of this cost is fixed: an idle group takes about 10 ms a second.
+
+## A test of the manual
+
+`tests/operating/test_growing.py` runs the manual's steps for both on machines that are namespaces, while 40 calls begin and talk. It then wakes the old machine, and
+kills a partner. None of 1,372 events was lost, and the longest write and join took 127 and 558 ms, with round trips of 40 ms.
+
 ## Fencing a server's old machine
 
 A partner believes any run that echoes its challenge. An old machine that had only been cut off is still trusted, and does not catch up again.

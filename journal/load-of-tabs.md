@@ -72,3 +72,34 @@ One process here can open 20,000 files, so three questions need more machines.
 3. When a server then dies and returns, is nothing lost, is a write's p99 under 1 s, and are 99% of its tabs back in 90 s?
 
 One run answers all three, with weights of 5 and 3. Run `python3 -m bench.tabs` on each machine with the same `--machines` and `--start-at`.
+
+## What the machines answered
+
+**None of the three at its size.** The borrowed machines also refuse a process more than 20,000 files, and a server needs about 230,000. So the largest run had 1,900
+calls and 29,045 tabs, at two groups of three machines of four cores. Four machines played the load, and six tabs of each call stayed members. None of 116,936 events was lost, and the killed server had
+99% of its share of the sockets again after 51 s.
+
+| ms, with 540 of a join's and 95 of a write's due to the load's own round trips | three of the load's machines | the fourth |
+| --- | --- | --- |
+| A join's p99 while half of all tabs arrive in 150 s | 784; 1,018; 1,360 | 17,789 |
+| A write's p99 while a server is dead, and as it returns | 108 to 114 | 59,521 |
+| Messages to the servers when calm, a second | 1,476 to 1,642 | 22,883 |
+| The load's median lag when calm | 6 to 9 | 792 |
+
+On the fourth, about two of eight processes filled their cores during the arrivals, and never recovered. Their tabs were a second late with everything, so they repeated tickets and requests, and
+took their hosts for dead. That work kept the core full. Each such tab sent the servers about 13 messages a second, against 0.2.
+
+The loop is the load's own, since 900 tabs share a core there, and real ones do not. But the rate is the product's: a call whose members are all slow
+costs the servers sixty times as much, for as long as that lasts. An urgent attempt at a connection is repeated with no back-off, and its tickets then go through all three servers. **This is not mended.**
+
+## Where a server's time goes
+
+| | measured | what it is |
+| --- | --- | --- |
+| A request, without TLS, at 9,700 a second on one core | 47 µs | 53% is the kernel: one read, one write, one change of epoll, and waking two threads. The largest item of our own code is 3%, a miss in a hash table. |
+| A new TLS connection | 0.6 to 0.7 ms | 46% is OpenSSL 3.0, 27% the kernel and 16% libc. Its largest function has 4%. |
+| A join, at each server | about 21 signals, where it was 62 | |
+
+Both profiles are flat, so the gains came from asking less often: [idle calls](idle-calls.md) and [signals](tabs-sockets.md#signals-take-one-server). The gateway also no longer reads a TLS
+socket again after a message has drained it, which saves one system call of four. That was not timed by itself. The floor of 10 µs would take another way into the kernel, such as io_uring, and a
+keeper that runs on the socket's thread. Neither was built.

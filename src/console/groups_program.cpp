@@ -24,7 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kReviewEvery = 500ms;
-// A server that ends sooner after the program's start has been given a wrong option.
+// A server that fails sooner after the program's start has been given a wrong option.
 constexpr Duration kStartsWithin = 2s;
 constexpr Duration kLongestRest = 30s;  // of one that keeps failing
 
@@ -141,9 +141,9 @@ class GroupsProgram {
 
   void keep_running(const std::string& name, Server& server) {
     const Time now = loop_.now();
-    if (server.pid != 0 && waitpid(server.pid, nullptr, WNOHANG) == server.pid) {
+    if (int status = 0; server.pid != 0 && waitpid(server.pid, &status, WNOHANG) == server.pid) {
       server.pid = 0;
-      if (now < began_ + kStartsWithin)
+      if (status != 0 && now < began_ + kStartsWithin)
         throw std::runtime_error("the server " + name + " could not start");
       tell("the server " + name + " has ended, and will be started again");
       server.rest = now - server.started > kLongestRest

@@ -143,7 +143,9 @@ TEST(MeetingGoesOn, UnderANewcomerWhoIsElectedJustAsItsHostLetsItIn) {
     (was_let_in ? host_first : newcomer_first) = head_start;
     EXPECT_EQ(std::ranges::count(applied, true, &Applied::begins_meeting), was_let_in ? 1 : 2);
   }
-  EXPECT_GT(host_first, 1500ms);
+  // The newcomer stands after 2.9 s, and a host calls at least every 1.25 s. Where between those
+  // the boundary lies is chance.
+  EXPECT_GT(host_first, 1650ms);
 }
 
 TEST(SleepingMeeting, IsFollowedInTimeThoughTheyFellAsleepInAnOutage) {

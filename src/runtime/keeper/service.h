@@ -130,8 +130,8 @@ class Service {
   Tell tell_;
   uint64_t max_bytes_;
   bool has_partners_;
-  bool has_moved_;
   size_t place_;
+  bool has_moved_;
   bool is_copy_ = false;
   bool began_empty_ = false;
   const std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
