@@ -50,7 +50,8 @@ def test_a_chromium_that_drops_copied_frames_falls_back_to_blanks(call: TabCall)
 def test_the_data_saver_and_sound_alone_take_less_and_a_relay_has_no_tile(call: TabCall) -> None:
     call.camera = "testsrc2=640x360:15"
     ada, bo = call.meet("chromium", "chromium")
-    relay = call.add_native("box", relay_only=True, audio_in=None, video_in=None, screen_in=None)
+    no_media = dict.fromkeys(["audio_in", "video_in", "screen_in", "audio_out", "video_out"])
+    relay = call.add_native("box", relay_only=True, **no_media)
     wait_until(lambda: "only relays" in bo.texts("#roster .note"), "the relay", PATIENCE_S)
     assert relay.name not in bo.texts(".tile .name")
 

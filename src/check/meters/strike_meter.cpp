@@ -290,7 +290,8 @@ void StrikeMeter::sample(Strike& strike, Seat seat, const std::vector<bool>& sur
     results.gap_us.add(gap_us);
     results.keep({gap_us, call_.truth.number, call_.members[seat].name});
   }
-  if (watch.longest[kVideo] > Duration{}) results.video_gap_us.add(watch.longest[kVideo].count());
+  if (watch.longest[kVideo] > Duration{} && call_.members[seat].data_use != DataUse::kSoundOnly)
+    results.video_gap_us.add(watch.longest[kVideo].count());
   for (size_t step = 0; step < watch.silent_steps.size(); ++step) {
     if (watch.silent_steps[step]) results.silent.add(step);
   }
