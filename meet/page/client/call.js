@@ -86,6 +86,8 @@ export class Call {
   /** @type {"new" | "starting" | "running" | "ended"} */
   #stage = "new";
   #isTakingView = false;
+  /** @type {"normal" | "saver" | "sound"} */
+  #dataUse = "normal";
   #ownVideos = { camera: unseenVideo(), screen: unseenVideo() };
   /** @type {(ending: Ending) => void} */
   #onEnded = () => {};
@@ -285,11 +287,12 @@ export class Call {
    * @param {number} [wishes.tiles] how many, up to 49. 0 is none at all
    * @param {Member[]} [wishes.best] who come at their best size, as the talker does
    * @param {Member[]} [wishes.only] if any are given, only they and `best` come
-   * @param {"normal" | "saver" | "sound"} [wishes.data] `saver` takes one small camera, and `sound` none
+   * @param {"normal" | "saver" | "sound"} [wishes.data] `saver` takes one small camera, and `sound` none. It stays until it is given again
    * @param {number} [wishes.stageHeight] at which the talker and `best` are drawn, in pixels. No larger size comes
    * @param {number} [wishes.tileHeight] the same for the others
    */
-  async watch({ tiles = 9, best = [], only = [], data = "normal", stageHeight = 0, tileHeight = 0 }) {
+  async watch({ tiles = 9, best = [], only = [], data = this.#dataUse, stageHeight = 0, tileHeight = 0 }) {
+    this.#dataUse = data;
     await this.send({ do: "watch", tiles, best: best.map(({ name }) => name), page: only.map(({ name }) => name), pins: [],
       data, stage_height: Math.round(stageHeight), tile_height: Math.round(tileHeight) });
   }
