@@ -197,7 +197,7 @@ void SimulatedCall::count_bytes() {
 void SimulatedCall::finish() {
   observer_.finish(world_.now);
   const std::vector<Spending> spending = std::exchange(spending_, {});
-  for (Seat seat = 0; seat < spending.size(); ++seat) {
+  for (size_t seat = 0; seat < spending.size(); ++seat) {
     if (spending[seat].seconds == 0) continue;
     const uint64_t kb = spending[seat].bytes * (1h / 1s) / spending[seat].seconds / 1000;
     results_.phone_kb_per_hour.add(kb);

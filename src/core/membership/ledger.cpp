@@ -18,6 +18,74 @@ bool lasts_for_a_meeting(EntryKind kind) {
          kind == kWhoMayRecord;
 }
 
+// Why someone is not let in, or may not stay.
+std::string_view explain_exclusion(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kNeedsGrant:
+      return "this meeting needs a grant. Sign in where you were invited to it";
+    case Verdict::kBadGrant:
+      return "the grant was not signed by this call's owner";
+    case Verdict::kGrantExpired:
+      return "the grant has expired. Sign in again";
+    case Verdict::kOtherAccount:
+      return "this device has been in the call under another account";
+    case Verdict::kAccountBanned:
+      return "a moderator has removed this account from the call";
+    case Verdict::kAccountPresent:
+      return "this account is in the meeting on another device. Leave there first, or wait half a "
+             "minute if that one has stopped";
+    case Verdict::kLocked:
+      return "the meeting is locked. Ask a moderator to unlock it";
+    case Verdict::kLobbyFull:
+      return "the meeting's lobby is full. Try again in a few minutes";
+    case Verdict::kNameWaits:
+      return "the name is taken by someone else who is waiting";
+    case Verdict::kTurnedAway:
+      return "a moderator did not let you in";
+    case Verdict::kBadName:
+      return "a name must be visible, and 1 to 96 bytes long";
+    case Verdict::kNameTaken:
+      return "the name is taken by another member";
+    case Verdict::kNameKept:
+      return "the name is kept for a moderator who is away. Choose another, or use that "
+             "moderator's "
+             "link or state folder";
+    case Verdict::kMustWait:
+      return "a moderator must let you in. Try again when the meeting has begun";
+    case Verdict::kReplacedInvite:
+      return "the invite was replaced. Ask a member for the new one";
+    case Verdict::kOtherName:
+      return "this identity is still in the call under another name";
+    case Verdict::kNeedsToken:
+      return "this server starts a call only with its operator's token, which was missing or wrong";
+    case Verdict::kCallRemoved:
+      return "the server's operator has removed this call, so start a new one";
+    case Verdict::kOtherPart:
+      return "an identity either only relays or never does, so join with another name and state "
+             "folder";
+    case Verdict::kCallSuspended:
+      return "the server's operator has suspended this call";
+    case Verdict::kOutdated:
+      return "this call needs a later release of Lanternhall. Upgrade the program, or reload the "
+             "page";
+    case Verdict::kCallFull:
+      return "the call is full";
+    case Verdict::kKicked:
+      return "kicked from the call";
+    case Verdict::kLeft:
+      return "left the call";
+    case Verdict::kForked:
+      return kCallHasForked;
+    case Verdict::kReopened:
+      return "the call was reopened while you were out of touch. No chat or order was lost, so "
+             "just join again";
+    case Verdict::kStaleIncarnation:
+      return "another process has joined the call with this identity, and took its place";
+    default:
+      return "refused by the host";
+  }
+}
+
 }  // namespace
 
 std::string_view explain(Verdict verdict) {
@@ -37,19 +105,6 @@ std::string_view explain(Verdict verdict) {
       return "moderators cannot kick themselves";
     case Verdict::kOwnerStays:
       return "the call's owner cannot be kicked or demoted";
-    case Verdict::kNeedsGrant:
-      return "this meeting needs a grant. Sign in where you were invited to it";
-    case Verdict::kBadGrant:
-      return "the grant was not signed by this call's owner";
-    case Verdict::kGrantExpired:
-      return "the grant has expired. Sign in again";
-    case Verdict::kOtherAccount:
-      return "this device has been in the call under another account";
-    case Verdict::kAccountBanned:
-      return "a moderator has removed this account from the call";
-    case Verdict::kAccountPresent:
-      return "this account is in the meeting on another device. Leave there first, or wait half a "
-             "minute if that one has stopped";
     case Verdict::kBeyondGrant:
       return "a grant does not give that right, which needs the owner or a promoted moderator";
     case Verdict::kOnlyOwner:
@@ -78,61 +133,14 @@ std::string_view explain(Verdict verdict) {
       return "only moderators may chat just now";
     case Verdict::kNotWaiting:
       return "nobody of that name is waiting";
-    case Verdict::kLocked:
-      return "the meeting is locked. Ask a moderator to unlock it";
-    case Verdict::kLobbyFull:
-      return "the meeting's lobby is full. Try again in a few minutes";
-    case Verdict::kNameWaits:
-      return "the name is taken by someone else who is waiting";
-    case Verdict::kTurnedAway:
-      return "a moderator did not let you in";
-    case Verdict::kBadName:
-      return "a name must be visible, and 1 to 96 bytes long";
-    case Verdict::kNameTaken:
-      return "the name is taken by another member";
-    case Verdict::kNameKept:
-      return "the name is kept for a moderator who is away. Choose another, or use that "
-             "moderator's "
-             "link or state folder";
-    case Verdict::kMustWait:
-      return "a moderator must let you in. Try again when the meeting has begun";
-    case Verdict::kReplacedInvite:
-      return "the invite was replaced. Ask a member for the new one";
-    case Verdict::kOtherName:
-      return "this identity is still in the call under another name";
-    case Verdict::kNeedsToken:
-      return "this server starts a call only with its operator's token, which was missing or wrong";
-    case Verdict::kCallRemoved:
-      return "the server's operator has removed this call, so start a new one";
     case Verdict::kOnlyRelays:
       return "a member that only relays has no say in the meeting";
-    case Verdict::kOtherPart:
-      return "an identity either only relays or never does, so join with another name and state "
-             "folder";
-    case Verdict::kCallSuspended:
-      return "the server's operator has suspended this call";
-    case Verdict::kOutdated:
-      return "this call needs a later release of Lanternhall. Upgrade the program, or reload the "
-             "page";
     case Verdict::kMeetingOver:
       return "the meeting has ended";
     case Verdict::kRepeated:
       return "it has taken effect before";
-    case Verdict::kCallFull:
-      return "the call is full";
-    case Verdict::kKicked:
-      return "kicked from the call";
-    case Verdict::kLeft:
-      return "left the call";
-    case Verdict::kForked:
-      return kCallHasForked;
-    case Verdict::kReopened:
-      return "the call was reopened while you were out of touch. No chat or order was lost, so "
-             "just join again";
-    case Verdict::kStaleIncarnation:
-      return "another process has joined the call with this identity, and took its place";
     default:
-      return "refused by the host";
+      return explain_exclusion(verdict);
   }
 }
 
