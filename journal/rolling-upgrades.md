@@ -63,6 +63,10 @@ Meanwhile two new programs, an old program and an old Chromium tab each write fi
 | --- | --- | --- | --- | --- |
 | first | 304 | 0.52 s | 200 | 0.24 s |
 | second, beside a build | 324 | 1.04 s | 30 | 0.74 s |
+| third, with no tab, and one more stop of a server | 238 | 0.02 s | 38 | 0.13 s |
+
+At first `finalise` went by what the partners had last said. A tester stopped a partner half a second before, and even took one back to the old release, and it
+still succeeded. It now looks again after 4 s, which is longer than a partner that has stopped counts as heard. A partner that is taken back during the command itself exits, and says why.
 
 A real 0.5.1 was told that it must upgrade in each way of meeting this release: by a new invite, in a call with a new member, and alone at a new server.
 

@@ -10,7 +10,7 @@ operating-test: deb $(MACHINE)/disk.img build/rivals/usr/bin/promtool
 	$(call need,test operating)
 	$(release) -DLANTERNHALL_TESTS=ON
 	$(call compile,build,--target impair)
-	$(call pytest,build) --timeout 3600 tests/operating/follow_the_page.py \
+	$(call pytest,build) --timeout 10800 tests/operating/follow_the_page.py \
 	  tests/operating/try_the_samples.py $(ARGS)
 
 # What the page tells an operator to install is only downloaded, since the machines are offline.

@@ -5,6 +5,7 @@
 
 #include "console/metrics.h"
 #include "runtime/net/addresses.h"
+#include "runtime/os/entropy.h"
 #include "runtime/os/files.h"
 #include "session/text.h"
 
@@ -91,6 +92,11 @@ KeeperProgram::KeeperProgram(EventLoop& loop, ServerThreads& threads, const Keep
   options_.reports_activity = receiver_.has_value();
   if (!options.token_file.empty()) {
     options_.limits.tokens = token_file_.emplace(options.token_file).tokens();
+    if (options_.limits.tokens.empty()) {
+      tell("--token-file holds no token, so nobody can start a call");
+      // An empty list would let everyone start one.
+      options_.limits.tokens = {fmt::format("{:02x}", fmt::join(random_secret(), ""))};
+    }
     token_reader_.set(loop.now() + kReadTokensEvery);
   }
   if (!options.servers.empty()) {

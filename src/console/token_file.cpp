@@ -32,9 +32,7 @@ std::vector<std::string> tokens_in(const std::string& file) {
 
 }  // namespace
 
-TokenFile::TokenFile(std::string path) : path_(std::move(path)), tokens_(tokens_in(path_)) {
-  if (tokens_.empty()) throw std::runtime_error("--token-file holds no token");
-}
+TokenFile::TokenFile(std::string path) : path_(std::move(path)), tokens_(tokens_in(path_)) {}
 
 bool TokenFile::refresh(const Tell& tell) {
   std::vector<std::string> found;

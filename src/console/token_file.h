@@ -12,7 +12,7 @@ class TokenFile {
  public:
   using Tell = std::function<void(const std::string& words)>;
 
-  // Throws std::runtime_error unless it holds a token, and nothing that is none.
+  // Throws std::runtime_error if it cannot be read, or has a line that is no token.
   explicit TokenFile(std::string path);
 
   const std::vector<std::string>& tokens() const { return tokens_; }

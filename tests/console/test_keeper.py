@@ -148,7 +148,6 @@ def test_the_operator_decides_who_starts_a_call_and_when_it_goes(call: Call, cou
     (b"\xef\xbb\xbf\r\nthe-first-token\r\nshort\r\n", "line 3 of"),
     (b"the-first-token administration\n", "no space"),  # or the label would be a token too
     ("the-first-token".encode("utf-16"), "UTF-8"),
-    (b"################\n", "holds no token"),
 ])
 def test_a_faulty_token_file_is_refused(tmp_path: Path, text: bytes, cause: str) -> None:
     (tmp_path / "tokens").write_bytes(text)

@@ -36,8 +36,12 @@ def test_tokens_change_with_no_restart(call: Call) -> None:
     assert may_start("the-second-token") and not may_start("the-first-token")
     replace("the-third-token\nshort\n", "line 2 of --token-file")
     assert may_start("the-second-token") and not may_start("the-third-token")
-    replace("", "nobody can start a call")
-    assert not may_start("the-second-token") and not may_start("any-token-at-all")
+    replace("################\n", "nobody can start a call")
+    assert not may_start("the-second-token") and not may_start("################")
+    server.kill()
+    server.start()
+    server.wait_until_it_says("nobody can start a call", 2)
+    assert not may_start("the-second-token") and not may_start("################")
     call.peers["ada"].chat().acked()
 
 

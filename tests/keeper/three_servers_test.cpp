@@ -323,6 +323,7 @@ TEST_F(ThreeServers, ALoneKeeperGrowsToThreeUnderALiveHost) {
   bed.restart(1, kLongAgo);
   bed.restart(2, kLongAgo);
   ASSERT_TRUE(comes_to_serve(1) && comes_to_serve(2));
+  EXPECT_EQ(bed.counters(1).times_forgotten + bed.counters(2).times_forgotten, 0);
   ASSERT_TRUE(bed.run_until([&] { return bo.client.is_outbid(); }));
   ASSERT_TRUE(bo.host());
   ASSERT_TRUE(bo.say("together"));

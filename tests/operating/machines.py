@@ -12,7 +12,8 @@ ADDRESSES = {"a": "192.0.2.201", "b": "192.0.2.202", "c": "192.0.2.203"}
 HOSTS = "127.0.0.1 localhost\n" + "".join(
     f"{address} {name}.{DOMAIN} {name}\n" for name, address in ADDRESSES.items()) + "".join(
     f"{address} {DOMAIN}\n" for address in ADDRESSES.values())
-SLOW_S = 600
+# It only has to end a hang. Installing certbot takes over ten minutes on half of a core.
+SLOW_S = 2400
 _SET_UP = """
 PATH=$PATH:/usr/sbin:/sbin
 mount --bind "$0" /etc/hosts

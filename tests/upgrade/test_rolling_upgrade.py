@@ -212,6 +212,11 @@ def test_the_next_release_rolls_through_a_call(tab_call: TabCall, tmp_path: Path
         for machine in machines:
             machine.change_to(new)
             assert (machine.page_base, machine.store_format) == (old_base, old_format)
+        c.stop()
+        code, output = b.follow("Finalise")
+        assert code == 1 and "server 3 of --servers does not answer" in output
+        c.start()
+        assert c.follow("Wait for a server")[0] == 0
         assert "awaits_finalising 1\n" in c.get("/metrics", 9710)
         assert b.follow("Finalise") == (0, f'{{"finalised":"{NEXT}"}}\n')
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRemovedWithin = 20s;
 constexpr Duration kSyncedWithin = 20s;
+// Longer than a partner that has stopped still counts as heard.
+constexpr Duration kLossShowsWithin = 4s;
 constexpr Duration kReviewReleaseEvery = 500ms;
 
 std::string shell_word(const std::filesystem::path& folder) {
@@ -224,8 +226,14 @@ void Service::review_release() {
 
 void Service::finalise() {
   if (finalised() < this_release()) {
-    if (const std::string obstacle = obstacle_to_finalising(status()); !obstacle.empty())
-      throw std::runtime_error(obstacle);
+    const auto check = [this] {
+      if (const std::string obstacle = obstacle_to_finalising(status()); !obstacle.empty())
+        throw std::runtime_error(obstacle);
+    };
+    check();
+    // What a partner said before this command may be from a run that has ended since.
+    if (has_partners_) std::this_thread::sleep_for(kLossShowsWithin);
+    check();
     finalise_soon(this_release());
   }
   const auto is_done = [this](size_t /*shard*/) {

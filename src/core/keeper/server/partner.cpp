@@ -97,7 +97,8 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
   if (message.era > context_.era()) {
     if (message.posture.began_alone && !context_.journal.meta().distrusted) return;
     context_.journal.commit_meta().era = message.era;
-    ++context_.counters.times_forgotten;
+    // A disk that is being filled has only learnt the era in which its partners are.
+    if (!context_.journal.meta().distrusted) ++context_.counters.times_forgotten;
   }
   const auto* notices = std::get_if<Notices>(&message.body);
   if (notices && !pledged_through_ && Pledge::gives(message.pledge) &&

@@ -202,7 +202,7 @@ class Server::Parts {
     for (const Run era : context.commons->eras) {
       if (era <= context.era()) continue;
       journal.commit_meta().era = era;
-      ++context.counters.times_forgotten;
+      if (!journal.meta().distrusted) ++context.counters.times_forgotten;
     }
     for (const Run era : context.commons->outlived) {
       if (era > journal.meta().outlived) journal.commit_meta().outlived = era;
