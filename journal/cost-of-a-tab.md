@@ -70,3 +70,18 @@ Browsers take Brotli only by HTTPS or from loopback, so the earlier trials had m
 At 1.6 Mbit/s and round trips of 150 ms, the first picture then took 11.0 s. The page's 71 scripts and styles took until 2.7 s, in rounds of six requests. The two modules took 6.1 s more, and joining 2.1 s.
 
 Preloading the module from the HTML gave 8.8 s, and was not kept. The scripts then wait in the module's queue, so the preview came at 4.9 s. That loses for anyone who spends over 4 s on their name and permissions, which a first visitor does. Bundling the scripts would win both ways, but they find their Workers by their own addresses, and `lanternhall-meet` replaces one of them.
+
+## Old and new in turn
+
+These ran on a quiet machine, three times each, with every case on cores of its own. Old is 0.6.0 with copied frames, and new has everything above.
+
+| Chromium | old | new | Janus |
+| --- | --- | --- | --- |
+| Mouth to ear, ms | 245, 261, 233 | 164, 169, 157 | 171, 180, 162 |
+| The same at 10% loss | 280, 279, 284 | 220, 214, 212 | 193, 185, 186 |
+| Sound concealed at 10% loss, % | 0.2, 0.1, 0.0 | 0.2, 0.4, 0.0 | 6.8, 5.4, 5.1 |
+| A leaf that watches nine, % of a core | 107, 129, 108 | 66, 71, 59 | |
+| A relay of eight | 79, 92, 79 | 64, 77, 69 | |
+| The same at 10% loss | 119, 125, 106 | 98, 111, 106 | |
+
+The relay's gain is the cipher's and that of fewer messages to the media Worker. Those two were not timed apart, and neither were `<video>` and the batching in the leaf. An earlier trial of `<video>` alone gave 111 and 80.
