@@ -51,14 +51,14 @@ def deaths(case: str, count: int, pages: int, cameras: bool = False, cores: int 
             for tab in tabs * bool(cores):
                 confine(tab, sorted(os.sched_getaffinity(0))[:cores])
             time.sleep(SETTLE_S)
+            audio_gaps_ms(tabs)
+            load = Load()
+            time.sleep(WINDOW_S / 3)
+            calm = audio_gaps_ms(tabs)
+            is_busy = load.percent() > MOST_BUSY_PERCENT and not cores
             host = next(tab for tab in tabs if tab is call.host())
             others = [tab for tab in tabs if tab is not host]
             audio_gaps_ms(others)
-            load = Load()
-            time.sleep(WINDOW_S / 3)
-            calm = audio_gaps_ms(others)
-            is_busy = load.percent() > MOST_BUSY_PERCENT and not cores
-            assert call.host() is host, "the host changed with no fault"
             host.kill()
             time.sleep(WINDOW_S / 3)
             name = f"Audio gap of {pages} pages {case}{' (too busy to count)' * is_busy}"

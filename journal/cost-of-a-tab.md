@@ -85,3 +85,9 @@ These ran on a quiet machine, three times each, with every case on cores of its 
 | The same at 10% loss | 119, 125, 106 | 98, 111, 106 | |
 
 The relay's gain is the cipher's and that of fewer messages to the media Worker. Those two were not timed apart, and neither were `<video>` and the batching in the leaf. An earlier trial of `<video>` alone gave 111 and 80.
+
+Five pages on two cores, at 10% loss, lost their host with a gap of 168 / 483 ms before (six deaths) and 175 / 313 after (nine). With no fault the p99 fell from 273 to 163. The calls of twelve pages ran out of their 95 s on both sides and gave no figure. A run of twenty deaths needs about ten minutes.
+
+Firefox ran on a crowded machine. Its mouth to ear was 253 to 323 ms before and 216 to 222 after, in four runs each, taken in turn. Two further runs on each side gave nothing, since they timed out or no sound came, and that is not traced. One run beside other browsers gave 385. Its leaf fell from 214% to 180% in one pair. As a relay of eight it gave each child 34 of 270 frames a second before, and 100 after.
+
+Ending the soak on blanks also changes the simulator's pages, which all have blanks. In 25 calls of `real-calls` the medians hardly moved, the talker went from 592 to 573 kbit/s, and the p99 of a relay's death and of a transfer rose from about 380 ms to 1,177 and 877. So few calls cannot tell that from chance, and two larger sweeps ran out of time. Two calls of `top-of-the-hour` improved, from 0.89 to 0.97 of audio on time.
