@@ -42,7 +42,7 @@ def test_a_host_that_keeps_stalling_hands_over(call: TabCall) -> None:
     call.camera = "testsrc2=320x180:30"
     tabs = call.meet("chromium", "chromium", "chromium")
     time.sleep(20)
-    host = call.host()
+    host = next(tab for tab in tabs if tab is call.host())
     deadline = now() + 15
     while call.host() is host:
         assert now() < deadline
