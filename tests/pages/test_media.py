@@ -58,7 +58,7 @@ def test_the_data_saver_and_sound_alone_take_less_and_a_relay_has_no_tile(call: 
     def choose(data: str, lines: int) -> None:
         bo.evaluate(f"""{{ const choice = document.getElementById("data-use");
           choice.value = "{data}"; choice.dispatchEvent(new Event("change")); }}""")
-        wait_until(lambda: bo.evaluate(LINES_SHOWN) == lines, f"{lines} lines", PATIENCE_S)
+        wait_until(lambda: int(bo.evaluate(LINES_SHOWN)) == lines, f"{lines} lines", PATIENCE_S)
         bo.wait_to_hear(ada.name)
 
     bo.resize(1280, 900)
