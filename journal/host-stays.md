@@ -13,4 +13,6 @@ A root gives its role back to a host that has not followed within 6 s, since it 
 
 **What is left.** The target was 10. In seven traced calls, all the remaining changes came in the first 25 s. No gauge has learnt the bursts by then, so the new root stands for election at once, and the servers' probe of the host falls into the same burst. That is about one change for each onset of bursts, and not a rate. A longer probe would delay every real death.
 
+**The cost.** A root on a mobile link that is unseated once also stays the host for those 20 s. If it dies then, sound goes on, but nobody is watching it as closely as a root, and a new host takes 1.2 s instead of 0.5. In `real-calls`, whose host dies 19 s into the call, that raised the p99 of the time without a host from about 0.8 s to 1.2 s (`--turn-regions 5 --seed 7301 --scale 0.1 --call small:5`).
+
 A `transfer_host` while the roles are apart is refused as busy, and works a moment later.

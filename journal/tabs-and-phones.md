@@ -66,7 +66,9 @@ The last took the talker from 195 to 180 kbit/s. Fewer spare links gained nothin
 - Leaving a root that lags gained nothing when the root's uplink fades: 483 / 2,048 became 512 / 2,359. Every other feed passes the same link.
 - An earlier trial doubled the calm p99 on links that stall. In 120 such calls it was 737 before, 1,212 with the lag alone, 868 with the witness alone and 590 with everything, while the p90 stayed between 370 and 386. So it was chance.
 
-## What is left
+## What was left
+
+[Where the time goes](where-a-death-goes.md) has the later figures.
 
 On three fresh seeds of 400 calls the death costs 170 to 174 / 623 to 1,196, against a target of 150 / 350. On the first of them it cost 195 / 3,932 before.
 

@@ -40,3 +40,38 @@ Members mostly wait for each other. Nobody waits for a disk, and queues in links
 **Why the last were last.** All eight worst calls for sound are of phones on mobile networks, where a hop takes 70 to 110 ms. Their trees are three levels deep, which just fits. The dead root's children then hang their subtrees from whoever has room for video, so that members end four to six levels down, and hear everything late until they have climbed back.
 
 Seven of the eight worst calls for pictures have 10% loss, and their longest gaps begin seconds before or after the death. So that tail is the repair of video under loss, and not the death.
+
+## At the end
+
+These are the same 200 calls, after [putting sound first](sound-first-at-a-change.md), [measuring a page's processor](a-pages-processor.md) and the other changes up to 0a94fb55.
+
+| phase | listeners | half | 90% | 99% | all | floor, half / 99% |
+| --- | --- | --- | --- | --- | --- | --- |
+| A child of the root has noticed, and claims | 614 | 118 | 169 | 248 | 522 | |
+| There is a new root | 2,768 | 164 | 224 | 522 | 4,807 | |
+| That child has a new parent | 614 | 205 | 312 | 403 | 522 | |
+| First sound that was spoken after the death | 2,808 | 259 | 379 | 507 | 667 | |
+| First such picture | 2,808 | 434 | 671 | 1,387 | 2,545 | |
+| The new host is known | 2,808 | 555 | 752 | 1,414 | 1,771 | |
+| Events flow again | 2,808 | 561 | 759 | 1,423 | 1,776 | 299 / 575 |
+| **The longest gap in sound** | 2,808 | 165 | 250 | 339 | 1,087 | 123 / 241 |
+| **The longest gap in the talker's picture** | 2,808 | 375 | 639 | 1,351 | 2,515 | 199 / 426 |
+
+| what a listener waited for, % of its gap | the first 90% | the next 8% | the last 2% |
+| --- | --- | --- | --- |
+| Sound: the backup has not taken over | 32 | 32 | 40 |
+| Its claim is on the way | 18 | 32 | 17 |
+| The first packet is on the way down | 36 | 24 | 17 |
+| Its standby could not feed it | | 4 | 7 |
+| Picture: the root has none | 30 | 13 | 8 |
+| The root has it, and the listener gets none | 43 | 59 | 56 |
+| It comes too late | 3 | 16 | 27 |
+
+**Why the last were last.** The tail of sound now waits for the same three things as the median, only over slower links. Deep trees and queues have almost left it. The worst pictures are in calls on mobile networks, where the root has the picture and it comes down late or not at all, and in gaps that begin seconds after the death.
+
+**One phase got worse.** The last 1% know their new host 0.4 s later. In the two slow calls that were traced, the host had [stayed](host-stays.md) when it lost the root. Its death then costs no sound and needs no new root, and it is noticed later.
+
+**What to take next.**
+
+- The median is the backup's wait of 125 ms and one trip, so only an earlier takeover can reach 150.
+- A fade's p99 is 1.1 to 1.4 s. In its last 2%, two thirds of the gap is sound that waits in the talker's own modem. The talker's picture can then be gone for 10 s, because none reaches the root.
