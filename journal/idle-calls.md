@@ -73,6 +73,19 @@ The confirmation's greater age then showed in stories. When every path suddenly 
 Two other stories pass or fail by their seed, before and after. `AnIdleCall.TakesNoLossForADeath` fails on 3 of 40 and now on 4. `SlowLeavers`, with six members and syncs of a second,
 failed on 23% of 120 seeds and now on about 40%, which is not explained. Both failed on their own seed, and pass since the first keepalive takes its time from another random byte. That mended nothing.
 
+## Failover, before and after
+
+The same simulated calls, on two programs that differ in this work alone. Each cell is the gap in audio, as median / p99 in ms.
+
+| scenario, and calls | before | after |
+| --- | --- | --- |
+| host-loss, 91 | 100 / 479 | 104 / 459 |
+| real-calls, 77: the host dies | 182 / 1,442 | 178 / 1,327 |
+| regional-outage, 133; 67; 69 | 166 / 530; 170 / 591; 299 / 583 | 162 / 862; 174 / 566; 303 / 606 |
+| outage-untold, 126; 59; 64 | 126 / 438; 193 / 736; 328 / 686 | 207 / 546; 201 / 745; 397 / 699 |
+
+The seeds differ more than the programs do. But outage-untold's median rose on all three, and that was not traced.
+
 ## What it costs
 
 - A host that is still heard but has lost the servers is replaced up to 0.85 s later than before. If it keeps one of three and nothing is being written, that may be another 1.55 s. The replacement of a dead host does not change.

@@ -75,7 +75,7 @@ One run answers all three, with weights of 5 and 3. Run `python3 -m bench.tabs` 
 
 ## What the machines answered
 
-**None of the three at its size.** The borrowed machines also refuse a process more than 20,000 files, and a server needs about 230,000. So the largest run had 1,900
+**None of the three at its size.** The borrowed machines also refuse a process more than 20,000 files, and a server needs about 230,000. So a first run had 1,900
 calls and 29,045 tabs, at two groups of three machines of four cores. Four machines played the load, and six tabs of each call stayed members. None of 116,936 events was lost, and the killed server had
 99% of its share of the sockets again after 51 s.
 
@@ -91,6 +91,25 @@ took their hosts for dead. That work kept the core full. Each such tab sent the 
 
 The loop is the load's own, since 900 tabs share a core there, and real ones do not. But the rate is the product's: a call whose members are all slow
 costs the servers sixty times as much, for as long as that lasts. An urgent attempt at a connection is repeated with no back-off, and its tickets then go through all three servers. **This is not mended.**
+
+### A second run, with a load that kept up
+
+It had 2,500 calls and 38,091 tabs, which is 6% of the target, at six servers of eight cores. Eleven machines played the load. None of 152,983 events was lost, and no join failed.
+The hosts took up to five of one server's cores, and up to two of others'.
+
+| | a join: median; p99, ms | a write: median; p99, ms | cores of a server with 1,516 calls |
+| --- | --- | --- | --- |
+| The first half arrives in 100 s | 552; 852 | 53; 128 | 0.71 to 1.10 |
+| The second half in 150 s | 558; 1,123 | 94; 198 | 0.84 to 1.02 |
+| Calm | 559; 949 | 94; 180 | 0.37 and 0.42, and 0.72 at the one that was robbed |
+| One server is dead | 575; 872 | 106; 251 | 0.55 and 0.87 |
+| It returns | 563; 1,294 | 94; 269 | 0.57 to 0.75 |
+
+A join's time is the tab's, so about 540 ms of it is not the server's. The killed server had 99% of its share of the sockets again after 52 s. A socket took about 23 kB, so 225,000 would take 5 GB.
+
+When calm, a call sent each server 1.1 messages a second, and cost it 0.26 ms. At that price 25,000 calls would take 6.5 of eight cores, against a target of 5.6. But a message then costs 230 µs, since nearly each
+wakes three threads. In the first run, each further message cost about 100 µs, which would give 3 cores. Half of all tabs arriving would add about 3 more, mostly for TLS. So the first row is open, and
+the top of the hour is the likely limit.
 
 ## Where a server's time goes
 
