@@ -86,7 +86,9 @@ DataUse CallPlan::data_use(Seat seat) const {
 }
 
 Watching CallPlan::watching(Seat seat) const {
-  Watching watching{.tiles = group().tiles, .data = data_use(seat)};
+  Watching watching{.tiles = group().tiles,
+                    .data = data_use(seat),
+                    .is_service = member.is_service || member.relay_only};
   for (const Seat pin : pins_of(seat)) watching.pins.push_back(name_of(pin));
   return watching;
 }
@@ -156,6 +158,7 @@ PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) c
           .creates_call = seat == 0 && run == 0,
           .council = scenario_.council,
           .relay_only = member.relay_only,
+          .is_service = member.is_service,
           .name = member.name,
           .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
           .uplink_kbps = member.claimed_kbps,

@@ -26,7 +26,6 @@ class OwnedCall : public testing::Test {
               .founder_owns = true}) {
     call.outfit([this](PeerConfig& config) {
       if (config.name == "ada") owner_ = config.suite->signing_key(config.identity);
-      config.is_service = std::ranges::count(services, config.name) > 0;
       const auto terms = grants.find(config.name);
       if (terms == grants.end()) return;
       Grant grant{.call = control::record_of(config),
@@ -81,7 +80,6 @@ class OwnedCall : public testing::Test {
   }
 
   std::map<std::string, Terms> grants;
-  Names services;
   Story call;
 
  private:

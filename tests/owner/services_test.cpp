@@ -9,8 +9,8 @@ using enum RequestKind;
 class Services : public OwnedCall {
  protected:
   Services() {
-    services = {"bot"};
-    call.join_all({"bot", "bo"});
+    call.join("bot", {.is_service = true});
+    call.join("bo");
   }
 };
 

@@ -134,7 +134,8 @@ void Story::arrive(const std::string& name, const Person& person) {
        .date_ahead = person.date_ahead,
        .household = static_cast<uint32_t>(person.link.household.low),
        .client = person.client,
-       .relay_only = person.relay_only});
+       .relay_only = person.relay_only,
+       .is_service = person.is_service});
   cast().start(newcomer);
 }
 

@@ -77,6 +77,7 @@ struct Person {
   Duration date_ahead{};
   Client client = Client::kProgram;  // any other needs Setting::has_pages
   bool relay_only = false;
+  bool is_service = false;
 };
 
 struct Ticket {

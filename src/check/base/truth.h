@@ -72,6 +72,7 @@ struct MemberTruth {
   std::vector<Seat> pins;
   uint32_t max_children = UINT32_MAX;  // its own cap, beside the call's
   DataUse data_use = DataUse::kNormal;
+  bool is_service = false;
 };
 
 enum class Disk : uint8_t { kIntact, kOld, kEmpty };

@@ -107,7 +107,8 @@ void MeetingRules::follow(Seat witness, const Applied& event) {
   if (gone != kNoSeat) {
     SeatState& state = seats_[gone];
     // A service may wait for the first person, but keeps no meeting open.
-    is_over_ |= std::exchange(state.is_present, false) && !state.is_service && !has_people();
+    is_over_ |=
+        std::exchange(state.is_present, false) && !call_.members[gone].is_service && !has_people();
     state.left_at = event.kind == EventKind::kLeave ? event.index : 0;
     state.may_have_said_goodbye = state.leaves_asked > 0;
     state.leaves_asked = std::max(state.leaves_asked - 1, 0);
@@ -120,7 +121,7 @@ void MeetingRules::follow(Seat witness, const Applied& event) {
 void MeetingRules::follow_join(Seat witness, Seat joiner, const Applied& event) {
   note_company();
   // A meeting in which services have waited is dated anew by its first person.
-  const bool follows_services = !is_over_ && !event.by_service && !has_people();
+  const bool follows_services = !is_over_ && !call_.members[joiner].is_service && !has_people();
   if (event.begins_meeting != (is_over_ || follows_services)) {
     call_.violated(Violation::kOrder, witness, "applied {}'s join at index {}, {}", event.from,
                    event.index, is_over_ ? "in no meeting" : "as a meeting's first");
@@ -128,7 +129,6 @@ void MeetingRules::follow_join(Seat witness, Seat joiner, const Applied& event) 
   if (std::exchange(is_over_, false)) follow_next_meeting(witness, event);
   SeatState& state = seats_[joiner];
   state.is_present = true;
-  state.is_service = event.by_service;
   state.left_at = 0;
   state.heard_by = kNoSeat;
   state.last_meeting = first_indexes_.size();
@@ -167,8 +167,10 @@ void MeetingRules::follow_next_meeting(Seat witness, const Applied& join) {
 }
 
 bool MeetingRules::has_people() const {
-  return std::ranges::any_of(
-      seats_, [](const SeatState& state) { return state.is_present && !state.is_service; });
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    if (seats_[seat].is_present && !call_.members[seat].is_service) return true;
+  }
+  return false;
 }
 
 bool MeetingRules::may_end_orders() const {

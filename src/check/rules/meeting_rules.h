@@ -39,7 +39,6 @@ class MeetingRules {
     uint64_t lowest_index = UINT64_MAX;
     uint64_t highest_index = 0;
     bool is_present = false;
-    bool is_service = false;
     bool is_muted = false;
     uint64_t lowest_text = UINT64_MAX;
     uint64_t backlog_from = 0;  // the first index whose text it may be given
