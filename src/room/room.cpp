@@ -120,21 +120,7 @@ void Room::on_event(const CallEvent& event) {
       show("reaches_nobody", is_about_the_network(event.text));
       break;
     case Type::kEnded:
-      show("ended", true);
-      show("name_refused", is_about_the_name(event.text));
-      show("why", event.text);
-      show("notice", plain_sentence(event.text, "Something went wrong, so try to join again."));
-      // The page can ask for nothing more.
-      if (own_.name.empty()) break;
-      note_who_is_present();
-      minutes_.note_departure(clock_.unix_ms(now_));
-      show("has_earlier_minutes", minutes_.attended().size() > 1);
-      for (const char* what : {"minutes", "earlier_minutes", "quality"})
-        view_["files"][what] = files(what);
-      // Signing replays the whole log, which is worth the wait only after a vote.
-      if (!has_seen_vote_) break;
-      if (const Result<json> minutes = signed_minutes())
-        view_["files"]["signed_minutes"] = *minutes;
+      on_ended(event.text);
       break;
     case Type::kPost:
       // Those that this member is catching up on are history.
@@ -184,6 +170,23 @@ void Room::on_event(const CallEvent& event) {
     default:
       break;
   }
+}
+
+void Room::on_ended(const std::string& why) {
+  show("ended", true);
+  show("name_refused", is_about_the_name(why));
+  show("why", why);
+  show("notice", plain_sentence(why, "Something went wrong, so try to join again."));
+  // The page can ask for nothing more.
+  if (own_.name.empty()) return;
+  note_who_is_present();
+  minutes_.note_departure(clock_.unix_ms(now_));
+  show("has_earlier_minutes", minutes_.attended().size() > 1);
+  for (const char* what : {"minutes", "earlier_minutes", "quality"})
+    view_["files"][what] = files(what);
+  // Signing replays the whole log, which is worth the wait only after a vote.
+  if (!has_seen_vote_) return;
+  if (const Result<json> minutes = signed_minutes()) view_["files"]["signed_minutes"] = *minutes;
 }
 
 // Only this member's own entry says whether it is muted. It has none once it has left, or while it

@@ -86,9 +86,7 @@ DataUse CallPlan::data_use(Seat seat) const {
 }
 
 Watching CallPlan::watching(Seat seat) const {
-  Watching watching{.tiles = group().tiles,
-                    .data = data_use(seat),
-                    .is_service = member.is_service || member.relay_only};
+  Watching watching{.tiles = group().tiles, .data = data_use(seat)};
   for (const Seat pin : pins_of(seat)) watching.pins.push_back(name_of(pin));
   return watching;
 }
@@ -100,7 +98,8 @@ check::MemberTruth CallPlan::truth(Seat seat, const MemberPlan& member,
           .camera = has_camera(seat),
           .pins = pins_of(seat),
           .max_children = member.max_children,
-          .data_use = data_use(seat)};
+          .data_use = data_use(seat),
+          .is_service = member.is_service || member.relay_only};
 }
 
 check::CallTruth CallPlan::truth() const {

@@ -14,6 +14,12 @@ namespace {
 // Until then the whole log gathers in memory.
 constexpr Duration kFirstWriteWithin = 30s;
 
+Forgotten skipped_by(const Entry& reopening, const Ledger& ledger) {
+  return {.first = ledger.last_index() - reopening.skipped_indexes + 1,
+          .last = ledger.last_index(),
+          .by_reopening = true};
+}
+
 }  // namespace
 
 bool ControlLog::restore(const StoredSnapshot& snapshot) {
@@ -126,10 +132,7 @@ void ControlLog::apply_committed() {
       replica_.context.driver.notify(*order);
     if (entry.skipped_indexes > 0 && !is_hidden) {
       reporter_.report_history();
-      replica_.context.driver.notify(
-          Forgotten{.first = ledger.last_index() - entry.skipped_indexes + 1,
-                    .last = ledger.last_index(),
-                    .by_reopening = true});
+      replica_.context.driver.notify(skipped_by(entry, ledger));
     }
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);

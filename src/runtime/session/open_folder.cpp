@@ -174,18 +174,26 @@ std::string branch_kept_in(const fs::path& copy) {
                   copy.native()));
 }
 
+void refuse_contradictions(const CallOptions& options, bool joins) {
+  if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
+  if (!joins && options.relay_only) fail("a member that only relays cannot start a call");
+  if (joins && !options.owner.empty()) fail("only a new call can be given an owner");
+}
+
+std::string name_in(const CallOptions& options) {
+  std::string name = label("name", options.name);
+  if (!name.empty() || options.grant.empty()) return name;
+  return label("name", or_throw(read_grant(trimmed(options.grant))).name);
+}
+
 }  // namespace
 
 OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   const bool joins = options.rendezvous.empty();
-  if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
-  if (!joins && options.relay_only) fail("a member that only relays cannot start a call");
-  if (joins && !options.owner.empty()) fail("only a new call can be given an owner");
+  refuse_contradictions(options, joins);
   Invite invite = invite_for(options);
   const std::optional<Secret> linked = or_throw(identity_in(options.invite));
-  std::string name = label("name", options.name);
-  if (!options.grant.empty() && name.empty())
-    name = label("name", or_throw(read_grant(trimmed(options.grant))).name);
+  std::string name = name_in(options);
   const std::string region = label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
   std::vector<std::string> warnings;
