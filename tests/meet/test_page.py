@@ -345,7 +345,7 @@ def test_the_page_has_no_barriers_whatever_it_has_to_say(call: Call) -> None:
         user.click(f"#{dialog} .close")
     user.click("#open-menu")
     user.click("#open-settings")
-    assert (user.controls(), user.barriers()) == (["Camera", "Done", "Microphone"], [])
+    assert (user.controls(), user.barriers()) == (["Camera", "Data", "Done", "Microphone"], [])
 
 
 def test_pins_never_hide_the_talker_and_outlast_an_absence(call: Call) -> None:
