@@ -32,11 +32,12 @@ def test_events_have_the_documented_fields(call: Call) -> None:
 
     acked = say(bo, b'{"do":"chat","request":"r1","text":"hello"}', "acked")
     index = acked["index"]
+    ids = {member["name"]: member["id"] for member in ada.stats()["members"]}
     about_now = pytest.approx(time.time() * 1000, abs=600_000)
     assert without_time(acked) == {"event": "acked", "request": "r1", "index": index}
     assert without_time(ada.wait_for("applied", index=index)) == {
         "event": "applied", "index": index, "kind": "chat", "from": "bo", "text": "hello",
-        "time_ms": about_now,
+        "time_ms": about_now, "id": ids["bo"],
     }
     assert without_time(say(bo, b'{"do":"mute","request":2,"target":"ada"}', "refused")) == {
         "event": "refused", "request": 2, "why": "not a moderator",
@@ -44,7 +45,7 @@ def test_events_have_the_documented_fields(call: Call) -> None:
     ada.request("mute", target=" bo ").acked()
     assert without_time(bo.wait_for("applied", kind="mute")) == {
         "event": "applied", "index": index + 1, "kind": "mute", "from": "ada", "target": "bo",
-        "time_ms": about_now,
+        "time_ms": about_now, "id": ids["ada"], "target_id": ids["bo"],
     }
     stats = ada.stats()
     assert (stats["children"], stats["reserved"], stats["voter"]) == (["bo"], 0, False)

@@ -43,13 +43,14 @@ def start(call: TabCall) -> tuple[Tab, User]:
 
 def test_each_screen_has_only_controls_that_work_and_no_barriers(call: TabCall) -> None:
     ada, user = visitor(call, call.server.url, "welcome")
-    assert (user.controls(), user.barriers()) == (["Start a meeting"], [])
+    assert (user.controls(), user.barriers()) == (["Language", "Start a meeting"], [])
     user.click("#start")
     ada.press("#join")
     user.wait_to_see("#entry-error", "Enter the name")
     for device in "microphone", "camera":  # this browser denies both
         user.click(f"[aria-label='Dismiss the notice about your {device}']")
-    assert user.controls() == ["Camera", "Camera off", "Join", "Mic off", "Microphone", "Your name"]
+    assert user.controls() == [
+        "Camera", "Camera off", "Data", "Join", "Language", "Mic off", "Microphone", "Your name"]
     assert user.barriers() == []
 
     ada.press("#name", "ada")
