@@ -117,7 +117,7 @@ Both commits ran the same calls, on seeds that had not been used. `real-calls` h
 | Video then, p99 | 590 | 926 | |
 | `all-phones`, 47 calls | 205 / 582 | 223 / 967 | |
 
-The last three rows are worse, each on one seed. Nothing here was meant to touch `host-loss-wired`, whose other figures are the same, and `all-phones` has passed a second on some seeds before. So both may be chance, which has not been shown.
+The last three rows are worse. Nothing here was meant to touch `host-loss-wired`, whose other figures are the same, so that may be chance, but it ran on one seed only. In `all-phones` it is probably real. On 78 calls each of seeds 71 and 72, with nearly the final changes, the p99 went from 705 to 934 and from 827 to 950, and the median stayed. The cause was not found.
 
 For the saver, a fifth of the members of `real-calls` saved and a fifth took sound alone.
 
@@ -129,6 +129,7 @@ For the saver, a fifth of the members of `real-calls` saved and a fifth took sou
 
 ## What is left
 
+- Take the changes that reach programs away one at a time in `all-phones`. Slower tiles and waiting cameras are the first to try.
 - A join takes two connections in a row whenever the anchor has no seat, and each is 1.2 s. To get under 3 s, the rendezvous would have to introduce a newcomer to a free seat directly, or both would be dialled at once.
 - Sixty real Chromiums opened about 700 connections for each host's death and return. The simulator should charge a connection's processor time before anyone tunes the dialling again.
 - For `wire_ratio`, the next thing to try is cutting packets across datagrams.
