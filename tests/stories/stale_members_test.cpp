@@ -108,6 +108,19 @@ TEST(StaleMembers, HandOnAMissedLineInAnOutageOnlyWhileTheyHearEveryModerator) {
   }
 }
 
+TEST(StaleMembers, HandOnNoMissedLineInAnOutageIfTheOwnerHasYetToJoin) {
+  Story call(with_an_absent_owner(with_a_lone_server()));
+  call.join_all({"ada", "bo", "cy"});
+  call.partition({"bo"}, 9s);
+  say(call, "ada", "item two");
+  call.set_rendezvous_up(false);
+  call.run_for(15s);
+  EXPECT_THAT(call.chats("bo"), IsEmpty());
+  call.set_rendezvous_up(true);
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(call.chats("bo"), Names{"item two"});
+}
+
 TEST(StaleMembers, WhoWereCutOffTogetherHandOnNoChatThatWasDeletedMeanwhile) {
   for (const bool bo_restarts : {false, true}) {
     Story call(with_a_lone_server());

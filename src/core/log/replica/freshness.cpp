@@ -19,6 +19,9 @@ void Freshness::begin_doubt() {
 // Where members are the council, chat cannot be deleted.
 void Freshness::note_unheard_moderators() {
   if (!replica_.store.is_kept()) return;
+  // An owner moderates from the moment that it first joins. Until then it has no id here.
+  if (replica_.ledger().deed() && replica_.ledger().owner() == kNobody)
+    unheard_moderators_.insert(kNobody);
   for (const auto& [id, account] : replica_.ledger().accounts()) {
     if (id == replica_.id() || !account.is_appointed()) continue;
     const Contact* contact = replica_.transport.find(id);
