@@ -27,4 +27,13 @@ default route, and our machines had none. Real servers have one. A server that i
 
 We expected trouble from `127.0.1.1`, which Debian gives a machine's own name, and the machines now have that. The test passed with it.
 
-The upgrade installs the same version again, the certificates are Caddy's own, and coturn is only seen to start. `make soak-pages` has calls through coturn.
+## After the server took over TLS
+
+The whole test did not finish, twice. On a machine that others kept full, each emulated server had half a core, and installing certbot outlasted the limit of ten minutes for a step. That limit is now 40 minutes.
+From a clean checkout the target also lacked the program `impair`, which it now builds.
+
+A shorter run on one emulated machine passed with a self-signed certificate in place of certbot's. It covered the package, the unit, HTTPS, a backup, a restore, the upgrade to the made-up next release and
+finalising. No thread had a capability, and systemd rated the unit's exposure at 1.5. That machine had no `openssl`, which showed that a pipe in the step for tokens hid a failure.
+certbot, Caddy, coturn and promtool passed outside the emulated machines. Three servers under the real systemd remain to be run again.
+
+In the first runs, the upgrade installed the same version again, the certificates were Caddy's own, and coturn was only seen to start. `make soak-pages` has calls through coturn.
