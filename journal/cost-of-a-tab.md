@@ -90,4 +90,4 @@ Five pages on two cores, at 10% loss, lost their host with a gap of 168 / 483 ms
 
 Firefox ran on a crowded machine. Its mouth to ear was 253 to 323 ms before and 216 to 222 after, in four runs each, taken in turn. Two further runs on each side gave nothing, since they timed out or no sound came, and that is not traced. One run beside other browsers gave 385. Its leaf fell from 214% to 180% in one pair. As a relay of eight it gave each child 34 of 270 frames a second before, and 100 after.
 
-Ending the soak on blanks also changes the simulator's pages, which all have blanks. In 25 calls of `real-calls` the medians hardly moved, the talker went from 592 to 573 kbit/s, and the p99 of a relay's death and of a transfer rose from about 380 ms to 1,177 and 877. So few calls cannot tell that from chance, and two larger sweeps ran out of time. Two calls of `top-of-the-hour` improved, from 0.89 to 0.97 of audio on time.
+Ending the soak on blanks also changes the simulator's pages, which all have blanks. In 44 calls of `real-calls` the medians hardly moved, and neither did the p99 of a host's or a relay's death. The talker went from 551 to 543 kbit/s, and a transfer's p99 rose from 311 to 868 ms. So few calls cannot tell that from chance, and two larger sweeps ran out of time. Two calls of `top-of-the-hour` improved, from 0.89 to 0.97 of audio on time.
