@@ -190,7 +190,10 @@ def print_members(members: list[Recorded]) -> None:
         for run in tab.runs:
             if run.started_at > start:
                 who = "A return" if run.had_state else "A first join"
-                figures[f"{who}, until connected, ms"].append(join_ms(run, state="connected"))
+                loaded_ms = join_ms(run, state="joining")
+                figures[f"{who}, until its member has loaded, ms"].append(loaded_ms)
+                figures[f"{who}, from then until connected, ms"].append(
+                    join_ms(run, state="connected") - loaded_ms)
                 figures[f"{who}, until a picture, ms"].append(join_ms(run, event="first_picture"))
         figures["A line's acknowledgement, ms"] += [
             1000 * (request.answers[0]["at"] - request.sent_at) for request in tab.requests.values()
