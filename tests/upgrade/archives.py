@@ -25,4 +25,6 @@ def resume(call: Call, notes: dict[str, Any]) -> list[Peer]:
 
 
 def applied(peer: Peer) -> list[Event]:
-    return [{key: event[key] for key in event if key != "at"} for event in peer.events("applied")]
+    """As the earlier releases printed them, which was without the author's id."""
+    return [{key: event[key] for key in event if key not in ("at", "id")}
+            for event in peer.events("applied")]
