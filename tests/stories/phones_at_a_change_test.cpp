@@ -107,23 +107,28 @@ TEST(APhoneOnFibreThatIsTheRoot, ThinsItsPicturesToWhatItsProcessorCanPassOn) {
   EXPECT_LT(oldest, 120ms);
 }
 
-// On most seeds the successor reports its links at once, without that one. The cause is not known.
-TEST(ASuccessorAmongPages, HasALinkToTheTalkerBeforeThatSendsItAudio) {
-  Story call({.seed = 7, .video_kbps = 0, .has_pages = true});
+class ASuccessorAmongPages : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ASuccessorAmongPages, testing::Range<uint64_t>(1, 11));
+
+TEST_P(ASuccessorAmongPages, HasALinkToTheTalkerBeforeThatSendsItAudio) {
+  Story call({.seed = GetParam(), .video_kbps = 0, .has_pages = true});
   call.join("ada", {.link = kFibre, .client = Client::kTab});
   LinkKind link = kCable;
   link.delay_ms = 35;
   call.join_all(members(24), {.link = link, .client = Client::kPhone});
-  call.run_for(25s);
-  call.give_floor("m20");
-  call.run_for(2s);
   const auto has_link = [&](const std::string& name) {
     return std::ranges::any_of(call.peer(name).paths(),
                                [](const auto& path) { return path.name == "m20" && path.direct; });
   };
-  const Names others = members(20);
-  const auto stranger = std::ranges::find_if_not(others, has_link);
-  ASSERT_NE(stranger, others.end());
+  // An idle link is listed only for 3 s after each keepalive, so one look would miss most of them.
+  Names strangers = members(20);
+  for (int second = 0; second < 27; ++second) {
+    if (second == 25) call.give_floor("m20");
+    call.run_for(1s);
+    std::erase_if(strangers, has_link);
+  }
+  const auto stranger = strangers.begin();
+  ASSERT_NE(stranger, strangers.end());
   call.when("ada", TransferPhase::kProbe, [&] { EXPECT_TRUE(has_link(*stranger)); });
   EXPECT_EQ(call.await(call.transfer_host("ada", *stranger)), Answer::kAcked);
 }
