@@ -53,6 +53,20 @@ TEST_F(ARelayOnlyMember, DoesNotStandInThoughThereIsNobodyElse) {
   EXPECT_THAT(those_who("bo", &MemberSummary::moderator), IsEmpty());
 }
 
+TEST_F(ARelayOnlyMember, GivesNoChatToAStrangerWhoComesAfterThePeopleHaveCrashed) {
+  ASSERT_TRUE(call.run_until([&] { return call.host() == "box"; }, 30s));
+  ASSERT_EQ(call.await(call.chat("bo", "between us")), Answer::kAcked);
+  call.join("cy");
+  call.run_for(2s);
+  EXPECT_THAT(call.chats("cy"), ElementsAre("between us"));
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+  call.run_for(3s);
+  call.arrive("stranger");
+  ASSERT_TRUE(call.run_until([&] { return call.state("stranger") == PeerState::kConnected; }, 6s));
+  call.run_for(2s);
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
 TEST_F(ARelayOnlyMember, LeavesAfterTheLastPersonWhoseChatNoNewcomerGets) {
   ASSERT_EQ(call.await(call.chat("bo", "between us")), Answer::kAcked);
   call.leave("ada");

@@ -60,6 +60,7 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
+    if (!account && !has_settled_backlog()) return std::nullopt;
     note_last_holder(join);
     if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
     replication_.append(join);
@@ -105,6 +106,33 @@ std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
   replication_.append(
       Entry{.kind = EntryKind::kRefusal, .author = run, .number = static_cast<uint64_t>(why)});
   return std::nullopt;
+}
+
+// A newcomer is given the meeting's chat only if a person is still in that meeting. So a service
+// that hosts first calls on the people of the roster, and closes the backlog if none answers.
+bool JoinPolicy::has_settled_backlog() {
+  const Ledger& ledger = replica_.ledger();
+  const Member* host = ledger.roster().find(replica_.id());
+  if (!host || !host->is_service || !ledger.roster().has_people() ||
+      ledger.meeting_began() == ledger.applied())
+    return true;
+  const Time lately = replica_.now() - 2 * kPatience;
+  bool all_are_silent = true;
+  for (const Member& member : ledger.roster().members()) {
+    Progress* person = member.is_service ? nullptr : replication_.find(member.id);
+    if (!person) continue;
+    if (person->last_heard > lately) return true;
+    person->due = replica_.now();
+    all_are_silent &= person->silent_since < lately;
+  }
+  if (all_are_silent && has_room() && replication_.established() &&
+      !any_uncommitted(EntryKind::kCouncil)) {
+    replication_.append({.kind = EntryKind::kCouncil,
+                         .seating = replica_.store.seating(),
+                         .begins_meeting = true,
+                         .only_closes_backlog = true});
+  }
+  return false;
 }
 
 // An entry that is on its way may change the verdict.

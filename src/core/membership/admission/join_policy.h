@@ -47,6 +47,7 @@ class JoinPolicy {
 
  private:
   std::optional<TurnedAway> refuse(const Seat& run, Verdict why);
+  bool has_settled_backlog();
   bool must_wait(const Entry& join) const;
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
