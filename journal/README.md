@@ -16,6 +16,6 @@ A title that ends in "(open)" is not fixed. Where a file there and one below dis
 | Media | [gallery](gallery.md), [thin-talkers](thin-talkers.md), [thin-uplinks](thin-uplinks.md), [thin-roots-at-a-change](thin-roots-at-a-change.md), [talker-first](talker-first.md), [noise-floor](noise-floor.md), [loss-repair](loss-repair.md), [packet-path](packet-path.md) | |
 | The uplink | [one-uplink](one-uplink.md), [sustained-room](sustained-room.md), [control-and-thin-roots](control-and-thin-roots.md), [everyone-uploads](everyone-uploads.md), [stated-downlink](stated-downlink.md), [audio-under-bursts](audio-under-bursts.md), [overload-fixes-compared](overload-fixes-compared.md) | [uplink-estimation](uplink-estimation.md), [overloaded-relays](overloaded-relays.md), [pauses-and-round-trips](pauses-and-round-trips.md) |
 | Paths and keys | [carriers-and-guests](carriers-and-guests.md), [few-links](few-links.md), [town-hall](town-hall.md), [crowds-of-tabs](crowds-of-tabs.md), [full-mesh](full-mesh.md), [handshake](handshake.md), [meeting-link](meeting-link.md), [nat-and-rendezvous](nat-and-rendezvous.md), [punching-plain-routers](punching-plain-routers.md), [wire-versions](wire-versions.md), [extensible-formats](extensible-formats.md), [rolling-upgrades](rolling-upgrades.md), [operators-tools](operators-tools.md), [port-hunts](port-hunts.md), [web-gateway](web-gateway.md) | |
-| Applications | [tabs-as-members](tabs-as-members.md), [devices-and-browsers](devices-and-browsers.md), [cost-of-a-tab](cost-of-a-tab.md), [mixed-calls](mixed-calls.md), [browsers-at-size](browsers-at-size.md), [one-page](one-page.md), [chair-in-the-page](chair-in-the-page.md), [minutes-from-the-log](minutes-from-the-log.md), [link-at-fault](link-at-fault.md), [playout](playout.md), [truthful-page](truthful-page.md), [reading-rtp](reading-rtp.md), [framing-at-the-input](framing-at-the-input.md), [one-splicer](one-splicer.md), [extensions-and-feedback](extensions-and-feedback.md), [real-media](real-media.md) | [meeting-client](meeting-client.md), [page-links](page-links.md) |
+| Applications | [tabs-as-members](tabs-as-members.md), [devices-and-browsers](devices-and-browsers.md), [cost-of-a-tab](cost-of-a-tab.md), [mixed-calls](mixed-calls.md), [browsers-at-size](browsers-at-size.md), [sixty-browsers](sixty-browsers.md), [one-page](one-page.md), [chair-in-the-page](chair-in-the-page.md), [minutes-from-the-log](minutes-from-the-log.md), [link-at-fault](link-at-fault.md), [playout](playout.md), [truthful-page](truthful-page.md), [reading-rtp](reading-rtp.md), [framing-at-the-input](framing-at-the-input.md), [one-splicer](one-splicer.md), [extensions-and-feedback](extensions-and-feedback.md), [real-media](real-media.md) | [meeting-client](meeting-client.md), [page-links](page-links.md) |
 | Simulating | [simulator](simulator.md), [home-links](home-links.md), [picture-measures](picture-measures.md), [scenario-sweep](scenario-sweep.md), [swarm-across-machines](swarm-across-machines.md), [swarm-density](swarm-density.md), [swarm-turns-and-bundles](swarm-turns-and-bundles.md), [swarm-shared-servers](swarm-shared-servers.md), [fleet-rehearsals](fleet-rehearsals.md), [fleet-at-full-size](fleet-at-full-size.md), [partitions-end](partitions-end.md) | |
 | Checking | [twin-stories](twin-stories.md), [random-search](random-search.md), [search-failures](search-failures.md), [checking-the-checker](checking-the-checker.md), [late-audio-is-no-media](late-audio-is-no-media.md), [checking-from-outside](checking-from-outside.md), [checking-0.6-from-outside](checking-0.6-from-outside.md), [fuzzing](fuzzing.md), [test-network](test-network.md), [ci-speed](ci-speed.md), [ci-on-a-busy-machine](ci-on-a-busy-machine.md), [operating-as-written](operating-as-written.md), [beside-existing-software](beside-existing-software.md) | |
