@@ -25,6 +25,6 @@ def resume(call: Call, notes: dict[str, Any]) -> list[Peer]:
 
 
 def applied(peer: Peer) -> list[Event]:
-    """As the earlier releases printed them, which was without the author's id."""
-    return [{key: event[key] for key in event if key not in ("at", "id")}
+    """As the earlier releases printed them, which was without members' ids."""
+    return [{key: event[key] for key in event if key not in ("at", "id", "target_id")}
             for event in peer.events("applied")]
