@@ -311,8 +311,11 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
     share.want = {source.id};
     if (!own_only || source.id.member == self()) share.want = wish.of(source);
     // The smallest size is cheap, and whoever next wants it then need not wait for the encoder.
-    if (own_only && share.want.lanes != 0)
-      share.want.lanes |= lanes_at(source.is_on_stage() ? kSmallest : kLowest);
+    // It has all its frames beside a larger size, since it stands in until that size comes.
+    if (own_only && share.want.lanes != 0) {
+      const bool is_thumbnail = !source.is_on_stage() && level_of(share.want.lanes) == kLowest;
+      share.want.lanes |= lanes_at(is_thumbnail ? kLowest : kSmallest);
+    }
   }
   claim.shares = std::move(shares);
 }
