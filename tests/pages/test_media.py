@@ -65,6 +65,7 @@ def test_the_data_saver_and_sound_alone_take_less_and_a_relay_has_no_tile(call: 
     choose("normal", 360)
     choose("saver", 180)
     choose("sound", 0)
+    bo.wait_to_get(ada.name, "audio", more=50)  # pictures that were on their way still come
     frames = bo.statistics("camera", ada.name)["framesDecoded"]
     bo.wait_to_get(ada.name, "audio", more=50)
     assert bo.statistics("camera", ada.name)["framesDecoded"] <= frames
