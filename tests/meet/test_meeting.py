@@ -97,15 +97,20 @@ def test_a_reload_stays_in_the_call_and_keeps_its_chat_and_switches(call: Call) 
 
 
 def test_encoders_send_only_what_the_tiles_on_screen_want(call: Call) -> None:
-    ada, bo = gather(call, "ada", "bo")
+    ada = Attendee(call, "ada", small_camera(call.folder))
+    bo = Attendee(call, "bo", small_camera(call.folder, "testsrc2=1280x720:5"))
+    wait_until_all_meet([ada, bo])
 
     def sizes_sent() -> set[str]:
         sizes = "small", "medium", "large"
         return {size for size in sizes if bo.statistics(size)["targetBitrate"]}
 
-    ada.browser.resize(360, 640)
+    ada.browser.resize(1600, 1000)
     ada.browser.press("#roster [aria-label='Pin bo']")
     wait_until(lambda: "large" in sizes_sent(), "the pinned camera at its best", PATIENCE_S)
+    ada.browser.resize(360, 640)
+    wait_until(lambda: "large" not in sizes_sent(), "a size that fits a phone", PATIENCE_S)
+    assert sizes_sent()
     assert ada.browser.evaluate("document.documentElement.scrollWidth") <= 360
     ada.browser.evaluate("""Object.defineProperty(document, "hidden", { value: true });
                             document.dispatchEvent(new Event("visibilitychange"))""")
