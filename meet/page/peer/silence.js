@@ -7,6 +7,8 @@
 
 const LOOK_EVERY_MS = 250;
 const SPARE_AFTER_LOOKS = 2;
+// One that has never run is more often slow to start than stalled.
+const FIRST_SPARE_AFTER_LOOKS = 12;
 const REPLACED_AFTER_LOOKS = 12;
 const NO_DEVICES_RATE_HZ = 432_000;
 const HAS_OWN_CLOCK = "setSinkId" in AudioContext.prototype;
@@ -78,7 +80,7 @@ export class Silence {
     if (this.#stillLooks === 0) {
       this.#spare?.context.close();
       this.#spare = undefined;
-    } else if (this.#stillLooks === SPARE_AFTER_LOOKS) {
+    } else if (this.#stillLooks === (currentTime > 0 ? SPARE_AFTER_LOOKS : FIRST_SPARE_AFTER_LOOKS)) {
       this.#spare = makeSpare();
     } else if (this.#stillLooks >= REPLACED_AFTER_LOOKS && state === "running" && currentTime > 0) {
       // It has lost its device for good, as Safari's may after a phone call, though it says that it runs.
