@@ -362,6 +362,7 @@ def test_pins_never_hide_the_talker_and_outlast_an_absence(call: Call) -> None:
 
     pinned[0].stop()
     ada.wait_for("#people", "People (4)")
+    pinned[0].run.process.wait(PATIENCE_S)  # until then it holds its ports
     call.restart(pinned[0])
     ada.wait_for("#roster [aria-label='Pin bo'][aria-pressed=true]", "Pin")
 
