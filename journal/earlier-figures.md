@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-None of these is of 0.4.0, and all but the rendezvous's are from before 0.3.0. The methods are in
+The last two sections are of 0.4.0 to 0.5.1. Of the others, all but the rendezvous's are from before 0.3.0. The methods are in
 [performance.md](../docs/performance.md), [bench/](../bench) and [tests/link](../tests/link).
 Unless a section says otherwise, the machine was an otherwise idle 32-core AMD EPYC virtual machine with Debian 12,
 and a range is the lowest and highest of three runs.
@@ -163,3 +163,67 @@ Ten machines of two cores played a hundredth of `bench/swarm/full-size.toml`, wh
 In `make bench-wake-ups`, a leaf wakes 17 times a second while nobody sends, 33 times among eight quiet microphones, and 98 to 115 times with a talker.
 
 In 0.4.0, on 4,000 calls of `handoff`, the audio gap's p99 was 102 for a move and 92 for a transfer, and none passed 221. In `variants/phones` and `variants/far-regions` the p99 was up to 217, and the worst gaps were **322 to 399**. Those came at a change of speaker, which in a deep or far tree is also a change of delay.
+
+## The results of 0.5.0 and 0.5.1
+
+These are of 0.5.0 while it was being built, unless they name another release. Times are in ms, a pair is the median and the p99, and **bold** missed its target. Real processes ran once.
+
+### When the host dies among programs
+
+These calls are simulated, with peers told neither their region nor their uplink. One seed gives one result on any machine, and another seed moves a p99 by about 5% for audio and much more for video. The first two rows' calls were ended 7 s after the death.
+
+    build/lanternhall sim scenarios/host-loss.toml --untold --seed 90417 --scale 0.025
+
+| scenario | calls | audio gap | target | ideal tree | video gap | target | ideal tree |
+|---|---|---|---|---|---|---|---|
+| `host-loss`: home links that stall, with 10% more loss | 1,000 | **95 / 582** | 92 / 545 | 83 / 522 | 209 / **811** | 210 / 700 | 176 / 631 |
+| `host-loss-wired`: without stalls | 700 | **91 / 184** | 88 / 165 | 79 / 144 | 197 / 418 | 200 / 500 | 173 / 343 |
+| `meetings`: every camera on | 100 | 100 / **227** | 100 / 215 | 68 / 152 | 236 / 860 | | 118 / 226 |
+| `handoff`: clean links | 240 | **88 / 164** | 85 / 150 | | 170 / 279 | | |
+| `host-loss-bursts` | 120 | 598 / 795 | 840 | | 819 / **1,638** | 1,200 | |
+
+In 400 calls of `host-loss-wired` on seed 60413, 0.5.1 gives 91 / 176. The first row's p99 is set by links that stall for up to 600 ms, so the second is where the protocol shows. With pages for half of its members, the first row's audio gap is 104 / 647.
+On the wired links, 2.0% of listeners miss any sound at the death (target 5%), and **1.4%** do in a calm 6 s (target 1%). That costs a wire ratio of 1.59 and a median delay of 63. A new host acknowledges after **422 / 754** (target 400 / 700).
+
+The ideal tree, from `make bench-roofline`, uses nothing of the peer. It knows every link, sends 1.4 bytes for each one delivered, has perfect parity, and leaves out NATs and churn. It is no bound.
+
+### Planned handoffs
+
+In [2,000 calls of `handoff`](cost-of-0.5.1.md) on 0.5.1, the audio gap's p99 was 97 for a move and 95 for a transfer. None passed 198. Among phones and far regions, the worst gaps of 0.4.0 were **322 to 399**.
+
+### Thin links
+
+Every camera is on, in calls of 12, 25 and 60. `no-fibre` has under 50 calls, of seed 9301. `all-phones` has 156 on each of [three seeds](bugs/new-root-among-phones-cuts-off-children.md).
+
+| scenario | measure | result | target |
+|---|---|---|---|
+| `no-fibre` | tiles seen, % | 100, **96**, 91 | 100, 98, 80 |
+| | the talker's kbit/s | 1,121, 318, **138** | 900, 300, 200 |
+| `all-phones` | talker seen, % | 99, 98, **86 to 89** | 98, 97, 95 |
+| | p99 at a transfer; at a death | 242 to 266; **950 to 1,327** | 300; 600 |
+
+At 15% loss in `bursts`, a peer changes its parent **12.9** times an hour (target 10), and a call its root **9.1** times (target 6).
+
+### Real processes
+
+`make bench` runs calls of 12 with a speaker at 900 kbit/s, a round trip of 40 ms and 10% loss, and no cap on bandwidth. In 30 trials, the audio gap was 50 / 80 undisturbed and at a transfer, 76 / 169 when a relay was killed, and **99 / 170** when the host was (target 85 / 140). Half of those hosts were speaking, and 25% of listeners missed some sound.
+
+`make bench-town-hall` runs 500 processes without loss. Joins took 1.7 s at p99 (simulated home links: **2 to 4**), the host's death cost at most 80, and the root used **6%** of a core (target 5%).
+
+### Servers
+
+In `make bench-servers`, one server on four threads took 30,000 joins a second. Three, on eight virtual cores each, carried 50,000 live calls, a million stored ones and 15,000 pages, and lost nothing. **15** of 100,000 joins took over 2 s when one died. [They were overloaded](servers-across-machines.md) at **100,000** calls (target 400,000).
+
+### Browsers
+
+These are from Chromium on four to six quiet cores. The two rows of kills had four busy cores.
+
+| measure | result | target |
+|---|---|---|
+| Join to first picture, at a round trip of 40 | 584, and 640 in Firefox | 1,000 |
+| Glass to glass on loopback | 18; Janus 19 | within 30 of Janus |
+| Audio gap at 10% loss, the host killed | 118 / 157 for 5 pages; 191 / **402** for 12 | p99 200 |
+| The same for two that move to a spare Janus | about 6,000 | |
+| Worst gap in a transfer at 20% loss | 133 | 300 |
+
+`make bench-agreement` last found the simulator too kind on shaped links.
