@@ -80,3 +80,12 @@ The standard transform drops copies silently, and so might the old API one day. 
 On an overloaded machine, a change of size once began two frames in the past. By reading, `FrameLine` compares the two sizes by each packet's estimated age, and a datagram that lay in a stalled forwarder's socket looks younger than it is.
 That has not been reproduced. The keyframe cannot be dropped, since all that follows builds on it, and waiting for the next one would freeze the picture for longer than the step. So the page decodes such frames and does not draw them,
 going by the sender's own capture times. A program's player still gets them, with timestamps that run on.
+
+## Firefox's lost goodbye
+
+A Firefox tab that closed soon after joining mostly said no goodbye. We guessed that it lacked blanks, and tried a longer wait in `pagehide` and an earlier spare context. Neither helped.
+A log of every blank then showed a stock of 290, and that the Worker never heard of the closing at all. Firefox's own output had the cause: "Script terminated by timeout", inside the handler.
+It aborts the running script when a process is about to lose its last tab, so whether the handler got through was a race that any change of timing could turn.
+
+The abort takes one script, so the handler is now registered twice, and the second does nothing if the first finished. Both Firefox cases passed in six runs of six.
+`beforeunload` comes early enough too, but the user can still stay after it, and the others would already have logged the goodbye.

@@ -18,13 +18,7 @@ def limit_chat(chair: Tab) -> None:
     chair.wait_for("applied", kind="who_may_chat")
 
 
-# It fails in most runs but not in all, so the expectation cannot be strict.
-FIREFOX_OFTEN_SAYS_NONE = pytest.mark.xfail(
-    raises=TimeoutError, strict=False, reason="see docs/known-issues.md")
-
-
-@pytest.mark.parametrize("kind",
-                         ["chromium", pytest.param("firefox", marks=FIREFOX_OFTEN_SAYS_NONE)])
+@pytest.mark.parametrize("kind", ["chromium", "firefox"])
 @pytest.mark.parametrize("hosts", [False, True])
 def test_a_closed_tabs_tile_goes_within_seconds(call: TabCall, kind: str, hosts: bool) -> None:
     tabs = call.meet(*([kind, "chromium"] if hosts else ["chromium", kind]))

@@ -26,6 +26,8 @@ export class Peer {
   #listening = new AbortController();
   #failure = "";
   #isMember = false;
+  /** @type {Event | undefined} */
+  #answeredHiding;
   #onStarted = () => {};
   /** @type {(why: string) => void} */
   #onFailed = () => {};
@@ -44,7 +46,8 @@ export class Peer {
     const { signal } = this.#listening;
     addEventListener("online", () => this.#tell({ kind: "online" }), { signal });
     document.addEventListener("visibilitychange", () => this.#tellDevice(), { signal });
-    addEventListener("pagehide", () => this.#sayGoodbye(), { signal });
+    // When the last tab of a process closes, Firefox aborts whichever script is running. It does so once, so the second gets through.
+    for (let attempt = 0; attempt < 2; ++attempt) addEventListener("pagehide", (event) => this.#sayGoodbye(event), { signal });
     this.#worker.onerror = () => this.#fail("The meeting's program could not be loaded, so reload this page.");
     this.#worker.onmessage = ({ data }) => this.#take(data);
   }
@@ -106,13 +109,18 @@ export class Peer {
     this.#worker.postMessage(message);
   }
 
-  // Only the Worker can say it, and the browser ends that as soon as this returns. So this waits, without yielding.
-  #sayGoodbye() {
+  /**
+   * Only the Worker can say it, and the browser ends that as soon as this returns. So this waits, without yielding.
+   * @param {Event} hiding
+   */
+  #sayGoodbye(hiding) {
+    if (hiding === this.#answeredHiding) return;
     if (this.#isMember) this.#tell({ kind: "closing" });
     const until = performance.now() + (this.#isMember ? GOODBYE_MS : 0);
     while (performance.now() < until);
     // The others then learn at once that this tab forwards no more.
     this.#connections.closeAll();
+    this.#answeredHiding = hiding;
   }
 
   #tellDevice() {
