@@ -2,16 +2,20 @@
 
 import argparse
 import os
-import statistics
+import sys
 import time
+from collections.abc import Callable
+from multiprocessing import Process, connection
 
-from harness import ImpairedNetwork, wait_until
+from harness import ImpairedNetwork, now, wait_until
 from harness.network import Host, Link
 
 from . import browser_cost, browser_gaps, browser_sound
 from .browser_rig import (SETTLE_S, Load, Results, clip, janus, meeting, start_with_a_program,
                           stream, switch_off)
-from .trials import ROUND_TRIP_MS, print_table
+from .trials import CORES, ROUND_TRIP_MS, Spread, print_table
+
+Part = Callable[[argparse.Namespace], Results]
 
 NOTE_FIRST_PICTURE = """addEventListener("submit", () => {
   const pressed = performance.now();
@@ -123,34 +127,78 @@ def glass_to_glass(options: argparse.Namespace) -> Results:
     return results
 
 
+# The cores that each part needs, and whether it runs in each browser. The longest come first.
+PARTS: dict[Part, tuple[int, bool]] = {
+    browser_gaps.host_killed_with_cameras: (20, False),
+    browser_gaps.host_killed: (9, False),
+    browser_gaps.host_killed_when_starved: (3, False),
+    browser_sound.mouth_to_ear: (3, True),
+    browser_cost.relay: (5, True),
+    glass_to_glass: (3, False),
+    browser_cost.leaf: (4, True),
+    first_visit: (3, True),
+    joins: (4, True),
+    browser_gaps.handoffs: (5, False),
+    browser_gaps.janus_killed: (2, False),
+}
+
+
+def run(part: Part, options: argparse.Namespace, cores: list[int]) -> None:
+    os.sched_setaffinity(0, cores)
+    rows: list[list[object]] = []
+    load, began = Load(), now()
+    for name, values in part(options).items():
+        spread = Spread.of(values)
+        figures = spread.p50, spread.p99, spread.max
+        rows.append([name, spread.n, *(f"{each:.{int(each < 20)}f}" for each in figures)])
+    title = f"{now() - began:.0f} s on {len(cores)} cores, {load.percent():.0f}% busy"
+    print_table([title, "samples", "median", "p99", "most"], rows)
+    sys.stdout.flush()
+
+
+def run_side_by_side(waiting: list[tuple[Part, argparse.Namespace]]) -> list[str]:
+    """Each has cores of its own. Gives the names of those that failed."""
+    free = sorted(os.sched_getaffinity(0))
+    running: dict[int, tuple[Process, list[int]]] = {}
+    failed = []
+    while waiting or running:
+        for part, options in list(waiting):
+            needed = min(PARTS[part][0], CORES)
+            if needed > len(free):
+                continue
+            waiting.remove((part, options))
+            cores, free = free[:needed], free[needed:]
+            name = f"{part.__name__} in {' and '.join(options.browsers)}"
+            process = Process(target=run, args=(part, options, cores), name=name)
+            process.start()
+            running[process.sentinel] = process, cores
+        for ended in set(running).intersection(connection.wait(running)):
+            process, cores = running.pop(ended)
+            process.join()
+            free = sorted(free + cores)
+            failed += [process.name] * bool(process.exitcode)
+    return failed
+
+
 def main() -> None:
-    parts = {part.__name__: part for part in (
-        browser_cost.relay, browser_cost.leaf, browser_sound.mouth_to_ear, glass_to_glass,
-        browser_gaps.host_killed, browser_gaps.host_killed_with_cameras,
-        browser_gaps.host_killed_when_starved, browser_gaps.janus_killed, browser_gaps.handoffs,
-        first_visit, joins)}
+    names = [part.__name__ for part in PARTS]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--trials", type=int, default=3)
+    parser.add_argument("--trials", type=int, default=1)
     parser.add_argument("--pages", type=int, default=12, help="in the call whose host is killed")
     parser.add_argument("--deaths", type=int, default=20, help="of that call's host")
     parser.add_argument("--loss", type=float, nargs="+", default=[0, 0.1],
                         help="for relay and mouth_to_ear")
-    for name, choices in (("browsers", ["chromium", "firefox"]),
+    for name, choices in (("browsers", ["chromium", "firefox"]), ("only", names),
                           ("systems", ["Lanternhall", "Janus"])):
         parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices)
-    parser.add_argument("--only", nargs="+", choices=parts, default=list(parts))
     options = parser.parse_args()
-    print(f"Round trips take {ROUND_TRIP_MS} ms, but for",
-          f"glass to glass. All browsers share {len(os.sched_getaffinity(0))} cores.")
-    for part in options.only:
-        rows: list[list[object]] = []
-        load = Load()
-        for name, values in parts[part](options).items():
-            p99 = sorted(values)[len(values) * 99 // 100]
-            figures = statistics.median(values), p99, max(values)
-            rows.append([name, len(values), *(f"{each:.{int(each < 10)}f}" for each in figures)])
-        print_table(["", "samples", "median", "p99", "most"], rows)
-        print(f"The cores were {load.percent():.0f}% busy.", flush=True)
+    print(f"Round trips take {ROUND_TRIP_MS} ms, but for glass to glass.", flush=True)
+    failed = run_side_by_side([
+        (part, argparse.Namespace(**vars(options) | {"browsers": [kind]}))
+        for part, (_, in_each) in PARTS.items() if part.__name__ in options.only
+        for kind in (options.browsers if in_each else ["chromium"])])
+    if failed:
+        raise SystemExit(f"These failed: {', '.join(failed)}.")
 
 
 if __name__ == "__main__":

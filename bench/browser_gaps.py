@@ -47,10 +47,11 @@ def deaths(case: str, count: int, pages: int, cameras: bool = False, cores: int 
     results: Results = {}
     with meeting(0.1) as call:
         tabs = gather(call, pages, cameras)
+        time.sleep(SETTLE_S / 2)
         for _ in range(count):
             for tab in tabs * bool(cores):
                 confine(tab, sorted(os.sched_getaffinity(0))[:cores])
-            time.sleep(SETTLE_S)
+            time.sleep(SETTLE_S / 2)
             audio_gaps_ms(tabs)
             load = Load()
             time.sleep(WINDOW_S / 3)
@@ -59,11 +60,15 @@ def deaths(case: str, count: int, pages: int, cameras: bool = False, cores: int 
             host = next(tab for tab in tabs if tab is call.host())
             others = [tab for tab in tabs if tab is not host]
             audio_gaps_ms(others)
-            host.kill()
+            orphans = [tab for tab in others if tab.parent_name == host.name]
+            began = host.kill()
+            stopped_at = now()
             time.sleep(WINDOW_S / 3)
             name = f"Audio gap of {pages} pages {case}{' (too busy to count)' * is_busy}"
             results.setdefault(f"{name}, with no fault, ms", []).extend(calm)
             results.setdefault(f"{name}, the host killed, ms", []).extend(audio_gaps_ms(others))
+            results.setdefault(f"{name}, until an orphan has a new parent, ms", []).extend(
+                1000 * (tab.wait_for("parent", began)["at"] - stopped_at) for tab in orphans)
             host.start_browser()
             call.enter(host)
     return results
