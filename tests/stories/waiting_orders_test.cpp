@@ -445,5 +445,39 @@ TEST_F(WaitingOrders, ANewcomerAcceptsTheOrderOfAModeratorWhomItNeverMet) {
   EXPECT_TRUE(call.run_until([&] { return count_of(call, "flo", EventKind::kMute) == 1; }, 20s));
 }
 
+// Each later order bears on the earlier one, though their subjects differ.
+class OrdersOfTwoModerators : public WaitingOrders, public testing::WithParamInterface<bool> {
+ protected:
+  void give(RequestKind first, const std::string& its_target, RequestKind second,
+            const std::string& target) {
+    for (const char* name : {"bo", "cy"})
+      ASSERT_EQ(call.await(call.order("ada", kPromote, name)), Answer::kAcked);
+    lose_server();
+    // The first is slow to be stored, since each kick needs a write of its own.
+    for (const RequestKind kind : {kKick, kUnban, kKick}) call.order("bo", kind, "di");
+    call.order("bo", first, its_target);
+    call.run_for(2s);
+    const Ticket later = call.order("cy", second, target);
+    call.run_for(2s);
+    if (GetParam()) call.kill("bo");
+    call.set_rendezvous_up(true);
+    expect_acked({later});
+    call.run_for(10s);
+  }
+};
+
+TEST_P(OrdersOfTwoModerators, AKickDoesNotCloseADoorThatWasOpenedAfterIt) {
+  give(kKick, "ed", kDoor, "open");
+  EXPECT_EQ(count_of(call, "cy", EventKind::kKick), 3U);
+  EXPECT_EQ(call.peer("cy").meeting().door, DoorState::kOpen);
+}
+
+TEST_P(OrdersOfTwoModerators, ALimitOnSpeechDoesNotTakeAFloorThatWasGivenAfterIt) {
+  give(kWhoMaySpeak, "moderators", kGiveFloor, "ed");
+  EXPECT_THAT(call.peer("cy").meeting().floor, ElementsAre("ed"));
+}
+
+INSTANTIATE_TEST_SUITE_P(WhetherTheFirstHasCrashed, OrdersOfTwoModerators, testing::Bool());
+
 }  // namespace
 }  // namespace lanternhall::story

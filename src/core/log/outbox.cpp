@@ -108,8 +108,9 @@ void Outbox::poll(bool is_current, Alarm& alarm) {
   if (!orders.empty()) offer({replica_.commit(), orders, true}, orders_.timer());
 }
 
-// The host stores the orders that it holds, a batch at a time and each moderator's in their turn.
-// An `end` is left to its author while that is there, who knows of its own lines.
+// The host stores the orders that it holds, a batch at a time and in the order in which it got
+// them. Members hand them on in that order too, so none passes one that its author knew of. An
+// `end` is left to its author while that is there, who knows of its own lines.
 void Outbox::store_carried_orders(Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   if (unsaved_orders_.all().empty() || !replica_.host.is_self() || !ledger.in_session() ||
@@ -121,20 +122,11 @@ void Outbox::store_carried_orders(Alarm& alarm) {
       !lines_wait() && std::ranges::none_of(unsaved_orders_.all(), [](auto& each) {
         return lane_of(each.entry().kind) == OrderLane::kPrompt;
       });
-  std::set<MemberId> held_up;
-  std::set<uint64_t> passed_over;
   for (const UnsavedOrders::Held& held : unsaved_orders_.all()) {
     const Entry order = held.entry();
     if (lane_of(order.kind) == OrderLane::kAfterChat && !may_close) continue;
     const bool is_left_to_author = order.kind == EntryKind::kEnd && ledger.present(order.author);
-    if (!is_left_to_author && !held_up.contains(order.author.member) &&
-        !passed_over.contains(order.follows_order) && role_.leader()->take_carried(order))
-      continue;
-    held_up.insert(order.author.member);
-    passed_over.insert(id_of_order(order));
-    if (order.kind == EntryKind::kKick && !order.targets.empty() &&
-        waiting_orders_.kicks(order.targets[0]))
-      held_up.insert(order.targets[0]);
+    if (is_left_to_author || !role_.leader()->take_carried(order)) return;
   }
 }
 

@@ -16,6 +16,8 @@ namespace lanternhall::control {
 // keeps these rules:
 //
 // - No request passes its author's earlier order, unless that order itself waits for lines.
+// - No order passes one of another moderator that its author knew to be waiting, with the same
+//   exception.
 // - An `end` or a limit on chat waits for the lines that members have been shown.
 // - No line is stored ahead of a kick that waits, where the kicked person could read it.
 class Outbox {

@@ -78,7 +78,7 @@ void OrderQueue::enqueue(std::optional<RequestId> id, uint64_t serial, Entry ord
   endorse_order(order, replica_.context.config);
   order.signature = replica_.transport.sign(signed_part(order));
   if (signed_.empty()) timer_.restart();
-  signed_.push_back({id, serial, order.kind, encode(order), order.follows_order});
+  signed_.push_back({id, serial, order.kind, encode(order)});
 }
 
 // A microphone that went off while the order waited stays off. Other orders end by themselves.
@@ -237,8 +237,8 @@ ByteView OrderQueue::poll(std::span<uint8_t> buffer, uint64_t chat_saved_before,
       chat_saved_before = 0;
       continue;
     }
-    // It must not be judged before the order that it answers. The host stores both in turn.
-    if (order.follows != 0 && unsaved_.holds_order(order.follows)) {
+    // An order that its author knew of could undo it if that came later. The host stores both.
+    if (!unsaved_.all().empty() && unsaved_.holds_one_ahead_of(decode_trusted(order.body))) {
       if (lane_of(order.kind) != OrderLane::kAfterChat) break;
       chat_saved_before = 0;
       continue;

@@ -64,7 +64,6 @@ class OrderQueue {
     uint64_t serial = 0;
     EntryKind kind{};
     Bytes body;
-    uint64_t follows = 0;  // Entry::follows_order
     bool is_offered = false;
     bool is_spread = false;
   };

@@ -27,9 +27,16 @@ bool UnsavedOrders::holds(const Entry& order) const {
   });
 }
 
-bool UnsavedOrders::holds_order(uint64_t id) const {
-  return std::ranges::any_of(held_,
-                             [id](const Held& held) { return id_of_order(held.entry()) == id; });
+// One that this peer does not hold has only just been given, and so follows all that it holds.
+bool UnsavedOrders::holds_one_ahead_of(const Entry& order) const {
+  for (const Held& held : held_) {
+    const Entry other = held.entry();
+    if (other.author == order.author && other.number == order.number) break;
+    const OrderLane lane = lane_of(other.kind);
+    if (other.author != order.author && (lane == OrderLane::kPrompt || lane == lane_of(order.kind)))
+      return true;
+  }
+  return false;
 }
 
 bool UnsavedOrders::holds_kick_of(MemberId member) const {

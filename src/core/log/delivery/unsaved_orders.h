@@ -37,8 +37,8 @@ class UnsavedOrders {
 
   const std::list<Held>& all() const { return held_; }
   bool holds(const Entry& order) const;
-  // By its id_of_order().
-  bool holds_order(uint64_t id) const;
+  // Another run's order came here first, and must be stored first.
+  bool holds_one_ahead_of(const Entry& order) const;
   bool holds_kick_of(MemberId member) const;
   // The id of the last order of another moderator that will decide the same subject, or 0.
   uint64_t last_on_subject_of(const Entry& order) const;
