@@ -28,10 +28,10 @@ PORT, HTTP_PORT, METRICS_PORT = 7100, 8080, 9710
 Second = dict[str, Any]  # what one part saw in it
 
 
-def metrics_of(ip: str) -> dict[str, float]:
+def metrics_of(ip: str, port: int = METRICS_PORT) -> dict[str, float]:
     """Empty while that server is down."""
     try:
-        page = build_opener(ProxyHandler({})).open(f"http://{ip}:{METRICS_PORT}/metrics", timeout=5)
+        page = build_opener(ProxyHandler({})).open(f"http://{ip}:{port}/metrics", timeout=5)
         lines = [line.split() for line in page.read().decode().splitlines() if line[0] != "#"]
     except OSError:
         return {}

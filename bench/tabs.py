@@ -7,6 +7,7 @@ give those files to --report."""
 import argparse
 import gzip
 import json
+import math
 import resource
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +20,7 @@ from harness import BUILD, PROGRAM, Loopback
 
 from .servers_parts import Second
 from .servers_report import by_part, rate, spread
-from .tabs_parts import SERVERS, Plan, play_load, play_server
+from .tabs_parts import SERVERS, Plan, play_load, play_servers
 from .trials import print_table
 
 STARTING_S = 8
@@ -29,17 +30,17 @@ PHASES = "earlier", "arriving", "settling", "calm", "one dead", "returning"
 def play(options: argparse.Namespace) -> list[Second]:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    count = SERVERS * len(options.weights)
+    count = SERVERS * math.ceil(len(options.weights) / options.servers_each)
     with TemporaryDirectory(dir=options.folder) as folder, Loopback() as network:
         if options.machines:
             plan = Plan(options, [*map(gethostbyname, options.machines[:count])], Path(folder))
             if options.machine < count:
-                return play_server(plan, options.machine)
+                return play_servers(plan, options.machine)
             return play_load(plan, options.machine - count, len(options.machines) - count,
                              gethostbyname(options.machines[options.machine]))
         plan = Plan(options, [network.add_host().ip for _ in range(count)], Path(folder))
         with ThreadPoolExecutor(count) as pool:
-            servers = [pool.submit(play_server, plan, place) for place in range(count)]
+            servers = [pool.submit(play_servers, plan, each) for each in range(count)]
             return play_load(plan, 0, 1) + [each for part in servers for each in part.result()]
 
 
@@ -57,7 +58,7 @@ def tabs_row(phase: str, seconds: list[Second]) -> list[object]:
                      for name in ("tabs", "connected", "sockets")),
             count("connections"), count("connections_failed"), count("messages_up"),
             count("joins_failed"),
-            times("join"), times("write"), times("recovery"),
+            times("join"), times("near join"), times("write"), times("recovery"),
             spread([second["lag_ms"] for second in all_seconds]),
             f"{sum(rate(load, 'cpu_s') for load in loads):.2f}"]
 
@@ -71,6 +72,7 @@ def server_rows(phase: str, seconds: list[Second]) -> list[list[object]]:
                       for pair in zip(part, part[1:]))
         idle = rate(part, "idle_s", "stolen_s") / last["cores"]
         rows.append([phase, name, int(last["keeper_records"]), int(last["pages"]),
+                     int(max(second["most_pages"] for second in part)),
                      f"{rate(part, 'page_messages_total'):.0f}",
                      f"{rate(part, 'signals_total'):.0f}",
                      " + ".join(f"{1000 * rate(part, f'{each}_s'):.1f}" for each in programs),
@@ -83,17 +85,24 @@ def server_rows(phase: str, seconds: list[Second]) -> list[list[object]]:
 
 
 def print_return(calm: list[Second], returning: list[Second]) -> None:
-    """The killed server's share of its group's sockets is back once all tabs have moved back."""
+    """A killed server's share of its group's sockets is back once all tabs have moved back."""
     def shares(seconds: list[Second]) -> list[tuple[float, float]]:
-        servers = by_part([each for each in seconds if each.get("metrics")], "metrics")
-        own, *others = (servers.get(f"server 1{letter}", []) for letter in "abc")
-        return [(one["at"], one["pages"] / max(1, one["pages"] + two["pages"] + three["pages"]))
-                for one, two, three in zip(*(part[::-1] for part in [own, *others]))]
+        pages: dict[tuple[int, str], float] = {
+            (round(each["at"] - began), each["part"]): each["metrics"]["pages"]
+            for each in seconds if each.get("metrics")}
+        latest = dict.fromkeys((part for _, part in pages), 0.0)
+        found = []
+        for at in sorted({at for at, _ in pages}):
+            latest = {part: pages.get((at, part), last) for part, last in latest.items()}
+            own = sum(count for part, count in latest.items() if part.endswith("a"))
+            if all(latest.values()):
+                found.append((float(at), own / sum(latest.values())))
+        return found
 
+    began = min(second["at"] for second in returning if "metrics" in second) - 1
     usual = min((share for _, share in shares(calm)), default=1)
-    began = min(second["at"] for second in returning) - 1
-    back = [at - began for at, share in shares(returning) if share >= 0.99 * usual]
-    print("The killed server had 99% of its share of the sockets again",
+    back = [at for at, share in shares(returning) if share >= 0.99 * usual]
+    print("The killed servers had 99% of their share of the sockets again",
           f"after {min(back):.0f} s." if back else "too late.")
 
 
@@ -103,10 +112,10 @@ def report(seconds: list[Second]) -> bool:
               if (chosen := [second for second in seconds if second["phase"] == phase])}
     print("Times are the median, p99 and longest, in ms, as tabs see them.")
     print_table(["phase", "tabs", "connected", "sockets", "connections made", "failed",
-                 "messages sent", "failed joins", "join", "write", "recovery", "the load's lag",
-                 "its cores"],
+                 "messages sent", "failed joins", "join", "beside the servers", "write", "recovery",
+                 "the load's lag", "its cores"],
                 [tabs_row(*each) for each in phases.items()])
-    print_table(["phase", "part", "calls", "sockets", "messages/s", "signals/s",
+    print_table(["phase", "part", "calls", "sockets", "most at one", "messages/s", "signals/s",
                  "CPU ms/s, with the proxy", "in the busiest second", "of its machine",
                  "the machine's busy share", "MiB", "cores stolen"],
                 [row for each in phases.items() for row in server_rows(*each)])
@@ -127,6 +136,13 @@ def main() -> None:
                         choices=("gateway", "haproxy", "caddy", "caddy-by-tcp"))
     parser.add_argument("--calls", type=int, default=60, help="of 15 tabs on average")
     parser.add_argument("--weights", type=int, nargs="+", default=[1], help="one for each group")
+    parser.add_argument("--servers-each", type=int, default=1,
+                        help="on one machine, of as many different groups")
+    parser.add_argument("--page-everywhere", action="store_true",
+                        help="the page's name leads to every group, and not only to the first")
+    parser.add_argument("--near", type=int, default=0,
+                        help="so many of the load's processes add no round trip, and so time a "
+                        "join at the servers")
     parser.add_argument("--waiting", type=int, default=0, help="further tabs, in the preview")
     parser.add_argument("--processes", type=int, default=2, help="of the load, on all machines")
     parser.add_argument("--threads", type=int, help="of each server, if not one for each core")

@@ -8,7 +8,7 @@ import os
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -52,25 +52,45 @@ def make_certificate() -> bytes:
 
 
 class Plan:
+    """A server's place counts through the groups. `ips` are those of the servers' machines."""
+
     def __init__(self, options: argparse.Namespace, ips: list[str], folder: Path) -> None:
         self.options, self.ips, self.folder = options, ips, folder
+        self.places = range(SERVERS * len(options.weights))
         self.certificate = options.certificate or folder / "certificate.pem"
         if not options.certificate:
             self.certificate.write_bytes(make_certificate())
         self.groups_file = folder / "groups"
         self.groups_file.write_text("".join(
-            f"{weight} {self.names(group, '{}:' + str(PORT))} {self.urls(group)}\n"
+            f"{weight} {self.names(group)} {self.urls(group)}\n"
             for group, weight in enumerate(options.weights)))
         self.phases = (["earlier"] * options.earlier_s + ["arriving"] * options.arrive_s
                        + ["settling"] * SETTLING_S
                        + ["calm"] * options.seconds + ["one dead"] * options.dead_s
                        + ["returning"] * (options.return_s if options.dead_s else 0))
 
-    def names(self, group: int, form: str) -> str:
-        return ",".join(map(form.format, self.ips[SERVERS * group:][:SERVERS]))
+    def machine_of(self, place: int) -> int:
+        group, position = divmod(place, SERVERS)
+        return int(group // self.options.servers_each * SERVERS + position)
+
+    def places_on(self, machine: int) -> list[int]:
+        return [place for place in self.places if self.machine_of(place) == machine]
+
+    def ip(self, place: int) -> str:
+        return self.ips[self.machine_of(place)]
+
+    def port(self, place: int, first: int) -> int:
+        return int(first + place // SERVERS % self.options.servers_each)
+
+    def address(self, place: int, first_port: int) -> str:
+        return f"{self.ip(place)}:{self.port(place, first_port)}"
+
+    def names(self, group: int, scheme: str = "", first_port: int = PORT) -> str:
+        return ",".join(scheme + self.address(place, first_port)
+                        for place in self.places[SERVERS * group:][:SERVERS])
 
     def urls(self, group: int) -> str:
-        return self.names(group, "https://{}:" + str(HTTPS_PORT))
+        return self.names(group, "https://", HTTPS_PORT)
 
     def key_for(self, place: int) -> Path:
         file = self.folder / f"{place}.key"
@@ -89,16 +109,18 @@ class Plan:
 
     def server_command(self, place: int) -> list[object]:
         options = self.options
-        ip = self.ips[place] if self.ips[place].startswith("127.") else "0.0.0.0"
+        ip = self.ip(place) if self.ip(place).startswith("127.") else "0.0.0.0"
+        udp, http, https, metrics = (self.port(place, first)
+                                     for first in (PORT, HTTP_PORT, HTTPS_PORT, METRICS_PORT))
         ways_in: dict[str, list[object]] = {
-            "gateway": ["--https", f"{ip}:{HTTPS_PORT}", "--certificate", self.certificate],
+            "gateway": ["--https", f"{ip}:{https}", "--certificate", self.certificate],
             "caddy-by-tcp": []}
         way_in = ways_in.get(options.front, ["--http-socket", self.socket_of(place)])
-        return [options.program, "rendezvous", "--listen", f"{ip}:{PORT}",
-                "--http", f"{self.local_ip(place)}:{HTTP_PORT}", *way_in,
-                "--metrics", f"{ip}:{METRICS_PORT}", "--page-dir", options.page,
+        return [options.program, "rendezvous", "--listen", f"{ip}:{udp}",
+                "--http", f"{self.local_ip(place)}:{http}", *way_in,
+                "--metrics", f"{ip}:{metrics}", "--page-dir", options.page,
                 "--key-file", self.key_for(place), "--state-dir", self.folder / str(place),
-                "--servers", self.names(place // SERVERS, "{}:" + str(PORT)),
+                "--servers", self.names(place // SERVERS),
                 "--position", place % SERVERS + 1, "--page-url", PAGE_URL,
                 "--urls", self.urls(place // SERVERS),
                 *(["--groups-file", self.groups_file] if len(options.weights) > 1 else []),
@@ -108,13 +130,14 @@ class Plan:
                 *(["--threads", options.threads] if options.threads else [])]
 
     def local_ip(self, place: int) -> str:
-        return self.ips[place] if self.ips[place].startswith("127.") else "127.0.0.1"
+        return self.ip(place) if self.ip(place).startswith("127.") else "127.0.0.1"
 
     def proxy_command(self, place: int) -> list[object]:
-        file, ip = self.folder / f"proxy-{place}", self.ips[place]
+        file, ip = self.folder / f"proxy-{place}", self.ip(place)
+        port = self.port(place, HTTPS_PORT)
         if self.options.front == "haproxy":
             text = (SAMPLES / "haproxy.cfg").read_text()
-            for sample, own in {":::443 v4v6": f"{ip}:{HTTPS_PORT}",
+            for sample, own in {":::443 v4v6": f"{ip}:{port}",
                                 "/etc/haproxy/certificate.pem": self.certificate,
                                 "/run/lanternhall/http.socket": self.socket_of(place),
                                 "user haproxy": "", "group haproxy": ""}.items():
@@ -122,20 +145,20 @@ class Plan:
             file.write_text(text)
             return ["haproxy", "-f", file]
         upstream = (f"unix/{self.socket_of(place)}" if self.options.front == "caddy"
-                    else f"{self.local_ip(place)}:{HTTP_PORT}")
-        file.write_text(CADDYFILE.format(port=HTTPS_PORT, ip=ip, certificate=self.certificate,
+                    else f"{self.local_ip(place)}:{self.port(place, HTTP_PORT)}")
+        file.write_text(CADDYFILE.format(port=port, ip=ip, certificate=self.certificate,
                                          upstream=upstream))
         return ["env", f"HOME={self.folder}", "caddy", "run", "--adapter", "caddyfile",
                 "--config", file]
 
     def load_command(self, number: int, ip: str | None) -> list[object]:
-        """The page's name leads to the first group, as in the manual."""
         options = self.options
+        page_places = self.places if options.page_everywhere else self.places[:SERVERS]
         homes = ["--first-home", f"127.{3 + number}.0.1", "--homes", "60000"]
         if ip:  # a machine has one address
             homes = ["--first-home", ip] if ip.startswith("127.") else []
         return [options.load, PAGE_URL, "--page-dir", options.page,
-                "--page-addresses", *(f"{ip}:{HTTPS_PORT}" for ip in self.ips[:SERVERS]),
+                "--page-addresses", *(self.address(place, HTTPS_PORT) for place in page_places),
                 "--calls", len(range(number, options.calls, options.processes)),
                 "--waiting", options.waiting // options.processes,
                 "--earlier-s", options.earlier_s,
@@ -143,29 +166,40 @@ class Plan:
                 "--seed", options.seed + number, *homes,
                 # Through a proxy a browser uses HTTP/2, and so one connection.
                 *(["--page-connections", 6] if options.front == "gateway" else []),
+                *(["--round-trip-ms", 0] if number < options.near else []),
                 *options.load_options.split()]
 
 
-def play_server(plan: Plan, place: int) -> list[Second]:
-    """The first machine dies and returns. The third is then stopped, so that the first group's logs
+def play_servers(plan: Plan, machine: int) -> list[Second]:
+    """The first server of each group dies and returns. The third is then stopped, so that the logs
     are read back with the one that returned."""
     seconds: list[Second] = []
+    places = plan.places_on(machine)
+    position = machine % SERVERS
     with Loopback() as network:
-        def start() -> dict[str, subprocess.Popen[bytes]]:
-            commands = {"server": plan.server_command(place)}
+        def start() -> list[tuple[str, subprocess.Popen[bytes]]]:
+            commands = [("server", plan.server_command(place)) for place in places]
             if plan.options.front != "gateway":
-                commands["proxy"] = plan.proxy_command(place)
-            return {name: network.spawn(command, stderr=sys.stderr.buffer)
-                    for name, command in commands.items()}
+                commands += [("proxy", plan.proxy_command(place)) for place in places]
+            return [(name, network.spawn(command, stderr=sys.stderr.buffer))
+                    for name, command in commands]
+
+        def metrics() -> dict[str, float]:
+            """Their sums, unless one does not answer."""
+            each = [metrics_of(plan.ip(place), plan.port(place, METRICS_PORT)) for place in places]
+            if not all(each):
+                return {}
+            return {name: sum(one[name] for one in each) for name in each[0]} | {
+                "most_pages": max(one["pages"] for one in each)}
 
         def note(phase: str) -> None:
-            second: Second = {"part": f"server {place // SERVERS + 1}{'abc'[place % SERVERS]}",
-                              "phase": phase, "at": time.time(), "cores": os.cpu_count(),
-                              "metrics": metrics_of(plan.ips[place]), **machine_seconds()}
-            for name, process in running.items():
-                second |= {f"{name}_s": cpu_seconds(process.pid),
-                           f"{name}_mib": memory_mib(process.pid)["VmRSS"]}
-            seconds.append(second)
+            used: dict[str, float] = defaultdict(float)
+            for name, process in running:
+                used[f"{name}_s"] += cpu_seconds(process.pid)
+                used[f"{name}_mib"] += memory_mib(process.pid)["VmRSS"]
+            seconds.append({"part": f"server {machine // SERVERS + 1:2}{'abc'[position]}",
+                            "phase": phase, "at": time.time(), "cores": os.cpu_count(),
+                            **machine_seconds(), **used, "metrics": metrics()})
 
         running = start()
         time.sleep(max(0, plan.options.start_at - time.time()))
@@ -173,17 +207,17 @@ def play_server(plan: Plan, place: int) -> list[Second]:
         for number, phase in plan.seconds():
             if running:
                 note(phase)
-            is_dead = place == 0 and plan.phases[number + 1:][:1] == ["one dead"]
+            is_dead = position == 0 and plan.phases[number + 1:][:1] == ["one dead"]
             while is_dead and running:
-                running.popitem()[1].kill()
+                running.pop()[1].kill()
             if not is_dead and not running:
                 running = start()
         time.sleep(ENDING_S)
         reading_ends = time.time() + plan.options.patience
         empty_for = 0
-        while time.time() < reading_ends and not (place == 2 and plan.options.dead_s):
+        while time.time() < reading_ends and not (position == 2 and plan.options.dead_s):
             # Readers who find a server too busy come back within this time.
-            if (empty_for := 0 if metrics_of(plan.ips[place]).get("pages") else empty_for + 1) > 15:
+            if (empty_for := 0 if metrics().get("pages") else empty_for + 1) > 15:
                 break
             time.sleep(1)
     return seconds
@@ -216,6 +250,9 @@ def play_load(plan: Plan, place: int, machines: int, ip: str | None = None) -> l
         for load in loads:
             load.wait()
     outputs = [[json.loads(line) for line in file.read_text().splitlines()] for file in files]
+    for number, lines in zip(numbers, outputs):
+        for line in lines if number < plan.options.near else []:
+            line["times_ms"] = {f"near {name}": ms for name, ms in line.get("times_ms", {}).items()}
     part = {"part": f"load {place + 1}"}
     seconds = [merged(list(lines)) | part | {"phase": phase}
                for phase, *lines in zip(plan.phases, *outputs) if all("tabs" in x for x in lines)]
