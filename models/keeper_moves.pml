@@ -9,7 +9,8 @@
  *
  * Pledges are left out, with one limit. If the old machine was cut off while it held a partner's
  * pledge, and that partner's disk is put back to before the move, the two are exactly as they once
- * rightly were. No rule can then stop them while they hear nobody else.
+ * rightly were. No rule can then stop them while they hear nobody else: twin_stories_test.cpp plays
+ * that beside a mere reboot, and finds the same datagrams in both.
  *
  * Each WITHOUT_ switch takes one rule out, and must break the promise.
  */

@@ -167,6 +167,13 @@ void Bed::restart(size_t index, Time disk_of) {
   server(index).start(now);
 }
 
+size_t Bed::add_machine_for(size_t index) {
+  ServerConfig config = server(index).config();
+  config.entropy = suite.hash({}, encode(random.next()));
+  servers_.emplace_back(*this, config);
+  return servers_.size() - 1;
+}
+
 ClientConfig Bed::config_of(uint8_t person, uint8_t call) {
   ClientConfig config{.suite = &suite,
                       .identity = suite.signing_key(secret_of(person)),
@@ -208,7 +215,7 @@ void Bed::send(const Address& from, const Address& to, ByteView datagram) {
 
 void Bed::deliver(const Flying& datagram) {
   for (Station& station : servers_) {
-    if (station.address != datagram.to) continue;
+    if (station.address != datagram.to || !station.is_named) continue;
     station.model.handle_datagram(now, datagram.from, datagram.bytes);
   }
   for (Member& member : members_) {

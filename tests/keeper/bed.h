@@ -84,6 +84,10 @@ class Bed {
   void state_last_stop(size_t index, Duration length);
   // Its timers wait, and so does what is sent to it from now on.
   void freeze(size_t index, Duration length) { servers_[index].thaws = now + length; }
+  // Another machine for that server, with an empty disk. It is stopped, and gets the next index.
+  size_t add_machine_for(size_t index);
+  // Whether the server's name leads to that machine, which is otherwise cut off from everyone.
+  void set_named(size_t index, bool is_named) { servers_[index].is_named = is_named; }
 
   // Of a new run of that person, who holds the first invite.
   ClientConfig config_of(uint8_t person, uint8_t call = 0);
@@ -113,13 +117,16 @@ class Bed {
   struct Station final : Server::Output {
     Station(Bed& owner, const ServerConfig& config)
         : bed(owner), address(address_of(config.server)), model(config, *this) {}
-    void send(const Address& to, ByteView datagram) override { bed.send(address, to, datagram); }
+    void send(const Address& to, ByteView datagram) override {
+      if (is_named) bed.send(address, to, datagram);
+    }
     Time deadline() const { return std::max(model.deadline(), thaws); }
 
     Bed& bed;
     Address address;
     ModelServer model;
     Time thaws = kLongAgo;
+    bool is_named = true;
   };
   struct Flying {
     Address from;
