@@ -17,6 +17,15 @@ At first every link that named no listed server led to the first group. A tester
 moderator, told that her call was lost, reopened it there while it went on in its own group. Such a link is now refused if it names three servers, as every later group's does.
 Refusing all would have ended the links of a lone server, which may know it by any name.
 
+That left the link of a program which was given only one server of a later group, and it refused released links that call three servers by other names. A name cannot settle it, but a key can: a moderator's log
+names the key of the servers that stored it, and each group has its own. So a page whose link names none of its servers looks for the meeting there, but reopens it only under that key.
+
+| option | result |
+| --- | --- |
+| Refuse unless the servers hold the record | Not built. A call whose members hold the seats has none, and a lone server that has lost its disk could not be reopened. |
+| Refuse every such link that has a deed | Not built. `start --rendezvous 192.0.2.1:7100` is in the manual, and its links would end. |
+| **Never reopen under another key** | Chosen. A newcomer cannot tell the wrong group from an empty call, so it waits, and is told that the servers may be the wrong ones. |
+
 A new call that finds its group down draws again, so a dead group stops only its own calls.
 
 `start` fetches the same list over HTTPS. Asking by UDP would have needed no new client, but whoever forged the answer would have chosen the servers, and with them the page that learns the link's secret.
@@ -61,3 +70,6 @@ A partner stores a placement only from a run that has echoed its challenge, so t
 Partners at first looked a name up only while its server was silent. A tester left the old machine running, and the move never happened. They now look every 20 s.
 
 One case cannot be fenced. If the old machine was cut off while it held a partner's pledge, and that partner's disk is put back to before the move, the two are in a state that was once right.
+`TwinStories.AnOldMachineAndAPartnersOldDisk…` plays this with the real servers, beside a story in which the partner only reboots while the third is away. The two exchange the same datagrams at the same times, byte for byte,
+so no rule can refuse the one and allow the other. To refuse both would make every reboot beside a dead server an outage, which [pledges](pledges.md) exist to prevent. A pledge that expires would not help, since
+the move can be quicker than a reboot. So the operator's last step of a move, to wipe the old machine, is what ends this risk.

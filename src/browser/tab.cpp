@@ -165,9 +165,8 @@ void Tab::load_once_welcomed() {
   if (!creates_call_ && !servers_.is_named_by(invite_)) {
     if (!groups_)
       return fail("the page could not ask which servers have this meeting, so reload it");
-    // Other servers would say that they had lost the call, and a moderator could then fork it. A
-    // link from when the first server was alone may know that by any name.
-    if (invite_.rendezvous.size() >= gateway::kMostServers)
+    // Any other link may know the first group by another name, or be from before there were groups.
+    if (invite_.rendezvous.size() >= gateway::kMostServers && invite_.deed != DeedId::kNone)
       return fail(
           "this page does not know that meeting's servers. Reload it, or tell its operator");
   }
@@ -274,6 +273,7 @@ void Tab::start(Time now, KeptMember kept) {
   membership->config.rendezvous = servers_.addresses_for(invite_);
   membership->config.spare_rendezvous = gateway::kMostServers - servers_.size();
   membership->config.rendezvous.resize(gateway::kMostServers);
+  membership->config.guesses_servers = !servers_.is_named_by(invite_);
   membership->config.token = token_;
   membership->config.is_tab = true;
   // Tabs vanish, and so does their storage, so they hold no seats.
@@ -317,6 +317,14 @@ void Tab::report(const Event& event) {
   if (std::holds_alternative<JoinRefused>(event)) statistics_.on_refused();
 }
 
+void Tab::warn_of_guess(PeerState state) {
+  if (state == PeerState::kConnected) has_judged_servers_ = true;
+  if (state != PeerState::kDisconnected || std::exchange(has_judged_servers_, true)) return;
+  if (!servers_.is_named_by(invite_))
+    session().warn(
+        "this page may not know that meeting's servers. Reload it, or tell its operator");
+}
+
 void Tab::report_candidates(ConnectionId id, const Ticket& ticket) {
   const auto count = [&](Candidate::Kind kind) {
     return std::ranges::count(ticket.candidates, kind, &Candidate::kind);
@@ -334,6 +342,7 @@ void Tab::settle(Time now) {
   servers_.set_in_trouble(now, state == PeerState::kJoining || state == PeerState::kRecovering ||
                                    state == PeerState::kDisconnected);
   statistics_.review(now, state, servers_);
+  warn_of_guess(state);
   store_->add(member_->take_unsaved_lines());
   store_->run();
   if (const std::optional<std::string> view = member_->next_view(now, page_is_ready_)) {

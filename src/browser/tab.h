@@ -125,6 +125,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void leave_dead_group(Time now);
   void on_welcome(Time now, const gateway::Welcome& welcome, bool was_missed);
   void warn_of_upgrade(uint8_t version);
+  void warn_of_guess(PeerState state);
   void load_once_welcomed();
   void choose_member();
   void enter(Time now, Loading outcome, KeptMember kept);
@@ -158,6 +159,7 @@ class Tab final : private Platform, private PageStore::Listener {
   ProcessorGauge processor_;
   bool page_is_ready_ = true;
   bool warned_of_audio_ = false;
+  bool has_judged_servers_ = false;
   Invite invite_;
   std::optional<Secret> linked_identity_;  // of a moderator's link
   Result<std::vector<Group>> groups_;

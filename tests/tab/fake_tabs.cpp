@@ -13,19 +13,19 @@ Address udp_address(size_t place) { return Address::v4(0x2d000000 + place, 7100)
 
 FakeTab::FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name,
                  const std::string& link)
-    : web_rtc(site.internet, {[this](ConnectionId id, const std::string& sdp) {
-                                input([&](Tab& tab, Time now) { tab.on_offer(now, id, sdp); });
-                              },
-                              [this](ConnectionId id) {
-                                input([&](Tab& tab, Time now) { tab.on_connected(now, id); });
-                              },
-                              [this](ConnectionId id, size_t track) { tab_->on_blank(id, track); },
-                              [this](ConnectionId id, Bytes frame) {
-                                input([&](Tab& tab, Time now) { tab.on_frame(now, id, frame); });
-                              },
-                              [this](ConnectionId id) {
-                                input([&](Tab& tab, Time now) { tab.on_model(now, id); });
-                              }}),
+    : web_rtc(
+          site.internet,
+          {[this](ConnectionId id, const std::string& sdp) {
+             soon([=](Tab& tab, Time now) { tab.on_offer(now, id, sdp); });
+           },
+           [this](ConnectionId id) {
+             soon([=](Tab& tab, Time now) { tab.on_connected(now, id); });
+           },
+           [this](ConnectionId id, size_t track) { tab_->on_blank(id, track); },
+           [this](ConnectionId id, Bytes frame) {
+             soon([=](Tab& tab, Time now) mutable { tab.on_frame(now, id, frame); });
+           },
+           [this](ConnectionId id) { input([&](Tab& tab, Time now) { tab.on_model(now, id); }); }}),
       site_(site),
       profile_(profile) {
   Visit visit{"example.org", {}, site.internet.time.now().time_since_epoch()};
@@ -50,7 +50,11 @@ void FakeTab::input(const std::function<void(Tab&, Time)>& work) {
 }
 
 void FakeTab::later(Duration wait, std::function<void(Tab&, Time)> work) {
-  site_.internet.time.after(wait, [this, work = std::move(work)] { input(work); });
+  site_.internet.time.after(wait + lag, [this, work = std::move(work)] { input(work); });
+}
+
+void FakeTab::soon(std::function<void(Tab&, Time)> work) {
+  lag > 0s ? later(0s, std::move(work)) : input(work);
 }
 
 void FakeTab::crash() {
@@ -202,6 +206,13 @@ FakeSite::FakeSite(size_t servers) {
 void FakeSite::grow() {
   add_servers(gateway::kMostServers);
   for (const Server& server : servers_) set_up(true, server.place);
+}
+
+void FakeSite::replace_server() {
+  kill(0);
+  empty_disk();
+  ++servers_[0].keeper.config().secret[0];
+  set_up(true);
 }
 
 void FakeSite::kill(size_t place) {

@@ -51,6 +51,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
   nlohmann::json latest = nlohmann::json::object();  // of each other field that it has posted
   size_t views = 0;
   Duration draws_in{};
+  Duration lag{};  // of every input, as on a starved machine
   // As its own clock tells it. Nothing is held up.
   std::function<Duration()> turn_takes = [] { return Duration{}; };
   std::vector<std::string> chat_lines;
@@ -66,6 +67,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
 
   void input(const std::function<void(Tab&, Time)>& work);
   void later(Duration wait, std::function<void(Tab&, Time)> work);
+  void soon(std::function<void(Tab&, Time)> work);
   void from_server(size_t server, Bytes message);
 
   void open(size_t server, std::string_view url) override;
@@ -123,6 +125,8 @@ class FakeSite {
   // From one server to three.
   void grow();
   void empty_disk() { servers_[0].keeper.roll_back_to(kLongAgo); }
+  // The page's name now leads to a lone server that has nothing to do with the last.
+  void replace_server();
 
   size_t serves_page = 0;  // where the page's name leads first
   uint8_t version = gateway::kVersion;

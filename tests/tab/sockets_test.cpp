@@ -86,6 +86,51 @@ TEST_F(TabsSockets, AreNotTakenForThoseOfAnotherGroup) {
   join("cy");
 }
 
+TEST_F(TabsSockets, TakeAReleasedLinkWhateverItCallsThreeServers) {
+  Invite invite = *read_invite(join("ada").link());
+  invite.rendezvous = *read_host_ports("d:7100,e:7100,f:7100");
+  invite.deed = DeedId::kNone;
+  link = link_fragment(invite);
+  EXPECT_EQ(failure_of(open("bo")), "");
+}
+
+// Its moderator comes back to a page whose server does not hold the meeting.
+class ALinkWithAnotherName : public Meeting {
+ protected:
+  void SetUp() override {
+    FakeTab& first = join("ada");
+    say(first, "stored");
+    leave(first);
+    Invite invite = *read_invite(link);
+    invite.rendezvous = *read_host_ports("d:7100");
+    link = link_fragment(invite);
+  }
+  FakeTab& come_back_and_reopen() {
+    FakeTab& ada = open("ada");
+    time.run_for(30s);
+    ada.ask({{"do", "reopen"}, {"force", true}});
+    time.run_for(30s);
+    return ada;
+  }
+};
+
+TEST_F(ALinkWithAnotherName, ReopensNothingAtAnotherGroup) {
+  site.replace_server();
+  FakeTab& ada = come_back_and_reopen();
+  EXPECT_FALSE(ada.is_connected());
+  EXPECT_THAT(ada.all_lines, testing::HasSubstr("its link names other servers"));
+  FakeTab& newcomer = open("bo");
+  time.run_for(30s);
+  EXPECT_THAT(newcomer.warnings, testing::Contains(testing::HasSubstr("may not know that meet")));
+}
+
+TEST_F(ALinkWithAnotherName, ReopensTheMeetingAtItsOwnServer) {
+  site.kill(0);
+  site.empty_disk();
+  site.set_up(true);
+  EXPECT_TRUE(come_back_and_reopen().is_connected());
+}
+
 TEST_F(TabsSockets, OpenInTimeWhenEveryoneWhoHadThreeDies) {
   const Tabs all = gather_and_settle(9);
   const Tabs ordinary = with_one_socket(all);

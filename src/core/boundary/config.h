@@ -46,6 +46,8 @@ struct PeerConfig {
   bool is_tab = false;        // of a browser. It may vanish with its storage, so it holds no seat
   bool relay_only = false;    // as in Member
   bool is_service = false;    // see Member
+  // The invite names none of `rendezvous`, which may be other servers than the call's.
+  bool guesses_servers = false;
   std::string name;
   std::string grant;         // the owner's word on who this is. See Grant
   std::string region;        // empty: derived from the public address

@@ -81,6 +81,11 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
     }
     if (!hears_only_others(view)) return give_up("the rendezvous does not answer");
   }
+  // The call may be going on at its own servers, which this peer has never asked.
+  const bool is_unknown_here =
+      store.seating().keeper == kAnyKeeper && view.standing == keeper::Standing::kNoRecord;
+  if (replica_.context.config.guesses_servers && (hears_only_others(view) || is_unknown_here))
+    return give_up("its link names other servers, where it may be going on");
   if (hears_only_others(view) && !std::exchange(is_at_other_keeper_, true)) {
     replica_.keeper.accept_any_keeper();
     check = {now};
