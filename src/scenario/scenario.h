@@ -92,6 +92,7 @@ struct CallGroup {
   double hidden = 0;
   double savers = 0;  // these two are shares of the phones
   double listeners = 0;
+  double stolen = 0;  // the median share of the time that a page's machine stands still
   uint32_t max_children = 8;
   double chat_per_min = 2;
   double orders_per_min = 0.5;

@@ -209,7 +209,9 @@ void SimulatedCall::finish() {
 void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
                                const check::Access& access) {
   observer_.add_member(seat, plan_.truth(seat, member, access));
-  world_.devices.push_back({Processor(member.client)});
+  world_.devices.push_back(
+      {Processor(member.client, plan_.group().stolen,
+                 plan_.random(scenario::Purpose::kProcessor, seat), world_.now)});
   Machine::Listener& listener = *this;
   machines_.push_back(std::make_unique<Machine>(seat, member, plan_, world_, observer_, listener));
 }

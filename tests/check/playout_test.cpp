@@ -31,6 +31,17 @@ TEST(Playout, SoundIsMissedOnlyPastTheBuffer) {
   EXPECT_TRUE(played({{50, std::nullopt}}).loses_sound(kWindow));
 }
 
+TEST(Playout, APageConcealsWhatIsLaterThanRecentPacketsWere) {
+  EXPECT_EQ(played({}).concealed(kWindow), 0ms);
+  EXPECT_EQ(played({{50, std::nullopt}}).concealed(kWindow), kAudioInterval);
+  // The next packet is played in its place.
+  EXPECT_EQ(played({{50, 200ms}}).concealed(kWindow), kAudioInterval);
+  // A gap of 100 ms, of which the buffer covers 15.
+  const Exceptions held{{50, 200ms}, {51, 180ms}, {52, 160ms}, {53, 140ms}, {54, 120ms}};
+  EXPECT_EQ(played(held).concealed(kWindow), 85ms);
+  EXPECT_FALSE(played(held).misses_sound(kWindow));
+}
+
 TEST(Playout, EachSpeakerHasItsOwnDelay) {
   Playout::Window window = kWindow;
   window.speakers[97] = kNoSeat;

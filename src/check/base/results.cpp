@@ -30,6 +30,7 @@ void merge_event(EventResults& into, const EventResults& other) {
   into.listeners += other.listeners;
   into.lost_sound += other.lost_sound;
   into.missed_sound += other.missed_sound;
+  into.concealed += other.concealed;
   into.froze += other.froze;
   into.disconnected += other.disconnected;
   into.cut_off += other.cut_off;

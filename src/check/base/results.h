@@ -106,6 +106,7 @@ struct EventResults {
   uint64_t listeners = 0;
   uint64_t lost_sound = 0;
   uint64_t missed_sound = 0;
+  uint64_t concealed = 0;  // only pages
   uint64_t froze = 0;
   uint64_t disconnected = 0;
   uint64_t cut_off = 0;

@@ -5,6 +5,8 @@
 namespace lanternhall::check {
 namespace {
 
+constexpr Duration kNoticedConcealment = 60ms;
+
 // From W3C's webrtc-stats: the greater of three frame times, and one frame time plus 150 ms.
 Duration freeze_threshold(double fps) {
   const Duration frame = scaled(1s, 1 / fps);
@@ -245,6 +247,8 @@ MediaMeter::Noticed MediaMeter::noticed(Seat seat, Time from, Time until,
     const Playout& playout = seats_[seat].tracks[floor].playout;
     noticed.lost_sound |= playout.loses_sound(heard);
     noticed.missed_sound |= playout.misses_sound(heard);
+    noticed.concealed |=
+        call_.members[seat].access.is_page && playout.concealed(heard) >= kNoticedConcealment;
     noticed.froze |= has_video() && playout.freezes(seen, call_.truth.fps, freeze_threshold_);
   }
   return noticed;

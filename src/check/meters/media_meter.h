@@ -32,6 +32,7 @@ class MediaMeter {
   struct Noticed {
     bool lost_sound = false;
     bool missed_sound = false;
+    bool concealed = false;
     bool froze = false;
   };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "check/base/synthetic.h"
+#include "endpoint/audio/jitter_buffer.h"
 
 namespace lanternhall::check {
 
@@ -47,6 +48,43 @@ bool Playout::misses_sound(const Window& window) const {
     if (speaker != kNoSeat && (!delay || *delay > hold.at(speaker))) return true;
   }
   return false;
+}
+
+// As in a page's JitterBuffer, a late packet is still played unless the next one is there in time,
+// and the delay grows by that. It then goes back at the pace at which speech can be stretched.
+Duration Playout::concealed(const Window& window) const {
+  using endpoint::JitterBuffer;
+  constexpr Duration kStretchInAPacket = kAudioInterval / 10;
+  constexpr Duration kUntilDecoded = endpoint::length_of(endpoint::kBlock) / 2;
+  endpoint::DelayEstimator estimator(JitterBuffer::kDelay);
+  std::optional<Duration> waits;
+  Duration concealed{};
+  const uint32_t first =
+      window.first - std::min<uint32_t>(window.first, JitterBuffer::kDelay.window);
+  for (uint32_t number = first; number < window.first + window.speakers.size(); ++number) {
+    const bool counts = number >= window.first && window.speakers[number - window.first] != kNoSeat;
+    // Each speaker has a buffer of their own.
+    if (number > window.first &&
+        window.speakers[number - window.first] != window.speakers[number - window.first - 1]) {
+      estimator = endpoint::DelayEstimator(JitterBuffer::kDelay);
+      waits.reset();
+    }
+    const auto delay = delay_of(audio_, number);
+    Duration made_up = delay ? Duration{} : kAudioInterval;
+    if (delay && waits && *delay > *waits) {
+      const auto next = delay_of(audio_, number + 1);
+      const bool is_passed = next && *delay > std::max(*next, *waits) + kAudioInterval;
+      made_up = is_passed ? kAudioInterval : *delay - *waits;
+      if (!is_passed) waits = delay;
+    }
+    if (counts) concealed += made_up;
+    if (!delay) continue;
+    estimator.add(endpoint::samples_in(*delay));
+    const Duration target = endpoint::length_of(estimator.target()) + kUntilDecoded;
+    waits =
+        waits ? std::clamp(target, *waits - kStretchInAPacket, *waits + kStretchInAPacket) : target;
+  }
+  return concealed;
 }
 
 bool Playout::freezes(const Window& window, double fps, Duration threshold) const {

@@ -27,6 +27,9 @@ class Playout {
   bool loses_sound(const Window& window) const;
   // One never came, or came too late to be played.
   bool misses_sound(const Window& window) const;
+  // How much sound a page would have to make up, since it waits only as long as recent packets
+  // needed.
+  Duration concealed(const Window& window) const;
   // The picture stood still for longer than `threshold`.
   bool freezes(const Window& window, double fps, Duration threshold) const;
 

@@ -303,6 +303,7 @@ void StrikeMeter::sample(Strike& strike, Seat seat, const std::vector<bool>& sur
   ++results.listeners;
   results.lost_sound += noticed.lost_sound ? 1 : 0;
   results.missed_sound += noticed.missed_sound ? 1 : 0;
+  results.concealed += noticed.concealed ? 1 : 0;
   results.froze += noticed.froze ? 1 : 0;
 }
 

@@ -43,6 +43,7 @@ Json event_json(const EventResults& event) {
           {"video_gap_ms", spread(event.video_gap_us)},
           {"lost_media", lost_media(event).value_or(0)},
           {"lost_sound", json_of(ratio(event.lost_sound, event.listeners))},
+          {"concealed", json_of(ratio(event.concealed, event.listeners))},
           {"missed_sound", json_of(ratio(event.missed_sound, event.listeners))},
           {"froze", json_of(ratio(event.froze, event.listeners))},
           {"disconnected", event.disconnected},

@@ -26,7 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventResults, victims, affected,
                                                 control, silent, swaps, worst_gaps, alive, hostless,
                                                 without_media, hostless_us, bulk_bytes,
                                                 bulk_capacity_bytes, listeners, lost_sound,
-                                                missed_sound, froze)
+                                                missed_sound, concealed, froze)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineHealth, index, peers, busy_us, lag_p99_us,
                                                 lag_max_us, disk_wait_max_us, overdue_p99_us,
                                                 socket_drops, clock_error_us, beats_heard,

@@ -77,14 +77,15 @@ std::string event_rows(const Run& run) {
 
 std::string playout_rows(const Run& run) {
   if (run.plan.events.empty()) return {};
-  constexpr auto kRow = "{:<14.14}{:>10}{:>14}{:>12}{:>8}\n";
+  constexpr auto kRow = "{:<14.14}{:>10}{:>14}{:>12}{:>8}{:>11}\n";
   std::string rows = "\n";
-  rows += fmt::format(kRow, "event", "listeners", "missed sound", "lost sound", "froze");
+  rows +=
+      fmt::format(kRow, "event", "listeners", "missed sound", "lost sound", "froze", "concealed");
   for (size_t i = 0; i < run.plan.events.size(); ++i) {
     const EventResults event = event_at(run, i);
     const auto share = [&](uint64_t count) { return text_of(ratio(count, event.listeners), 4); };
     rows += fmt::format(kRow, run.plan.events[i], event.listeners, share(event.missed_sound),
-                        share(event.lost_sound), share(event.froze));
+                        share(event.lost_sound), share(event.froze), share(event.concealed));
   }
   return rows;
 }

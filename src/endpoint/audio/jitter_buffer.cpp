@@ -7,9 +7,7 @@
 namespace lanternhall::endpoint {
 namespace {
 
-// journal/playout.md has the measurements behind these.
-constexpr DelayEstimator::Options kDelay{
-    .window = 500, .late_share = 0.01, .least = samples_in(10ms), .most = samples_in(300ms)};
+// journal/playout.md has the measurements behind these, and behind kDelay.
 constexpr size_t kMostPackets = 500;
 constexpr Samples kLatestRepair = samples_in(1s);
 // Concealment has faded by then.

@@ -15,6 +15,9 @@ namespace lanternhall::endpoint {
 // sound card's drift and its habit of asking in bursts need no handling of their own.
 class JitterBuffer {
  public:
+  static constexpr DelayEstimator::Options kDelay{
+      .window = 500, .late_share = 0.01, .least = samples_in(10ms), .most = samples_in(300ms)};
+
   struct Totals {
     Samples decoded = 0;
     Samples concealed = 0;  // counted when the sound resumes. A sender's own pause is not

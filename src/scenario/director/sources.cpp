@@ -6,6 +6,14 @@ namespace {
 // Clear of the interval's ends, where rounding would give a capture its neighbour's number.
 double draw_phase(Random& random) { return Range{0.05, 0.95}.draw(random); }
 
+// A page's microphone hands over its sound unevenly, and the Worker that codes it has other work.
+// On a clean path, the longest gap of a second is then 32 ms at the median and 48 ms at p90.
+Duration draw_lag_of_a_page(Random& random) {
+  constexpr Duration kUsual = 2500us;
+  constexpr double kShareHeldUp = 0.004;
+  return random.chance(kShareHeldUp) ? random.between(20ms, 35ms) : exponential(random, kUsual);
+}
+
 }  // namespace
 
 Sources::Sources(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& stage)
@@ -18,7 +26,8 @@ Sources::Sources(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& 
   for (uint32_t floor = 0; floor < plan.group().speakers; ++floor) {
     Random random = plan.random(Purpose::kFloors, floor);
     const double phase = draw_phase(random);
-    floors_.push_back({Time{scaled(check::kAudioInterval, phase)}, Encoder(plan.group(), phase)});
+    floors_.push_back(
+        {Time{scaled(check::kAudioInterval, phase)}, Encoder(plan.group(), phase), random});
   }
   for (const Seat seat : plan.cameras()) add_camera(seat, Time{});
 }
@@ -64,7 +73,10 @@ const Ceilings& Sources::ceilings_of(Seat seat) const {
 
 void Sources::capture_floor(Time now, uint8_t number) {
   Floor& floor = floors_[number];
-  for (; floor.next_audio <= now; floor.next_audio += check::kAudioInterval) {
+  for (; floor.audio_due() <= now; floor.next_audio += check::kAudioInterval) {
+    const bool is_page =
+        floor.holder != kNoSeat && cast_[floor.holder].plan.client != Client::kProgram;
+    floor.lag = is_page ? draw_lag_of_a_page(floor.random) : Duration{};
     if (floor.holder == kNoSeat) continue;
     const check::Stamp stamp{.captured = floor.next_audio,
                              .number = check::audio_number_at(floor.next_audio),
@@ -100,7 +112,7 @@ void Sources::capture(Time now) {
   for (size_t number = 0; number < floors_.size(); ++number) {
     capture_floor(now, static_cast<uint8_t>(number));
     next_capture_ = std::min(
-        {next_capture_, floors_[number].next_audio, floors_[number].encoder.next_capture()});
+        {next_capture_, floors_[number].audio_due(), floors_[number].encoder.next_capture()});
   }
   for (Camera& camera : cameras_) {
     const auto due = [&] { return std::min(camera.next_silence, camera.encoder.next_capture()); };

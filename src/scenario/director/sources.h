@@ -26,7 +26,11 @@ class Sources {
   struct Floor {
     Time next_audio;
     Encoder encoder;
+    Random random;
     Seat holder = kNoSeat;
+    Duration lag{};  // from the next packet's capture until its member has it
+
+    Time audio_due() const { return next_audio + lag; }
   };
   struct Camera {
     Seat seat;

@@ -217,6 +217,7 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   table.read("pages", group.pages, kShare);
   table.read("phones", group.phones, kShare);
   table.read("hidden", group.hidden, kShare);
+  table.read("stolen", group.stolen, {0, 0.5});
   table.read("savers", group.savers, kShare);
   table.read("listeners", group.listeners, kShare);
   if (group.savers + group.listeners > 1)

@@ -42,7 +42,7 @@ void Machine::start(PeerConfig config) {
     // A page's own gauge is only rough.
     constexpr double kGaugeErrs = 0.2;
     const double error = kGaugeErrs * (2 * Random(static_cast<uint64_t>(peer_->id())).unit() - 1);
-    const double datagrams = Processor(client_).datagrams_per_second() * (1 + error);
+    const double datagrams = world_.devices[seat_].processor.datagrams_per_second() * (1 + error);
     peer_->set_processor(clock_.read(world_.now), static_cast<uint32_t>(datagrams));
   }
   arm(world_.now);

@@ -14,9 +14,8 @@ using scenario::Client;
 using scenario::Way;
 using Kind = Envelope::Kind;
 
-// Chromium takes 130 ms to prepare a connection. At a round trip of 40 ms it then connects in 166,
-// 253 and 342 ms at 0, 10 and 20% loss (medians), and these steps take a little longer.
-constexpr Duration kPrepare = 130ms;
+// At a round trip of 40 ms, a connection that Chromium has prepared comes up in 166, 253 and 342 ms
+// at 0, 10 and 20% loss (medians), and these steps take a little longer.
 constexpr Duration kFirstCheckAfter = 10ms;
 constexpr uint8_t kSteps = 4;
 constexpr Duration kStepRepeat = 100ms;
@@ -125,22 +124,9 @@ void ModelCarrier::disconnect(link::Link& link) {
   pairs_.erase(found);
 }
 
-Duration ModelCarrier::time_to_prepare() {
-  switch (client_) {
-    case Client::kTab:
-      return kPrepare;
-    case Client::kHiddenTab:
-      return kPrepare + random_.between({}, kHiddenTabWakes);
-    case Client::kPhone:
-      return kPrepare * Processor::kPhoneIsSlower;
-    case Client::kProgram:
-      break;
-  }
-  return {};
-}
-
 ModelCarrier::Connection& ModelCarrier::begin_attempt(Pair& pair) {
-  const Time prepared = now() + time_to_prepare();
+  Time prepared = now() + processor().prepare_connection(world_.now);
+  if (client_ == Client::kHiddenTab) prepared += random_.between({}, kHiddenTabWakes);
   alarm_.no_later_than(prepared);
   pair.way = world_.network.way_between(self_.seat, pair.other.seat);
   if (allocates(pair)) turns_.prepare();
@@ -318,6 +304,7 @@ bool ModelCarrier::on_connection(Pair& pair, const Envelope& envelope) {
   } else if (is_live) {
     connection.ends = now() + kConsentLasts;
   } else if (envelope.step == connection.steps) {
+    processor().take_step_of_connecting(world_.now);
     ++connection.steps < kSteps ? check(pair, connection, kStepRepeat) : come_up(pair, connection);
   }
   return envelope.kind == Kind::kFrame;

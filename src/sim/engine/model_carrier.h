@@ -76,12 +76,12 @@ class ModelCarrier final : public link::Carrier {
   };
 
   Time now() const { return parts_.context.now; }
+  Processor& processor() { return world_.devices[self_.seat].processor; }
   bool goes_by_udp(const link::Link& link) const { return udp_ && !link.profile().page; }
   link::Link* link_of(BootId boot) const;
   bool has_room_for(const link::Link& link) const;
   Pair& enter(const link::Link& link);
   Connection& begin_attempt(Pair& pair);
-  Duration time_to_prepare();
   void send_ticket(const Pair& pair, Connection& attempt);
   void send_on(const Pair& pair, const Connection& connection, Envelope::Kind kind,
                uint8_t step = 0, ByteView body = {}, Cargo cargo = Cargo::kControl);

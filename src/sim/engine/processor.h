@@ -1,42 +1,42 @@
 #pragma once
 
-#include <algorithm>
-
 #include "scenario/plan.h"
 
 namespace lanternhall::sim {
 
-// The time that a browser spends on datagrams. Each passes several threads, and the busiest of
-// those handles them one after another, in both directions. A native program's cost is a twelfth of
-// that, and is left out.
+// The time that a browser spends on the call. Each datagram passes several threads, and the busiest
+// of those handles them one after another, in both directions. A native program's cost is a twelfth
+// of a browser's, and is left out. journal/sixty-browsers.md has the measurements.
 class Processor {
  public:
   // A browser drops what would wait longer than this.
   static constexpr Duration kLongestBacklog = 500ms;
-  // No phone has been measured.
-  static constexpr int kPhoneIsSlower = 3;
 
-  explicit Processor(scenario::Client client)
-      : slowness_(client == scenario::Client::kProgram ? 0
-                  : client == scenario::Client::kPhone ? kPhoneIsSlower
-                                                       : 1) {}
+  // `stolen` is the median share of the time for which a virtual machine's host takes its cores.
+  Processor(scenario::Client client, double stolen, Random random, Time now);
 
   // That fill a page's processor.
-  double datagrams_per_second() const { return 1 / to_seconds(slowness_ * kForEach); }
-  Duration backlog(Time now) const { return std::max(busy_until_, now) - now; }
-  // Takes on one datagram, and returns how long that waits for those before it.
-  Duration take(Time now) {
-    const Duration wait = backlog(now);
-    busy_until_ = now + wait + slowness_ * kForEach;
-    return wait;
-  }
+  double datagrams_per_second() const;
+  Duration backlog(Time now);
+  // Takes on one datagram, and returns how long that waits for all the work before it.
+  Duration take(Time now);
+  // Returns how long that takes. The page's own thread works on one at a time.
+  Duration prepare_connection(Time now);
+  // One of the four round trips of ICE and DTLS.
+  void take_step_of_connecting(Time now);
 
  private:
-  // A relay in Chromium has been seen to handle 10,000 a second. Their size makes no difference.
-  static constexpr Duration kForEach = 100us;
+  void hold_up(Time from, Duration length);
+  void steal();
 
   int slowness_;
+  double median_stolen_;
+  Random random_;
+  double stolen_ = 0;  // during the present spell
+  Time spell_ends_;
+  Time next_theft_ = kNever;
   Time busy_until_ = kLongAgo;
+  Time page_busy_until_ = kLongAgo;
 };
 
 }  // namespace lanternhall::sim
