@@ -21,6 +21,8 @@ constexpr size_t kMapBytes = 100;
 constexpr size_t kMapBytesForAMember = 8;
 // Those who talk come first. The other cameras link to the successor during the transfer.
 constexpr size_t kSpeakersLinkedFirst = 3;
+// Than the rest of a transfer's preparation. Two phones need up to 2 s to connect.
+constexpr Duration kLinksTakeLonger = 1s;
 constexpr size_t kMostProclaimedTo = 40;  // in one round, in a large call
 
 }  // namespace
@@ -383,9 +385,9 @@ void Role::prepare(HandingOver& transfer) {
     return;
   }
   // The plan is made on the map, which does not show a move until it is over.
-  const bool late = now >= transfer.ends;
-  const bool seated = !around_.call.hosting || around_.host_role.transfer_prepared();
   const bool linked = has_its_links(transfer);
+  const bool late = now >= transfer.ends + (linked ? Duration{} : kLinksTakeLonger);
+  const bool seated = !around_.call.hosting || around_.host_role.transfer_prepared();
   if (hurried() ||
       (seated && (late || (linked && !advisor_.moves_under_way() && clears_the_way(transfer))))) {
     become(phase(transfer.successor, TransferPhase::kProbe));
