@@ -23,10 +23,30 @@ std::string content_of(const std::string& path) {
   return text;
 }
 
-void print_verdict(const std::string& path, const std::string& call) {
-  const VerifiedMinutes minutes = or_throw(verify_minutes(content_of(path)));
-  if (!call.empty() && call != minutes.call)
-    throw std::runtime_error("these are the minutes of another call, " + minutes.call);
+Json json_of(const VerifiedMinutes& minutes) {
+  Json votes = Json::array();
+  for (const auto& [result, ballots] : minutes.votes) {
+    Json cast = Json::array();
+    for (const auto& [name, account, choice] : ballots)
+      cast.push_back({{"name", name}, {"account", account}, {"choice", choice}});
+    votes.push_back({{"vote", result.index},
+                     {"question", result.question},
+                     {"choices", result.choices},
+                     {"totals", result.totals},
+                     {"open", result.is_open},
+                     {"ballots", std::move(cast)}});
+    if (!result.is_open)
+      votes.back().update({{"electorate", result.electorate}, {"fingerprint", result.fingerprint}});
+  }
+  return {{"call", minutes.call},
+          {"signer", {{"name", minutes.signer}, {"account", minutes.signers_account}}},
+          {"events", minutes.events},
+          {"forgotten", minutes.forgotten},
+          {"partial_votes", minutes.partial_votes},
+          {"votes", std::move(votes)}};
+}
+
+void print_verdict(const VerifiedMinutes& minutes) {
   const auto who = [](const std::string& name, const std::string& account) {
     return printable(account.empty() ? name : fmt::format("{} (account {})", name, account));
   };
@@ -62,6 +82,7 @@ void add_events_commands(CLI::App& app) {
     std::string path;
     std::string identity;
     std::string call;
+    bool json = false;
   };
   const auto given = std::make_shared<Options>();
   CLI::App& events = *app.add_subcommand(
@@ -82,7 +103,14 @@ void add_events_commands(CLI::App& app) {
   CLI::App& verify = *app.add_subcommand("verify", "Check signed minutes, and recount their votes");
   verify.add_option("file", given->path, "As the page or `export` saved it")->required();
   add_text(verify, "--call", "ID", given->call, "The call that they must be of");
-  verify.callback([given] { print_verdict(given->path, given->call); });
+  verify.add_flag("--json", given->json, "Print the recount as one JSON object");
+  verify.callback([given] {
+    const VerifiedMinutes verified = or_throw(verify_minutes(content_of(given->path)));
+    if (!given->call.empty() && given->call != verified.call)
+      throw std::runtime_error("these are the minutes of another call, " + verified.call);
+    if (!given->json) return print_verdict(verified);
+    std::fputs(line_of(json_of(verified)).c_str(), stdout);
+  });
 }
 
 }  // namespace lanternhall

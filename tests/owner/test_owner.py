@@ -4,6 +4,7 @@ import base64
 import hashlib
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,12 @@ def sign_in(call: Call, backend: Backend, name: str, account: str, **claims: obj
     return call.add(name, grant=backend.grant(device, account, name, **claims))
 
 
+def member_id(device: str) -> str:
+    """As docs/backend.md tells a backend to find it."""
+    key = base64.urlsafe_b64decode(device + "=")
+    return hashlib.blake2b(key, key=bytes(32), digest_size=32).digest()[7::-1].hex()
+
+
 def connected(peer: Peer) -> Peer:
     peer.wait_for("state", state="connected")
     return peer
@@ -43,7 +50,8 @@ def test_the_owner_bans_demotes_and_ends_from_outside(call: Call, backend: Backe
     assert ada.wait_for("ready")["call"] == backend.call["call"]
     ada.wait_for("meeting", title="Budget", who_may_join="granted")
     ada.request("mute", account="u2").acked()
-    bo.wait_for("applied", kind="mute", account="u1", target="bo", target_account="u2")
+    mute = bo.wait_for("applied", kind="mute", account="u1", target="bo", target_account="u2")
+    assert mute["target_id"] == member_id(run("key", bo.identity)[1].strip())
 
     assert backend.order("demote", "--account", "u1") == (0, "")
     assert ada.request("door", to="locked").answer()["event"] == "refused"
@@ -60,6 +68,32 @@ def test_the_owner_bans_demotes_and_ends_from_outside(call: Call, backend: Backe
 
     assert backend.order("end") == (0, "")
     assert ada.run.process.wait(30) == 0
+
+
+def test_orders_that_are_given_at_once_all_take_effect_once(call: Call, backend: Backend) -> None:
+    bo = connected(sign_in(call, backend, "bo", "u2"))
+    titles = [f"Item {number}" for number in range(5)]
+    with ThreadPoolExecutor(len(titles)) as pool:
+        assert list(pool.map(lambda title: backend.order("title", title), titles)) == [(0, "")] * 5
+    bo.wait_for("applied", index=bo.chat().acked()["index"])
+    assert sorted(event["text"] for event in bo.events("applied", kind="title")) == titles
+
+
+def test_orders_from_several_machines_are_told_their_true_fates(call: Call,
+                                                                backend: Backend) -> None:
+    bo = connected(sign_in(call, backend, "bo", "u2"))
+
+    def from_own_machine(title: str) -> tuple[int, str]:
+        (folder := call.folder / title).mkdir()
+        return backend.order("title", title, under=("env", f"TMPDIR={folder}"))
+
+    with ThreadPoolExecutor(4) as pool:
+        answers = dict(zip("abcd", pool.map(from_own_machine, "abcd")))
+    bo.wait_for("applied", index=bo.chat().acked()["index"])
+    given = [event["text"] for event in bo.events("applied", kind="title")]
+    for title, (code, text) in answers.items():
+        counts = [1] if code == 0 else [0, 1] if "it is not known whether" in text else []
+        assert given.count(title) in counts, text
 
 
 def test_orders_that_are_given_ahead_hold_in_the_next_meeting(call: Call, backend: Backend) -> None:
@@ -184,6 +218,9 @@ def test_verify_recounts_and_notices_each_change_even_by_the_chair(call: Call) -
     assert code == 0
     assert "Aye: 2\n    cy\n    ada\n  Nay: 1\n    bo\n" in verdict
     assert f"3 of 3 voted. Fingerprint {closing['fingerprint']}" in verdict
+    [recount] = json.loads(verify(lines, "--json")[1])["votes"]
+    assert (recount["totals"], recount["fingerprint"]) == ([2, 1], closing["fingerprint"])
+    assert recount["ballots"][0] == {"name": "bo", "account": "", "choice": "Nay"}
     assert verify(signed_again(lines, ada.identity)) == (0, verdict)
     assert verify(lines, "--call", 32 * "0")[0] == 1
     for at, line in enumerate(lines):

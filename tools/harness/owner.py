@@ -11,9 +11,10 @@ from .network import Network
 from .programs import PROGRAM
 
 
-def run(*words: object, network: Network | None = None) -> tuple[int, str]:
+def run(*words: object, network: Network | None = None,
+        under: tuple[str, ...] = ()) -> tuple[int, str]:
     """The program's exit code, and its stdout or else its stderr."""
-    command = [str(word) for word in (PROGRAM, *words)]
+    command = [str(word) for word in (*under, PROGRAM, *words)]
     pipe = subprocess.PIPE
     process = (network.spawn(command, stdout=pipe, stderr=pipe) if network
                else subprocess.Popen(command, stdout=pipe, stderr=pipe))
@@ -37,6 +38,6 @@ class Backend:
                  "iat": time.time(), "exp": int(time.time()) + 300}
         return jwt.encode(usual | claims, self.key.read_text(), algorithm="EdDSA")
 
-    def order(self, *words: str) -> tuple[int, str]:
+    def order(self, *words: str, under: tuple[str, ...] = ()) -> tuple[int, str]:
         return run("order", *words, "--owner", self.key, "--invite", self.call["invite"],
-                   network=self._network)
+                   network=self._network, under=under)

@@ -3,8 +3,14 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <thread>
 
+#include "core/crypto/cipher_suite.h"
+#include "core/crypto/spelling.h"
+#include "core/membership/ledger.h"
+#include "runtime/os/entropy.h"
 #include "runtime/os/or_throw.h"
+#include "runtime/os/turn_lock.h"
 #include "runtime/session/native_session.h"
 #include "runtime/state/identity.h"
 
@@ -14,7 +20,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPatience = 30s;
+constexpr Duration kLongestPause = 2s;
 constexpr const char* kName = "(owner)";
+
+// The owner has joined from another machine, which ends this run, and the order has not taken
+// effect.
+struct Displaced : std::runtime_error {
+  using runtime_error::runtime_error;
+};
 
 class TemporaryFolder {
  public:
@@ -39,19 +52,19 @@ class Errand final : CallSession::Listener {
   Errand(CallOptions options, std::vector<Request> requests)
       : requests_(std::move(requests)), native_(loop_, completed(std::move(options)), *this) {}
 
-  OwnedCall run() {
+  OwnedCall run(Time deadline) {
     session_.set_devices(boot_time(), {false, false, false});
     std::ignore = session_.watch(boot_time(), {.tiles = 0});
-    patience_.set(boot_time() + kPatience);
+    patience_.set(deadline);
     loop_.run();
-    if (!failure_.empty()) throw std::runtime_error(failure_);
-    if (!is_done()) {
-      throw std::runtime_error(fmt::format(
-          "{}: {}",
-          has_asked_ ? "it is not known whether that took effect" : "the call was not reached",
-          trouble_));
-    }
-    return {call_id_of(session_.invite()), to_string(session_.invite()), native_.meeting_link()};
+    if (is_done())
+      return {call_id_of(session_.invite()), to_string(session_.invite()), native_.meeting_link()};
+    if (has_asked_ && refusal_.empty())
+      throw std::runtime_error("it is not known whether that took effect: " + trouble_);
+    if (is_displaced_) throw Displaced("refused: " + trouble_);
+    if (is_stopped_) throw std::runtime_error("refused: " + trouble_);
+    if (!refusal_.empty()) throw std::runtime_error("refused: " + refusal_);
+    throw std::runtime_error("the call was not reached: " + trouble_);
   }
 
  private:
@@ -66,17 +79,21 @@ class Errand final : CallSession::Listener {
 
   void on_event(const Event& event) override {
     if (const auto* change = std::get_if<StateChanged>(&event)) on_state(*change);
-    if (const auto* refusal = std::get_if<JoinRefused>(&event)) failure_ = refusal->why;
+    if (const auto* stop = std::get_if<JoinRefused>(&event)) {
+      is_stopped_ = true;
+      is_displaced_ = stop->why == control::explain(control::Verdict::kStaleIncarnation);
+      trouble_ = stop->why;
+    }
     if (std::holds_alternative<Acked>(event)) ++answered_;
     const auto* refusal = std::get_if<Refused>(&event);
-    if (refusal != nullptr && !refusal->may_have_applied) failure_ = "refused: " + refusal->why;
+    if (refusal != nullptr && !refusal->may_have_applied) refusal_ = refusal->why;
     if (refusal != nullptr || is_done()) leave();
   }
 
   void on_state(const StateChanged& change) {
-    if (!change.why.empty()) trouble_ = change.why;
+    if (!change.why.empty() && !is_stopped_) trouble_ = change.why;
     if (change.state == PeerState::kWaiting) {
-      failure_ = "that key is not the owner's, nor that of a moderator who has been in the call";
+      refusal_ = "that key is not the owner's, nor that of a moderator who has been in the call";
       return leave();
     }
     const bool reopens = !requests_.empty() && requests_[0].kind == RequestKind::kReopen;
@@ -100,7 +117,9 @@ class Errand final : CallSession::Listener {
   size_t answered_ = 0;
   bool has_asked_ = false;
   bool is_leaving_ = false;
-  std::string failure_;
+  bool is_displaced_ = false;
+  bool is_stopped_ = false;
+  std::string refusal_;
   std::string trouble_ = "no answer came in time";
   TemporaryFolder folder_;
   EventLoop loop_;
@@ -122,14 +141,29 @@ OwnedCall create_as_owner(const NewCall& wishes) {
     orders.push_back({.kind = RequestKind::kSetTitle, .text = wishes.title});
   const CallOptions options{
       .rendezvous = wishes.rendezvous, .identity = wishes.owner, .token = wishes.token};
-  return Errand(options, std::move(orders)).run();
+  return Errand(options, std::move(orders)).run(boot_time() + kPatience);
 }
 
 void order_as_owner(const std::string& owner, const std::string& invite, Request order) {
   if (!fs::exists(owner)) throw std::runtime_error("there is no key file " + owner);
+  const Invite call = or_throw(read_invite(invite));
+  const Secret identity = load_identity(owner);
   // As with a moderator's link, an empty folder then means that nothing has been lost.
-  const std::string link = moderators_fragment(or_throw(read_invite(invite)), load_identity(owner));
-  Errand({.invite = link, .identity = owner}, {std::move(order)}).run();
+  const CallOptions options{.invite = moderators_fragment(call, identity), .identity = owner};
+  // Other users of the machine cannot guess this name, and so cannot take the turn first.
+  const TurnLock turn(
+      "lanternhall-order-" + to_hex(real_suite().derive(identity, call_id_of(call))), kPatience);
+  if (!turn) throw std::runtime_error("refused: earlier orders for that call have not finished");
+  const Time deadline = boot_time() + kPatience;
+  for (;;) {
+    try {
+      Errand(options, {order}).run(deadline);
+      return;
+    } catch (const Displaced&) {
+      if (boot_time() + 2 * kLongestPause > deadline) throw;
+      std::this_thread::sleep_for(kLongestPause * random_secret()[0] / 256);
+    }
+  }
 }
 
 }  // namespace lanternhall
