@@ -4,7 +4,7 @@ import { backend } from "./backend.js";
 import { addLine, addUnsent, putWaitingLast, showNewest, showWaiting } from "./chat.js";
 import { byId, find } from "./elements.js";
 import { isLoss } from "./client/index.js";
-import { act, noteWaiting } from "./requests.js";
+import { act, lastKnownIndex, noteWaiting } from "./requests.js";
 import { keep, recall } from "./storage.js";
 import { t } from "./words.js";
 
@@ -21,11 +21,22 @@ let unsaved = [];
 let orders = [];
 /** @type {import("./types.js").View["doubts"]} */
 let doubts = [];
+/** @type {{ text: string, after?: number } | undefined} The line that is back in the box because its fate is not known. */
+let doubted;
 let ownUnsaved = 0; // the first so many of `taken` are among those
 
 /** @param {{ text: string }[]} messages */
 const textsOf = (messages) => messages.map(({ text }) => text);
 const draw = () => showWaiting([...taken.slice(ownUnsaved), ...textsOf(untaken)], unsaved, orders, textsOf(doubts));
+
+/**
+ * For the next page, which looks for these lines among the call's events.
+ * @param {number} [after] none of the waiting lines is among the events up to this index
+ */
+function noteUndecided(after) {
+  if (box.value !== doubted?.text) doubted = undefined;
+  noteWaiting([...textsOf(doubted ? [doubted] : []), ...textsOf(doubts), ...taken], orders, doubted?.after ?? after);
+}
 
 /** @param {string} text */
 function edit(text) {
@@ -55,6 +66,7 @@ function send(event) {
       : t`That is too long for one message, by 1 character.` });
   }
   box.value = "";
+  doubted = undefined;
   post(text);
 }
 
@@ -76,30 +88,37 @@ export function post(text) {
 
 /** @param {import("./types.js").View} view */
 export function followComposer(view) {
+  const isDoubted = (/** @type {import("./types.js").Line} */ { kind, from, text, index = 0 }) =>
+    kind === "chat" && from === view.name && text === doubted?.text && index > (doubted?.after ?? 0);
+  if (box.value === doubted?.text && view.lines.some(isDoubted)) box.value = "";
   untaken = untaken.filter(({ number }) => number > view.taken);
   taken = view.waiting;
   ({ unsaved, orders, doubts } = view);
   ownUnsaved = unsaved.filter(({ from }) => from === view.name).length;
-  noteWaiting([...textsOf(doubts), ...taken], orders, doubts[0]?.after ?? view.index);
+  noteUndecided(doubts[0]?.after ?? view.index);
   Object.assign(box, { readOnly: !view.may.chat, placeholder: view.may.chat ? t`Message everyone` : t`Only moderators may write` });
   draw();
 }
 
 /** @param {string} text */
-export const giveBackDoubtful = (text, { toBox = true } = {}) => giveBack(text, t`May not have been sent`, { toBox });
+export function giveBackDoubtful(text, { toBox = true } = {}) {
+  if (toBox && !box.value) doubted = { text, after: lastKnownIndex() };
+  giveBack(text, t`May not have been sent`, { toBox });
+}
 
 /** @param {string} order in words */
 export const tellOfDoubtful = (order) => addLine({ kind: "unsent", text: `This order may not have been saved: ${order}` });
 
 /**
- * What is half typed outlasts a reload, but stays with its meeting and its author.
+ * What is half typed outlasts a reload, but stays with its meeting and its author. A doubted line is no draft, since
+ * the call may yet store it.
  * @param {string} name
  */
 export function resumeDraft(name) {
   const key = `draft in ${backend.identity().meeting} of ${name}`;
   box.value ||= recall("sessionStorage", key, "");
   keep("sessionStorage", key, "");
-  addEventListener("pagehide", () => keep("sessionStorage", key, box.value));
+  addEventListener("pagehide", () => keep("sessionStorage", key, box.value === doubted?.text ? "" : box.value));
 }
 
 // What is in the box can still be copied.
@@ -111,8 +130,10 @@ export function closeComposer() {
   untaken = [];
   unsaved = [];
   orders = [];
+  noteUndecided();
   draw();
   Object.assign(box, { readOnly: true, placeholder: "" });
 }
 
 byId("chat").onsubmit = send;
+box.addEventListener("input", () => doubted && noteUndecided());

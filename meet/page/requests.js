@@ -16,6 +16,8 @@ let author;
 let lastIndex;
 let unanswered = recall("sessionStorage", "unanswered", /** @type {Entry[]} */ ([]));
 
+export const lastKnownIndex = () => lastIndex;
+
 /** @param {Entry[]} entries */
 function writeDown(entries) {
   unanswered = entries;
@@ -74,5 +76,4 @@ export function takeLeftovers(name) {
 /** The user has been told of them. */
 export function forgetUnanswered() {
   writeDown([]);
-  noteWaiting([]);
 }

@@ -19,7 +19,7 @@
  * @property {boolean} silent
  */
 
-/** @typedef {{ kind: string, from?: string, words?: string, text?: string, why?: string, time_ms?: number }} Line */
+/** @typedef {{ kind: string, from?: string, words?: string, text?: string, why?: string, index?: number, time_ms?: number }} Line */
 /** @typedef {{ name: string, text: string }} SavedFile */
 /** @typedef {{ name: string, screen: boolean, link: string, of: string }} StoppedVideo */
 

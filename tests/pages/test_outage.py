@@ -1,5 +1,6 @@
 """A page whose server is down."""
 
+import signal
 import socket
 
 import pytest
@@ -29,6 +30,23 @@ def test_firefox_is_given_no_run_of_failed_websockets_to_back_off_from(call: Tab
     assert sum(b"upgrade: websocket" in request for request in requests) <= 1
     call.server.launch()
     line.acked()
+
+
+def test_a_line_that_is_stored_after_its_author_left_is_not_back_in_the_box(call: TabCall) -> None:
+    (ada,) = call.meet("chromium")
+    assert call.server.process
+    call.server.process.send_signal(signal.SIGSTOP)  # the line then waits in its socket
+    say(ada, "last words")
+    all_see([ada], "#waiting", "last words")
+    click(ada, "#leave")
+    all_see([ada], "#log .unsent", "May not have been sent")
+    call.server.process.send_signal(signal.SIGCONT)
+
+    call.enter(ada)
+
+    all_see([ada], "#log .chat", "last words")
+    assert ada.evaluate("document.querySelector('#text').value") == ""
+    assert ada.texts("#log .unsent") == []
 
 
 @pytest.mark.parametrize("going", ["leaves", "reloads"])
