@@ -31,11 +31,14 @@ class Browser:
         """
         # In a user namespace of its own the browser is root, and refuses its sandbox there.
         sandbox = ["no-sandbox"] * (network.isolated or os.geteuid() == 0)
-        usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (permits and SHARES_SLIDE not in flags)
+        has_window = any(flag.startswith("display=") for flag in flags)
+        shares = has_window or SHARES_SLIDE in flags
+        usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (permits and not shares)
         # A muted tab would be shared as silence.
-        usual.append("disable-audio-output" if SHARES_SLIDE in flags else "mute-audio")
+        usual.append("disable-audio-output" if shares else "mute-audio")
         unwanted = ["mute-audio", "use-fake-device-for-media-stream"] * bool(sound)
         unwanted += ["disable-gpu"] * ("enable-gpu" in flags)
+        unwanted += ["headless"] * has_window
         usual = [flag for flag in usual if flag not in unwanted]
         words = [f"--{flag}" for flag in (*usual, *sandbox, *flags, f"user-data-dir={folder}")]
         command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", "env", *sound,
