@@ -1,6 +1,6 @@
 // The page as a member by itself. lanternhall-meet answers for this file with program/backend.js.
 
-import { Call } from "./client/index.js";
+import { Call, framedUser } from "./client/index.js";
 import { askToPersist, keep, recall } from "./storage.js";
 import { closeSwitchNotes, loadSwitchNotes, switchNotes } from "./switch_notes.js";
 import { t } from "./words.js";
@@ -12,6 +12,8 @@ import { t } from "./words.js";
  * @typedef {object} Backend
  * @property {boolean} startsMeeting whether joining makes a new one
  * @property {string} fixedName why the user cannot choose a name here, or empty
+ * @property {import("./types.js").Visit["grant"]} [grant] from the application that has framed the page
+ * @property {boolean} connectsItself whether the browser makes the connections to the other members
  * @property {"link" | "invite"} invitation what others come in with
  * @property {(view: View) => string} invitationIn
  * @property {Record<string, import("./status.js").Ending>} endings
@@ -23,6 +25,7 @@ import { t } from "./words.js";
  */
 
 const run = String(Math.random()); // the room ends with the page
+const user = framedUser();
 let hasKeptName = false;
 
 export const call = new Call({ server: location.origin, link: location.hash && location.href, switchNotes });
@@ -56,7 +59,9 @@ function rememberPlace(view) {
 /** @type {Backend} */
 export const backend = {
   startsMeeting: location.hash === "",
-  fixedName: "",
+  fixedName: user ? t`It comes from your account.` : "",
+  grant: user?.grant,
+  connectsItself: true,
   invitation: "link",
   invitationIn: linkIn,
   endings: {
@@ -71,7 +76,7 @@ export const backend = {
   async preview() {
     const preview = await call.preview();
     await loadSwitchNotes();
-    return { ...preview, name: earlierName() };
+    return { ...preview, name: user?.name ?? earlierName() };
   },
 
   follow(view) {

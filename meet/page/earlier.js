@@ -1,6 +1,6 @@
 // What the preview says of this browser's earlier visits to the meeting, and their minutes.
 
-import { call } from "./backend.js";
+import { backend, call } from "./backend.js";
 import { byId, find, say } from "./elements.js";
 import { downloadAll } from "./saving.js";
 import { t } from "./words.js";
@@ -16,8 +16,8 @@ function draw({ members = [], moderators_link }) {
   const typed = nameBox.value.trim();
   const own = members.find(({ name }) => name === typed) ?? members.find(({ name }) => name.toLowerCase() === typed.toLowerCase());
   const chair = own?.moderator ? undefined : members.find(({ moderator }) => moderator);
-  say(byId("name-hint"), moderators_link ? OWN_LINK
-    : chair ? t`This browser is a moderator here as ${chair.name}. Under another name, you join as a guest.` : "");
+  say(byId("name-hint"), backend.fixedName || (moderators_link ? OWN_LINK
+    : chair ? t`This browser is a moderator here as ${chair.name}. Under another name, you join as a guest.` : ""));
   meetings.replaceChildren(...(own?.meetings ?? []).map(({ number, began_ms, set_aside }) => {
     const when = began_ms ? WHEN.format(began_ms) : t`Undated`;
     return new Option(set_aside ? t`${when}, from before the reopening` : when, String(number));

@@ -148,7 +148,7 @@ function end({ reason, cause, message }) {
   for (const button of document.querySelectorAll("button")) button.disabled = !button.closest("#ending, #kept, #question");
   document.body.classList.toggle("never-joined", !view);
   showScreen("meeting");
-  drawEnding(reason, cause, message === cause ? undefined : message);
+  drawEnding(reason, cause, message === cause || !cause ? undefined : message);
   if (view?.name_refused && !backend.fixedName) askForAnotherName(view);
 }
 

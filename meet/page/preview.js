@@ -56,7 +56,8 @@ export function askToJoin(name) {
     if (!chosen) return nameBox.focus();
     button.ariaBusy = "true";
     try {
-      await call.join({ name: chosen, token: tokenBox.value, isSomeoneElse: event.submitter === byId("someone-else") });
+      const { grant } = backend;
+      await call.join({ name: chosen, token: tokenBox.value, ...(grant ? { grant } : { isSomeoneElse: event.submitter === byId("someone-else") }) });
     } catch (error) {
       if (call.state !== "new") return; // the ending tells of it
       say(byId("entry-error"), told(sentence(messageOf(error))));

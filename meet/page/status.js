@@ -78,7 +78,7 @@ export function drawStatus(view, overdue) {
   }
   // The call's own account is for whoever helps the user.
   const cause = overdue ? "" : sentence(view.why);
-  const isKeptOut = view.reaches_nobody && localNetwork?.state === "denied" && !backend.fixedName;
+  const isKeptOut = view.reaches_nobody && localNetwork?.state === "denied" && backend.connectsItself;
   say(byId("why"), told(overdue) || (outside ? "" : told(view.notice) + (isKeptOut ? ` ${NO_LOCAL_NETWORK}` : "")));
   say(byId("outside-news"), outside ? told(view.notice) : "");
   say(byId("cause"), cause);

@@ -139,7 +139,8 @@ Response respond(const Request& request, const Site& site,
   }
   Response response =
       request.target() == "/healthz" ? health_response(trouble()) : response_to_get(request, site);
-  // A page asks there whether a WebSocket is worth trying.
+  // A page asks there whether a WebSocket is worth trying. Browsers log any failure as an error.
+  if (request.target() == "/ws" && is_head) response = plain_response(status::ok, "");
   if (request.target() == "/ws") response.set(field::access_control_allow_origin, "*");
   if (is_head) response.body() = {};
   return response;

@@ -3,9 +3,15 @@
 import json
 import signal
 
+from harness import Peer
 from harness.apps import App
 from harness.owner import Backend, run
-from harness.tabs import TabCall
+from harness.tabs import LOADS_WITHIN_S, TabCall
+
+PRESS_JOIN_IN_FRAMES = """if (parent !== window) setInterval(() => {
+    if (document.body?.dataset.screen === "preview") document.querySelector("#join").click();
+    parent.postMessage(document.querySelector("#ending-advice")?.textContent, "*");
+}, 100)"""
 
 
 def sign_in(app: App, backend: Backend, account: str, **claims: object) -> object:
@@ -16,6 +22,12 @@ def sign_in(app: App, backend: Backend, account: str, **claims: object) -> objec
     assert ids["call"] == backend.call["call"]
     grant = backend.grant(ids["device"], account, app.tab.name, **claims)
     return app.get(f"(give({json.dumps(grant)}), joining)")
+
+
+def sign_in_bot(call: TabCall, backend: Backend) -> Peer:
+    call.invite = backend.call["invite"]
+    grant = backend.grant(run("key", call.folder / "clerk.key")[1].strip(), "u0", "clerk")
+    return call.add_native("clerk", service=True, grant=grant, audio_out=None, video_out=None)
 
 
 def test_users_sign_in_and_vote_while_the_host_is_killed(call: TabCall) -> None:
@@ -58,3 +70,19 @@ def test_users_sign_in_and_vote_while_the_host_is_killed(call: TabCall) -> None:
 
     assert backend.order("kick", "--account", "u3") == (0, "")
     assert cy.get("call.ended")["reason"] == "kicked"
+
+    # The ban follows the account into the stock page, in a frame, where another account gets in.
+    frame = f"""document.body.replaceChildren(sdk.meetingFrame({{ link: {backend.call["link"]!r},
+        name: "dee", grant: (ids) => new Promise((give) => (window.asked = {{ ids, give }})) }}))"""
+    cy.tab.signal(signal.SIGKILL)
+    ada.get("call.leave()")
+    bot = sign_in_bot(call, backend)
+    ada.tab.run_in_each_page(PRESS_JOIN_IN_FRAMES)
+    for account in "u3", "u4":
+        ada.get(f"(window.asked = null, window.screens = [], {frame})")
+        ada.get("void (onmessage = ({ data }) => screens.push(data))")
+        grant = backend.grant(ada.wait_for("asked.ids.device"), account, "dee")
+        ada.get(f"asked.give({json.dumps(grant)})")
+        if account == "u3":
+            ada.wait_for("screens.some((text) => /removed this account/.test(text))")
+    bot.wait_for("applied", timeout_s=LOADS_WITHIN_S, kind="join", account="u4")

@@ -96,6 +96,8 @@ def test_typescript_knows_the_package(folder: Path) -> None:
         // @ts-expect-error
         call.order("behead", members[0]);
         // @ts-expect-error
+        call.request({ do: "door", to: "ajar" });
+        // @ts-expect-error
         call.devices.set("printer", true);""")
     subprocess.run([TOOLS / "tsc", "--strict", "--noEmit", "--module", "nodenext", "--target",
                     "es2022", "app.ts"], cwd=folder, check=True)
@@ -158,6 +160,9 @@ def test_requests_get_their_fates_and_a_page_can_join_again(call: TabCall) -> No
     wait_until(lambda: app.tab.statistics("audio")["packetsSent"] > 10, "sound in the second call")
     chair.request("kick", target="ada").acked()
     assert app.get("call.ended")["reason"] == "kicked"
+    app.prepare(link=call.invite)
+    assert app.join(name="ada") == {
+        "threw": "Refused", "why": "A moderator has removed you from the meeting."}
 
 
 def test_an_origin_that_is_not_listed_is_told_so(call: TabCall, folder: Path) -> None:

@@ -192,7 +192,7 @@ def test_an_allowed_origin_gets_a_websocket_the_files_and_a_frame(folder: Path) 
             assert headers["Access-Control-Allow-Origin"] == (None if origin in others else origin)
             assert "Origin" in headers["Vary"]
             probe = fetch(server, "/ws", "HEAD", Origin=origin)
-            assert (probe.status == 403) == (origin in others)
+            assert probe.status == (403 if origin in others else 200)
             assert probe.headers["Access-Control-Allow-Origin"] == "*"
         policy = fetch(server, "/").headers["Content-Security-Policy"]
         assert policy.startswith("default-src 'none';")

@@ -12,10 +12,17 @@ from .programs import ROOT
 from .tabs import LOADS_WITHIN_S, Tab
 
 ORIGIN = "http://127.0.0.1:8000"
-_SERVE = """import http.server as h, os, sys
+# As docs/sdk.md gives it. The tests' pages have their scripts and styles inline.
+_POLICY = ("script-src 'self' blob: 'wasm-unsafe-eval' 'unsafe-inline';"
+           " connect-src 'self' http://127.0.0.1:8080 ws://127.0.0.1:8080")
+_SERVE = f"""import http.server as h, os, sys
 os.chdir(sys.argv[1])
-h.SimpleHTTPRequestHandler.log_message = lambda *_: None
-server = h.ThreadingHTTPServer(("127.0.0.1", int(sys.argv[2])), h.SimpleHTTPRequestHandler)
+class Handler(h.SimpleHTTPRequestHandler):
+    def log_message(*_): pass
+    def end_headers(self):
+        self.send_header("Content-Security-Policy", {_POLICY!r})
+        super().end_headers()
+server = h.ThreadingHTTPServer(("127.0.0.1", int(sys.argv[2])), Handler)
 print(flush=True)
 server.serve_forever()"""
 _BARE_PAGE = """<!doctype html><button id="press">Press</button><script type="module">
@@ -50,10 +57,10 @@ class App:
         tab.press("#press")  # browsers play sound only after one
 
     def get(self, expression: str) -> Any:
-        """Its awaited value, or the class and message of what it throws."""
+        """Its awaited value, or the name and message of what it throws."""
         return json.loads(self.tab.evaluate(f"""Promise.race([(async () => {expression})(),
             new Promise((_, fail) => setTimeout(fail, {LOADS_WITHIN_S}e3, new Error("timed out")))])
-            .catch((error) => ({{ threw: error.constructor.name, why: error.message }}))
+            .catch((error) => ({{ threw: error.name, why: error.message }}))
             .then((value) => JSON.stringify(value ?? null))"""))
 
     def prepare(self, **options: object) -> None:

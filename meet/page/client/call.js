@@ -24,6 +24,7 @@ import { WorkerRoom } from "./worker_room.js";
  * @property {string} from
  * @property {string} id of that member
  * @property {string} [account] as its grant names it
+ * @property {boolean} [service] whether that member is a bot, a relay or the owner's backend
  * @property {string} [target]
  * @property {string} [target_id]
  * @property {string} [target_account]
@@ -35,7 +36,7 @@ import { WorkerRoom } from "./worker_room.js";
 /**
  * @typedef {object} Ending
  * @property {"left" | "closed" | "kicked" | "refused" | "stopped" | "replaced"} reason
- * @property {string} message a sentence for the user, or nothing
+ * @property {string} message a sentence for the user
  * @property {string} cause the call's own account, for whoever helps the user
  */
 
@@ -52,6 +53,23 @@ import { WorkerRoom } from "./worker_room.js";
  * @typedef {"mute" | "unmute" | "kick" | "promote" | "demote" | "mute_microphone" | "admit" | "turn_away" | "lower_hand"
  *   | "give_floor" | "take_floor" | "unban"} Order
  */
+
+/**
+ * @typedef {{ do: "raise_hand" | "mute_all" | "end" | "replace_invite" | "delete_chat" | "close_vote" }
+ *   | { do: "door", to: Meeting["door"] }
+ *   | { do: "who_may_chat" | "who_may_share" | "who_may_speak" | "who_may_record", to: "everyone" | "moderators" }
+ *   | { do: "title", text: string }
+ *   | { do: "open_vote", question: string, choices: string[] }
+ *   | { do: "record", on: boolean }
+ *   | { do: "reopen", force?: boolean }} CallRequest
+ */
+
+/** @type {Partial<Record<Ending["reason"], string>>} The call gives no cause for these endings. */
+const ENDINGS = {
+  left: "You have left the meeting.",
+  closed: "A moderator has ended the meeting.",
+  kicked: "A moderator has removed you from the meeting.",
+};
 
 /** @type {Call | undefined} A page has one loudspeaker, and one set of devices. */
 let current;
@@ -210,7 +228,7 @@ export class Call {
       throw new TypeError("A grant is for one device, so give a function that fetches it.");
     }
     this.#stage = "starting";
-    const failed = this.ended.then(({ message }) => Promise.reject(new Refused(message || "The call ended before it was joined.")));
+    const failed = this.ended.then(({ message }) => Promise.reject(new Refused(message)));
     failed.catch(() => {});
     media.wake();
     try {
@@ -299,12 +317,12 @@ export class Call {
 
   /** @param {string} text up to 900 bytes */
   chat(text) {
-    return this.request({ do: "chat", text });
+    return this.#request({ do: "chat", text });
   }
 
   /** @param {string} body the application's own event, of up to 900 bytes */
   post(body) {
-    return this.request({ do: "post", body });
+    return this.#request({ do: "post", body });
   }
 
   /**
@@ -315,16 +333,17 @@ export class Call {
   async message(body, options = {}) {
     const { to, lifeMs = 5000 } = options;
     if ("to" in options && !to?.id) throw new TypeError("A private message is for one of the call's members.");
-    return this.request({ do: "message", body, life_ms: lifeMs, target: to?.name, id: to?.id });
+    return this.#request({ do: "message", body, life_ms: lifeMs, target: to?.name, id: to?.id });
   }
 
   /**
    * Casts this member's one ballot in that vote.
    * @param {Vote} vote
-   * @param {string} choice
+   * @param {string} choice the text of one of its `choices`
    */
-  vote({ vote }, choice) {
-    return this.request({ do: "vote", vote, choice });
+  async vote({ vote }, choice) {
+    if (typeof choice !== "string") throw new TypeError("A ballot names its choice by that choice's text.");
+    return this.#request({ do: "vote", vote, choice });
   }
 
   /** For a moderator: this meeting's events so far, as the text of a file that `lanternhall verify` checks. */
@@ -339,14 +358,19 @@ export class Call {
    * @param {{ name: string, id?: string }} member
    */
   order(order, { name, id }) {
-    return this.request({ do: order, target: name, id });
+    return this.#request({ do: order, target: name, id });
   }
 
   /**
    * Resolves once the call has stored it, and rejects with Refused or Unknown.
-   * @param {RoomRequest} request docs/sdk.md lists them
+   * @param {CallRequest} request
    */
-  async request(request) {
+  request(request) {
+    return this.#request(request);
+  }
+
+  /** @param {RoomRequest} request */
+  async #request(request) {
     if (this.#stage !== "running") throw new Refused("This member is not in the call.");
     for (const text of [request.text, request.body]) {
       if (text !== undefined && !(typeof text === "string" && text.isWellFormed())) throw new TypeError("A text or a body must be a well-formed string.");
@@ -449,7 +473,7 @@ export class Call {
     this.#room.close();
     this.#requests.close();
     const cause = error ? messageOf(error) : this.view?.why ?? "";
-    this.#onEnded({ reason, cause, message: error ? cause : this.notice });
+    this.#onEnded({ reason, cause, message: (error ? cause : this.notice) || (ENDINGS[reason] ?? "The meeting has stopped in this tab.") });
     this.#tell("change");
   }
 }

@@ -3,6 +3,7 @@
 export { Call } from "./call.js";
 export { canShare } from "./capture.js";
 export { Gone, isLoss, messageOf, Refused, Removed, Replaced, Unknown } from "./errors.js";
+export { framedUser, meetingFrame } from "./framing.js";
 export { sizeOf } from "../media/pictures.js";
 export { unseenVideo } from "../media/playing.js";
 export { whyUnsupported } from "../peer/peer.js";
@@ -12,5 +13,6 @@ export { whyUnsupported } from "../peer/peer.js";
 /** @typedef {import("../types.js").Member} Member */
 /** @typedef {import("../types.js").Vote} Vote */
 /** @typedef {import("./call.js").CallEvent} CallEvent */
+/** @typedef {import("./call.js").CallRequest} CallRequest */
 /** @typedef {import("./call.js").Ending} Ending */
 /** @typedef {import("./devices.js").DeviceState} DeviceState */

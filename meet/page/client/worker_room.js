@@ -68,8 +68,8 @@ export class WorkerRoom {
     return this.#next("kept_minutes");
   };
 
-  /** @param {Visit} visit */
-  async join({ name, token, isSomeoneElse, grant }) {
+  /** @param {Visit} visit A grant says who the user is, whoever has used this browser before. */
+  async join({ name, token, grant, isSomeoneElse = Boolean(grant) }) {
     const why = whyUnsupported();
     if (why) throw new Error(why);
     const peer = this.#prepared();

@@ -191,6 +191,7 @@ export default {
   "Copied the {}:": "نُسخ {}:",
   "The {} is:": "{} هو:",
   "Send this link to whoever should come:": "أرسل هذا الرابط إلى المدعوين:",
+  "It comes from your account.": "هذا الاسم مأخوذ من حسابك.",
   "Enter the name that the others will see.": "اكتب الاسم الذي سيراه الآخرون.",
   "I am not {}, so let me join": "لست {}، فدعني أنضم",
   "everyone else": "جميع الآخرين",

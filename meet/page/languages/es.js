@@ -191,6 +191,7 @@ export default {
   "Copied the {}:": "Se ha copiado el {}:",
   "The {} is:": "El {} es:",
   "Send this link to whoever should come:": "Envía este enlace a quien deba venir:",
+  "It comes from your account.": "Procede de tu cuenta.",
   "Enter the name that the others will see.": "Escribe el nombre que verán los demás.",
   "I am not {}, so let me join": "No soy {}, así que déjame entrar",
   "everyone else": "todos los demás",

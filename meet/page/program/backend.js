@@ -55,6 +55,7 @@ export const call = new Call({ room, switchNotes });
 export const backend = {
   startsMeeting: false,
   fixedName: "It comes from the command line.",
+  connectsItself: false,
   get invitation() {
     return view?.link ? "link" : "invite";
   },

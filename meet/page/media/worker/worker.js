@@ -84,13 +84,21 @@ function obey(message) {
   }
 }
 
+/** @param {URL} url A bundler may have made a `data:` URL of a small file, and few pages' policies let them fetch those. */
+async function scriptAt(url) {
+  const [, inlined] = url.href.match(/^data:[^,]*;base64,(.*)/) ?? [];
+  if (inlined) return new Blob([Uint8Array.from(atob(inlined), (letter) => letter.charCodeAt(0))], { type: "text/javascript" });
+  const answer = await fetch(url);
+  if (!answer.ok) throw new Error(answer.statusText);
+  return answer.blob();
+}
+
 // The AudioWorklet's script comes now too, since the server may be away whenever the page opens an AudioContext.
 async function load() {
-  const [script, code] = await Promise.all([fetch(new URL("sound_card.js", import.meta.url)), fetch(new URL("../media.wasm", import.meta.url))]);
-  if (!script.ok) throw new Error(script.statusText);
+  const [script, code] = await Promise.all([scriptAt(new URL("sound_card.js", import.meta.url)), fetch(new URL("../media.wasm", import.meta.url))]);
   // Safari is reported not to pass a compiled module between threads, so the worklet compiles its own.
   const [bytes] = await Promise.all([code.clone().arrayBuffer(), module.load(code, imports)]);
-  const soundCard = { script: await script.blob(), code: bytes };
+  const soundCard = { script, code: bytes };
   input("start", crypto.getRandomValues(new Uint32Array(1))[0]);
   onmessage = ({ data }) => obey(data);
   tell({ kind: "loaded", soundCard, readsTracks: Boolean(MediaStreamTrackProcessor) });
