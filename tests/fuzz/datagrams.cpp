@@ -3,6 +3,7 @@
 
 #include "core/base/datagram.h"
 #include "core/crypto/session.h"
+#include "core/link/messages.h"
 #include "core/link/transport.h"
 #include "fuzz/fuzz.h"
 #include "fuzz/room.h"
@@ -13,7 +14,22 @@ namespace {
 constexpr int kMostSteps = 24;
 constexpr int kMostTicksInAStep = 31;
 
-// Waits for messages of one kind, and loses or edits them.
+// Only the links of pages send bundles, and the room has no pages. Every link reads them.
+void bundle(Bytes& sealed, int copies) {
+  const ByteView part =
+      ByteView(sealed).subspan(Session::kHeaderBytes, sealed.size() - Session::kOverheadBytes);
+  Bytes buffer((copies + 1) * sealed.size());
+  Writer out(buffer);
+  out.raw(ByteView(sealed).first(Session::kHeaderBytes));
+  out.fixed(Channel::kLink);
+  out.fixed(link::Kind::kBundle);
+  for (; copies > 0; --copies) out.blob(part);
+  out.raw(ByteView(sealed).last(kTagBytes));
+  if (out.size() > kMaxDatagramBytes) return;
+  sealed.assign(out.written().begin(), out.written().end());
+}
+
+// Waits for messages of one kind, and loses or edits them, alone or as the parts of a bundle.
 struct Ambush {
   explicit Ambush(FuzzedDataProvider& input)
       : channel(input.ConsumeIntegralInRange<uint8_t>(0, kUnsealed)),
@@ -21,6 +37,7 @@ struct Ambush {
         skipped(input.ConsumeIntegralInRange<int>(0, 7)),
         times(input.ConsumeIntegralInRange<int>(1, 8)),
         loses(input.ConsumeIntegralInRange<int>(0, 7) == 0),
+        copies_in_bundle(input.PickValueInArray({0, 0, 1, 2})),
         edit(input) {}
 
   void spring(Bytes& bytes) {
@@ -31,6 +48,7 @@ struct Ambush {
     if (sealed && type < kTypes && bytes[head] != type) return;
     if (skipped-- > 0 || times-- <= 0) return;
     if (loses) return bytes.clear();
+    if (sealed && copies_in_bundle > 0) bundle(bytes, copies_in_bundle);
     edit.apply(bytes, head, sealed ? kTagBytes : 0);
   }
 
@@ -42,6 +60,7 @@ struct Ambush {
   int skipped;
   int times;
   bool loses;
+  int copies_in_bundle;
   Edit edit;
 };
 
