@@ -81,3 +81,10 @@ I used `chrt -r 1` because it had helped on two cores. Here six machines of the 
 The `revived` were the swarm's own mistake. A move that fell due during a stall was stamped with the time that it was due, while the peer began its lease by its own clock. Stopping one process for 1.9 s across a move shows it, and is now a test.
 
 The `two_hosts` whose reasons were kept were all two roots that took over 4 s to merge, as [on starved machines before](bugs/starved-peers-date-a-host-by-arrival.md). That rule is a limit on time, so the verdict counts it with the timings. Each call's record now keeps its reasons, so that it cannot hide a term with two hosts. `overbooked` still counts everywhere.
+
+## The commands over ssh
+
+The large runs were started by the borrowed machines' own means, so `make bench-fleet` and `make bench-hall` had only ever used a local shell
+in place of ssh. Both were therefore run with `--hosts` against a real ssh server, in a network namespace of one machine. The fleet's command copied
+the program to five hosts, cut one of them, gathered 22 calls with no violation, and rightly refused the timings, since the hosts shared three
+busy cores. The hall's command played three browsers through a host's death and broke no promise. Neither has used ssh between separate machines.
