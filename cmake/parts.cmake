@@ -36,6 +36,21 @@ function(lanternhall_test_sources name)
   endforeach()
 endfunction()
 
+# The linker keeps the first copy that it meets of each inline function. The libraries therefore
+# come before the tests' bodies, or they would call the bodies' unoptimised copies.
+function(link_optimised_code_first name)
+  if(lanternhall_story IN_LIST ARGN OR lanternhall_sim IN_LIST ARGN)
+    set(parts core check scenario sim)
+  elseif(lanternhall_core IN_LIST ARGN)
+    set(parts core)
+  else()
+    return()
+  endif()
+  list(TRANSFORM parts REPLACE ".+" "$<TARGET_FILE:lanternhall_\\0>")
+  list(JOIN parts "," archives)
+  target_link_options(${name} PRIVATE "LINKER:--whole-archive,${archives},--no-whole-archive")
+endfunction()
+
 # A GoogleTest program of every source below the calling folder, linked to the given libraries.
 # With REAL_TIME among them, it uses real clocks or sockets, and runs when the machine is quiet.
 function(lanternhall_test name)
@@ -55,6 +70,7 @@ function(lanternhall_test name)
   # Optimising the whole core again for each test program would take longer than the tests.
   set_target_properties(${name} PROPERTIES INTERPROCEDURAL_OPTIMIZATION OFF)
   target_link_options(${name} PRIVATE -fno-lto)
+  link_optimised_code_first(${name} ${test_UNPARSED_ARGUMENTS})
   set(properties ENVIRONMENT XDG_STATE_HOME=${CMAKE_BINARY_DIR}/test-home)
   if(test_REAL_TIME)
     list(APPEND properties LABELS real-time)
