@@ -108,7 +108,8 @@ lengthy-tests:
 	$(call ctest,$(BUILD)) --timeout 300 --tests-regex '$(LENGTHY_TESTS)'
 
 process-tests:
-	$(call pytest,$(BUILD)) -m 'not cpu_bound' --numprocesses $(JOBS) --cores $(JOBS) $(ARGS)
+	$(call pytest,$(BUILD)) -m 'not cpu_bound' --numprocesses $(JOBS) --cores $(JOBS) \
+		--durations 10 $(ARGS)
 
 outside: everything page
 	$(PYTHON) -m tests.outside --jobs $$(( $(JOBS) / 3 + 1 )) $(ARGS)

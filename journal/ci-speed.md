@@ -138,3 +138,30 @@ clang gains more because it can instantiate templates in the precompiled header.
 quick build uses clang. In a whole quick build the stories fell from 773 CPU-seconds to 235. The core rose from 335 to 481, since clang is slower there,
 and the sum fell from 2,600 to 2,000. Hiding the messages from `story.h` would not have helped much: the stories also need `Peer` and the simulator, which
 include most of the core.
+
+## When the product had grown by a third
+
+With groups, upgrades, the SDK and simulated tabs, a run took 1,680 s, of which about ten minutes were the tests of real processes. Each
+option below was tried alone. Programs that were compared ran at the same time on one core, since runs on different cores of this machine
+differed by more than the gains.
+
+| option | measured on | before | after | kept |
+| --- | --- | --- | --- | --- |
+| The optimised libraries are linked before the tests' bodies | eleven sanitized stories of a host's loss, CPU-seconds | 10.7 | 8.7 | yes |
+| The same | one long story in the quick build | 7.3 | 6.5 | |
+| clang 19 at `-O2` in place of clang 14 at `-O1` | the eleven stories | 12.9 | 12.5 | no |
+| The core's six commonest headers are precompiled | ten sources, sanitized | 33.8 | 25.9 | no |
+| The same under GCC | the ten, optimised | 28.8 | 31.0 | no |
+| Up to eight sources of a folder are compiled as one | three folders, sanitized | 85.6 | 59.0 | no |
+| clang-tidy reads a precompiled `story.h` | two stories | 26.4 | 17.4 | no |
+| Most browser tests run against one build only | tests in the optimised build's run | 1,273 | 1,145 | yes |
+
+We had dismissed the order of linking once before, as the section "What did not help" says, with GCC and runs on different cores. This time
+the profile showed `std::span::size()` as a function of its own, and 12 to 18% of all samples lay in code that came from the tests' objects.
+
+Precompiling the core's headers broke at least three sources, whose own names, such as `Request` and `Encoder`, then met those of headers that
+they do not include. Compiling sources together has the same weakness. Either would fail only in CI, long after the edit, to save about
+2% of a run. The precompiled header for clang-tidy would save as little.
+
+The browser tests ran twice with the same page, once against each build of the server. They now run against the sanitized server, which is
+the slower and the more watchful one. Four files of them still run against both.

@@ -8,7 +8,7 @@ import pytest
 from harness import Call, ImpairedNetwork, Loopback, Network
 from harness.network import namespace_refusal
 
-pytest_plugins = ["tests.core_budget"]
+pytest_plugins = ["tests.core_budget", "tests.one_build"]
 
 
 @pytest.fixture(autouse=True)

@@ -27,7 +27,7 @@ class Stage:
 
     @property
     def log(self) -> Path:
-        return LOGS / (re.sub(r" \w+=", "-", self.target) + ".log")
+        return LOGS / (re.sub(r" \w+=-*", "-", self.target) + ".log")
 
 
 @dataclass(frozen=True)
@@ -46,7 +46,7 @@ class Lane:
     niceness: int = 0
 
 
-def phases(added: list[str]) -> list[list[Lane]]:
+def phases(goals: list[str], added: list[str]) -> list[list[Lane]]:
     """The lanes of a phase run together, and the kernel shares the cores among them."""
 
     def release(target: str) -> Stage:
@@ -67,8 +67,12 @@ def phases(added: list[str]) -> list[list[Lane]]:
     ]
     # A fuzzer's budget is wall time, so a busy machine would cut its search short.
     fuzzing = [Lane([Stage("fuzz", "fuzz-runs", needs="fuzzers")])]
-    real_time = [[Lane([build(target)]) for target in targets for build in (release, sanitized)]
-                 for targets in (["real-time-tests"], ["lengthy-tests", "process-tests"])]
+    shared = " ARGS=--beside-sanitized" if "sanitize" in goals else ""
+    real_time = [
+        [Lane([release("real-time-tests")]), Lane([sanitized("real-time-tests")])],
+        [Lane([release("lengthy-tests")]), Lane([sanitized("lengthy-tests")]),
+         Lane([release(f"process-tests{shared}")]), Lane([sanitized("process-tests")])],
+    ]
     long_fuzzers = "fuzzers FUZZ_SECONDS=600"
     soak = [Lane([Stage("soak", "planted-bugs"), Stage("soak", "long-search"),
                   Stage("soak", "fresh-seeds"), Stage("soak", long_fuzzers),
@@ -154,7 +158,7 @@ def main() -> int:
     options = parser.parse_args()
     LOGS.mkdir(exist_ok=True)
     run = Run(options.goals)
-    for lanes in phases(options.added):
+    for lanes in phases(options.goals, options.added):
         run.run_phase(lanes)
     return 0 if run.report() else 1
 
