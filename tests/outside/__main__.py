@@ -16,15 +16,18 @@ from tests.outside.plan import (Plan, aftermath_plan, disk_plan, failing_disk_pl
                                 thin_gallery_plan, thin_plan, tiny_plan)
 from tests.outside.record import read_record
 from tests.outside.recorder import record_call
+from tests.outside.service.next_release import make_up_next_release
+from tests.outside.service.recorder import record_service_call
 from tests.outside.summary import Summary
 from tests.outside.trials.catalogue import TRIALS
 from tests.outside.trials.run import run_trial
 
 
 class Kind(NamedTuple):
-    plan: Callable[[int, int], Plan] | None  # A mixed call draws as it goes.
+    plan: Callable[[int, int], Plan] | None  # A call with pages draws as it goes.
     size: int
     usual: int
+    owned: bool = False
 
 
 KINDS = {"large": Kind(full_plan, 60, 2), "small": Kind(full_plan, 6, 6),
@@ -42,7 +45,8 @@ KINDS = {"large": Kind(full_plan, 60, 2), "small": Kind(full_plan, 6, 6),
          "pair-failing-disks": Kind(failing_disk_plan, 2, 1),
          "shaped": Kind(shaped_plan, 6, 2), "large-shaped": Kind(shaped_plan, 20, 2),
          "gallery": Kind(gallery_plan, 6, 2), "large-gallery": Kind(gallery_plan, 20, 1),
-         "thin-gallery": Kind(thin_gallery_plan, 6, 2), "mixed": Kind(None, 5, 3)}
+         "thin-gallery": Kind(thin_gallery_plan, 6, 2), "mixed": Kind(None, 5, 3),
+         "service": Kind(None, 5, 4, owned=True)}
 
 
 def judge_file(path: Path) -> Summary:
@@ -53,10 +57,12 @@ def judge_file(path: Path) -> Summary:
     return Summary.of(history, tallies)
 
 
-def record_and_judge(program: Path, folder: Path, kind: Kind, seed: int) -> Summary:
-    path = folder / f"seed-{seed}-size-{kind.size}.jsonl"
+def record_and_judge(options: argparse.Namespace, kind: Kind, seed: int) -> Summary:
+    program, path = options.program, options.folder / f"seed-{seed}-size-{kind.size}.jsonl"
     if kind.plan:
         record_call(program, kind.plan(seed, kind.size), path)
+    elif kind.owned:
+        record_service_call(program, options.next, seed, path)
     else:
         record_mixed_call(program, seed, path)
     return judge_file(path)
@@ -78,6 +84,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tests.outside", description=__doc__)
     parser.add_argument("records", nargs="*", type=Path, help="judge these, and record nothing")
     parser.add_argument("--program", type=Path, default=Path("build/lanternhall"))
+    parser.add_argument("--next", type=Path, metavar="PROGRAM",
+                        help="a later release, with its page beside it; by default one is made up")
     parser.add_argument("--folder", type=Path, default=Path("build/outside"), help="for records")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="the first one")
     for name, kind in KINDS.items():
@@ -96,7 +104,9 @@ def main() -> int:
             if not calls and options.trials is None:
                 calls = [kind for kind in KINDS.values() for _ in range(kind.usual)]
                 options.trials = []
-            jobs = [pool.submit(record_and_judge, options.program, options.folder, kind, seed)
+            if not options.next and any(kind.owned for kind in calls):
+                options.next = make_up_next_release(options.program)
+            jobs = [pool.submit(record_and_judge, options, kind, seed)
                     for seed, kind in enumerate(calls, options.seed)]
             if options.trials is not None:
                 jobs += [pool.submit(try_out, options.program, name)

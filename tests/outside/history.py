@@ -40,6 +40,7 @@ class Run:
     state: str
     max_children: int
     start: float
+    release: str
     told_to_stop: float = inf
     signal: str | None = None
     end: float = inf
@@ -92,7 +93,8 @@ class History:
         for entry in record:
             if entry["type"] == "started":
                 runs[entry["run"]] = Run(entry["run"], entry["name"], entry["seat"],
-                                         entry["state"], entry["max_children"], entry["t"])
+                                         entry["state"], entry["max_children"], entry["t"],
+                                         entry.get("release", "this"))
             elif "run" in entry:
                 _add_to_run(runs[entry["run"]], entry)
             elif entry["type"] == "sent":

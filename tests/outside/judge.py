@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from tests.outside.checks import (alone, chair, events, gallery, histories, media, orders, plan,
-                                  process, roots, servers, tree, truth)
+from tests.outside.checks import (alone, chair, events, gallery, grants, histories, media, orders,
+                                  plan, process, roots, servers, service, tree, truth, votes)
 from tests.outside.history import History
 from tests.outside.tally import Tally
 
@@ -38,11 +38,19 @@ MIXED_CHECKS = (
     chair.members_pass_the_door, chair.one_queue_of_hands, chair.screen_shows_the_log,
     chair.pages_play_everyone, plan.plan_finished,
 )
+SERVICE_CHECKS = (
+    *MIXED_CHECKS, media.mute_holds, grants.flawed_grants_get_nothing, grants.sound_grants_get_in,
+    grants.accounts_are_true, grants.roles_hold, grants.owners_orders_are_stored,
+    votes.ballots_count_once, votes.every_voter_is_counted, votes.totals_are_true,
+    votes.minutes_recount, service.calls_stay_in_their_groups, service.finalising_waits_for_all,
+    service.page_follows_finalising, service.new_rules_wait_for_all, service.stranded_says_so,
+)
 EXAMPLES = 4
 
 
 def judge(history: History) -> dict[str, Tally]:
-    checks = MIXED_CHECKS if history.call.get("mixed") else CHECKS
+    checks = (SERVICE_CHECKS if history.call.get("service")
+              else MIXED_CHECKS if history.call.get("mixed") else CHECKS)
     tallies = {check.__name__: Tally(history.stalls) for check in checks}
     for check in checks:
         check(history, tallies[check.__name__])

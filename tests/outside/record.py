@@ -29,6 +29,18 @@ A `mixed` call has pages, whose `stats` are what their screens show. Its record 
     outage    until, spared: the members that no fault struck, quorum: most servers were spared
     visit     name, answer: admit, turn_away, or none at a locked door
     playing   name, tracks: [[track, sender], ...], which that page has just played
+
+A `service` call is a mixed one that a backend owns. Its `call` has `group`, which was to store it,
+and `demands_grants`. A `started` or `server` has its `release`, which is `this` or `next`, and an
+`outage` has `stranded`: the spared members whom no TURN server could serve. It also has these:
+
+    created   group: the one that had the weight, call: its id
+    grant     name, account, role, flaw     what the backend signed
+    guest     name, flaw         it has come with such a grant, and had its answer
+    order     words, until, code, output    the owner's command
+    finalise  group, until, code, output, releases and struck: of that group's servers
+    census    name, group, release, page: whose page it gives out, calls: the ids that it stores
+    recount   code, output, altered_code    `verify` on signed minutes, and on an altered copy
 """
 
 import json

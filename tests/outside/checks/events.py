@@ -11,6 +11,7 @@ from tests.outside.spans import Span
 from tests.outside.tally import Tally
 
 ORDERED = ("chat", "mute", "unmute", "kick")
+OWNER = "(owner)"  # The name under which a backend's orders are logged.
 RETURN_S = 5.0  # From the end of a fault until the call has heard the member again.
 NUMBERED_BYTES = 1000
 LINE_BYTES = 32  # What a line of chat may take besides its text.
@@ -26,11 +27,11 @@ def _wanted(run: Run, line: Json) -> tuple[object, ...]:
 
 
 def one_order(history: History, tally: Tally) -> None:
-    """An index names the same event at every peer."""
+    """An index names the same event, in every field, at every peer."""
     for run in history.runs:
         for event in run.printed("applied"):
             first = history.log[event["index"]]
-            tally.expect(_content(event) == _content(first), event["t"],
+            tally.expect({**event, "t": first["t"]} == first, event["t"],
                          f"{run} and another differ at index {event['index']}")
 
 
@@ -84,6 +85,8 @@ def at_most_once(history: History, tally: Tally) -> None:
     """Each chat or order that is applied was asked for, was not refused, and is applied once."""
     allowed = Counter(_wanted(run, request.line) for run in history.runs
                       for request in run.asked(*ORDERED) if request.fate != "refused")
+    allowed.update(("kick", OWNER, order["target"]) for order in history.entries["order"]
+                   if order["words"][0] == "kick")
     for kind in ORDERED:
         for event in history.logged(kind):
             allowed[_content(event)] -= 1

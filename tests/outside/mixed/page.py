@@ -16,14 +16,14 @@ from tests.outside.record import Json
 FLAGS = """headless no-sandbox disable-gpu no-first-run disable-background-networking mute-audio
     disable-component-update disable-sync disable-dev-shm-usage remote-debugging-pipe
     use-fake-device-for-media-stream use-fake-ui-for-media-stream window-size=900,600
-    autoplay-policy=no-user-gesture-required""".split()
-# The page numbers its requests from 1, as the recorder does.
+    autoplay-policy=no-user-gesture-required enable-logging=stderr""".split()
+# It drives the stock page and service/app.html alike. Answers are what the SDK's promises give.
 DRIVER = """
 const print = (event) => report(JSON.stringify(event));
 const texts = (selector) => [...document.querySelectorAll(selector)].map((one) => one.textContent);
 addEventListener("lanternhall", ({ detail }) => {
   const event = JSON.parse(detail);
-  print("request" in event ? { ...event, request: `r${event.request}` } : event);
+  if (!("request" in event)) print(event);
 });
 const joining = setInterval(() => {
   if (document.body?.dataset.screen !== "preview") return;
@@ -33,16 +33,28 @@ const joining = setInterval(() => {
 }, 50);
 const joined = new Promise((resolve) => setInterval(
   () => document.body?.dataset.screen === "meeting" && resolve(), 50,
-)).then(() => import(`${location.origin}/requests.js`));
+)).then(() => window.app ?? import(new URL("backend.js", document.baseURI)));
+const submit = (call, { request, ...line }) => {
+  if (line.do === "devices") {
+    return Promise.all(["microphone", "camera"].map((device) => call.devices.set(device, true)));
+  }
+  if (line.do !== "hand") return call.request(line);
+  return call.request(
+    line.raised ? { do: "raise_hand" } : { do: "lower_hand", target: line.target ?? NAME });
+};
 window.take = async (line) => {
-  const { act } = await joined;
+  const { call } = await joined;
+  const { request } = line;
   if (line.do === "stats") {
     print({ event: "stats", hands: texts("#hands .name"), people: texts("#roster .name"),
             chat: texts("#log .chat .text").slice(-50), media: await lanternhallStatistics() });
-  } else if (line.do === "hand") {
-    act(line.raised ? { do: "raise_hand" } : { do: "lower_hand", target: line.target ?? NAME });
+  } else if (line.do === "minutes") {
+    print({ event: "minutes", text: await call.signedMinutes() });
   } else {
-    act(line);
+    submit(call, line).then(
+      ({ index }) => print({ event: "acked", request, index }),
+      ({ constructor: { name }, message: why }) =>
+        print({ event: name.toLowerCase(), request, why }));
   }
 };
 """
