@@ -93,5 +93,15 @@ TEST_F(ARelayOnlyMember, ThatHangsKeepsNoMeetingOpenEither) {
   EXPECT_THAT(call.chats("cy"), IsEmpty());
 }
 
+TEST_F(ARelayOnlyMember, GivesNoChatToAStrangerWhoComesAsThePeopleCrash) {
+  ASSERT_TRUE(call.run_until([&] { return call.host() == "box"; }, 30s));
+  ASSERT_EQ(call.await(call.chat("bo", "between us")), Answer::kAcked);
+  for (const char* name : {"ada", "bo"}) call.kill(name);
+  call.arrive("stranger");
+  ASSERT_TRUE(call.run_until([&] { return call.state("stranger") == PeerState::kConnected; }, 6s));
+  call.run_for(2s);
+  EXPECT_THAT(call.chats("stranger"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace lanternhall::story

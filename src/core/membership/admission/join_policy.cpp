@@ -60,7 +60,7 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
-    if (!account && !has_settled_backlog()) return std::nullopt;
+    if (!account && !has_settled_backlog(run)) return std::nullopt;
     note_last_holder(join);
     if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
     replication_.append(join);
@@ -109,19 +109,22 @@ std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
 }
 
 // A newcomer is given the meeting's chat only if a person is still in that meeting. So a service
-// that hosts first calls on the people of the roster, and closes the backlog if none answers.
-bool JoinPolicy::has_settled_backlog() {
+// that hosts calls on the people of the roster once the newcomer has knocked, and closes the
+// backlog if none answers.
+bool JoinPolicy::has_settled_backlog(const Seat& newcomer) {
   const Ledger& ledger = replica_.ledger();
   const Member* host = ledger.roster().find(replica_.id());
   if (!host || !host->is_service || !ledger.roster().has_people() ||
       ledger.meeting_began() == ledger.applied())
     return true;
   const Time lately = replica_.now() - 2 * kPatience;
+  std::erase_if(first_knocks_, [&](const auto& knock) { return knock.second < lately; });
+  const Time knocked_at = first_knocks_.try_emplace(newcomer, replica_.now()).first->second;
   bool all_are_silent = true;
   for (const Member& member : ledger.roster().members()) {
     Progress* person = member.is_service ? nullptr : replication_.find(member.id);
     if (!person) continue;
-    if (person->last_heard > lately) return true;
+    if (person->answered_through >= knocked_at) return true;
     person->due = replica_.now();
     all_are_silent &= person->silent_since < lately;
   }

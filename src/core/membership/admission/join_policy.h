@@ -47,7 +47,7 @@ class JoinPolicy {
 
  private:
   std::optional<TurnedAway> refuse(const Seat& run, Verdict why);
-  bool has_settled_backlog();
+  bool has_settled_backlog(const Seat& newcomer);
   bool must_wait(const Entry& join) const;
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
@@ -67,6 +67,7 @@ class JoinPolicy {
   ActingModerator acting_moderator_;
   WaitingList waiting_list_{replica_, replication_};
   Likenesses look_alike_;
+  std::map<Seat, Time> first_knocks_;  // of the newcomers who wait for has_settled_backlog()
   Time next_sweep_ = kLongAgo;
 };
 
