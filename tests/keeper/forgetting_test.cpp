@@ -337,7 +337,7 @@ TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
 
 TEST_F(Forgetting, ADamagedRowSilencesTheServer) {
   bed.run_for(61s);
-  bed.server().rows()[4].back() ^= 1;
+  bed.server().rows()[5].back() ^= 1;
   Member& reader = bed.add(1);
   EXPECT_FALSE(reader.read());
   EXPECT_THAT(reader.log, ::testing::IsEmpty());

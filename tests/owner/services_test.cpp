@@ -55,5 +55,26 @@ TEST_F(Services, OrdersThatOneGivesWithNobodyThereAreForTheNextMeeting) {
   }
 }
 
+// The people crash, and so owe their goodbyes. The bot is there for a minute of each hour.
+class AServiceThatHosts : public Services, public testing::WithParamInterface<Duration> {};
+
+TEST_P(AServiceThatHosts, KeepsNoMuteStandingBeyondSixHours) {
+  ASSERT_EQ(ask("ada", kMute, "bo"), "");
+  for (const char* name : {"ada", "bo"}) call.kill(name);
+  const Time gone = call.now();
+  for (int hour = 0; hour < 6; ++hour) {
+    call.run_for(1min);
+    call.kill("bot");
+    call.run_for(gone + hour * 1h + 58min - call.now());
+    come_back("bot");
+  }
+  if (GetParam() > 10min) call.kill("bot");
+  call.run_for(GetParam());
+  come_back("bo");
+  EXPECT_EQ(member("bo", "bo").muted, call.now() - gone < 6h);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AServiceThatHosts, testing::Values(30s, 4min, 20min));
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -190,5 +190,80 @@ TEST(TheOwner, IsOnlyToldOfAForkIfItsKickWasRepeatedThere) {
   });
 }
 
+// Whenever the disk is lost, the line is either not yet acknowledged, or Ada does not go on unasked.
+TEST(AnUnaskedReopening, LosesNoLineOfAVisitor) {
+  for (const char* visitor : {"bo", "stranger"}) {
+    play_unchecked(with_a_lone_server(), [&](Story& call) {
+      call.join_all({"ada", "bo"});
+      leave_in_turn(call, {"bo"});
+      call.run_for(3s);
+      call.partition({"ada"});
+      std::string_view(visitor) == "bo" ? call.restart(visitor) : call.arrive(visitor);
+      say(call, visitor, "carried", 15s);
+      call.kill(visitor);
+      suffer(call, Loss::kLogs);
+      call.heal();
+      call.run_for(20s);
+      EXPECT_EQ(call.host(), "") << visitor;
+      EXPECT_TRUE(is_told_to_reopen(call, "ada")) << visitor;
+    });
+  }
+}
+
+// Ada's line is in no log but her own when she crashes, and Bo's takes its place.
+TEST(AForcedReopening, GivesNoIndexToAnEntryThatItsCrashedHostNeverConfirmed) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo"});
+    say(call, "ada", "confirmed");
+    call.partition({"ada"});
+    call.chat("ada", "unconfirmed");
+    call.run_for(300ms);
+    call.kill("ada");
+    say(call, "bo", "carried");
+    call.kill("bo");
+    suffer(call, Loss::kLogs);
+    call.heal();
+    call.restart("ada");
+    reopen_without(call, "ada", {"bo"});
+    say(call, "ada", "back");
+    for (const Applied& event : call.diary("ada").all<Applied>())
+      EXPECT_NE(event.index, index_of(call, "bo", "carried")) << event.text;
+    EXPECT_THAT(call.chats("ada"), ElementsAre("confirmed", "back"));
+  });
+}
+
+TEST(AForcedReopening, KeepsALineThatItsHostAcknowledgedInTheInstantOfItsCrash) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo"});
+  say(call, "ada", "confirmed");
+  for (const char* name : {"ada", "bo"}) call.kill(name);
+  suffer(call, Loss::kLogs);
+  call.restart("ada");
+  const size_t seen = call.diary("ada").all<Applied>().size();
+  reopen_without(call, "ada", {"bo"});
+  const std::vector<Applied> events = call.diary("ada").all<Applied>();
+  EXPECT_EQ(std::ranges::count(std::span(events).subspan(seen), "confirmed", &Applied::text), 1);
+}
+
+// Nobody can name Sam to wait for him, so his meeting is kept apart, and never overwritten.
+TEST(AMeetingOfStrangers, IsNotReplacedAtItsHoldersByAReopeningThatNeverSawIt) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join("ada");
+    leave_in_turn(call, {"ada"});
+    call.join("sam");
+    say(call, "sam", "carried");
+    leave_in_turn(call, {"sam"});
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_without(call, "ada", {});
+    say(call, "ada", "back");
+    EXPECT_GT(index_of(call, "ada", "back"), index_of(call, "sam", "carried") + 1000);
+    call.restart("sam");
+    ASSERT_TRUE(call.run_until([&] { return !call.is_up("sam"); }, 20s));
+    EXPECT_THAT(call.diary("sam").all<JoinRefused>(),
+                ElementsAre(testing::FieldsAre(HasSubstr("forked"))));
+  });
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -268,6 +268,8 @@ void MeetingRules::tick() {
   }
   note_company();
   longest_vacancy_ = std::max(longest_vacancy_, call_.now - hosted_at_);
+  if (has_people()) people_at_ = call_.now;
+  if (call_.now - people_at_ >= kVacancyThatEndsOrders) longest_vacancy_ = kVacancyThatEndsOrders;
   // A quorum that cannot tell when there last was a host takes it for long ago.
   if (call_.host_forgotten_at > hosted_at_)
     longest_vacancy_ = std::max(longest_vacancy_, kVacancyThatEnds);

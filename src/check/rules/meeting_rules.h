@@ -90,6 +90,7 @@ class MeetingRules {
   uint64_t deleted_through_ = 0;
   bool was_hosted_ = false;
   Time hosted_at_;
+  Time people_at_ = call_.now;  // when the log last had anyone but services in the call
   Duration longest_vacancy_{};  // of this meeting
 };
 

@@ -99,6 +99,7 @@ struct View {
   MemberId kicker = kNobody;   // of this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
   bool is_dormant = false;                    // see Report. A quorum says so
+  bool is_long_vacant = false;                // see Report. It is of the log that has `end`
   bool is_closed = false;                     // see Report
   Withheld withheld;                          // from this member
   Release finalised;                          // see Commons

@@ -166,6 +166,7 @@ void Quorum::review_log() {
   view_.history = newest->tip.reign.history;
   view_.end = newest->end;
   view_.is_closed = newest->is_closed;
+  view_.is_long_vacant = newest->is_long_vacant;
   view_.full = is_full();
   view_.may_take_back = newest->may_take_back;
   view_.wants_recalls = newest->wants_recalls;

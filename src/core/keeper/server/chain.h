@@ -144,6 +144,14 @@ struct Hosting {
   }
 };
 
+// The log has ended a meeting, or has been opened.
+struct Vacancy {
+  Duration since{};  // see Calendar. 0 if never
+
+  friend bool operator==(const Vacancy&, const Vacancy&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.since); }
+};
+
 // While the operator has suspended a call, the server tells that to everyone and does nothing else
 // for it. Each suspension or lifting counts one up, and a server takes over a partner's higher
 // count.
@@ -157,7 +165,9 @@ struct Suspension {
 
 struct Row {
   RecordId record{};
-  std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns, Hosting, Suspension> body;
+  std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns, Hosting, Suspension,
+               Vacancy>
+      body;
 
   static void fields(auto& self, auto& codec) { codec(self.record, self.body); }
 };

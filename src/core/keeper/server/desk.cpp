@@ -140,6 +140,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     report.founder = record->log().summary.founding.by;
     report.host_silence = record->host_silence();
     report.is_dormant = record->is_dormant(report.uptime);
+    report.is_long_vacant = record->is_long_vacant(report.uptime);
     report.tip = record->tip();
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);

@@ -43,6 +43,19 @@ bool Record::is_dormant(Duration uptime) const {
   return (heard ? journal_.meta().calendar.since(*heard) : uptime) >= kOrdersEndAfter;
 }
 
+bool Record::is_long_vacant(Duration uptime) const {
+  const Duration ended = head_.vacancy.since;
+  return (ended != Duration{} ? journal_.meta().calendar.since(ended) : uptime) >= kOrdersEndAfter;
+}
+
+// An item that is copied late, or is of another branch, only makes the count begin later.
+void Record::note_vacancy(const Item& item) {
+  const auto ends_meeting = [](const Change& change) { return change.presence.ended; };
+  if (item.kind != Item::Kind::kBegin && std::ranges::none_of(item.changes, ends_meeting)) return;
+  head_.vacancy = {journal_.meta().calendar.now()};
+  append_row({id_, head_.vacancy});
+}
+
 bool Record::review_hosting() {
   if (!hears_host()) return false;
   if (journal_.meta().calendar.since(*host_heard_) > kSilentAfter) set_hosting({*host_heard_});

@@ -14,6 +14,7 @@ void Record::replay(RowId id, const Row& row) {
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
   if (const auto* hosting = std::get_if<Hosting>(&row.body)) head_.hosting = *hosting;
   if (const auto* suspension = std::get_if<Suspension>(&row.body)) head_.suspension = *suspension;
+  if (const auto* vacancy = std::get_if<Vacancy>(&row.body)) head_.vacancy = *vacancy;
   const auto* item = std::get_if<ItemRow>(&row.body);
   if (!item) return;
   head_.last_item = id;
@@ -85,6 +86,7 @@ void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped
                            journal_.has_expired(minute, branch.node.row) ? Bytes{} : stamped.text,
                            minute, std::exchange(head_.last_item, branch.node.row)}});
   set_idle({});
+  note_vacancy(item);
   if (age > Duration{}) journal_.edit_meta().backdated = head_.last_item;
   if (!is_tip) return;
   if (!is_log) {

@@ -21,7 +21,8 @@ struct Head {
     Whole& head;
 
     static void fields(auto& self, auto& codec) {
-      codec.trailing_extensions(extension<80>(self.head.suspension));
+      codec.trailing_extensions(extension<80>(self.head.suspension),
+                                extension<110>(self.head.vacancy));
     }
   };
 
@@ -42,6 +43,7 @@ struct Head {
   uint64_t spend_before = 0;   // the index of a snapshot that a quorum holds whole
   Hosting hosting;
   Suspension suspension;
+  Vacancy vacancy;
 
   // The row with which `minute` was last set.
   RowId last_use() const { return last_item != 0 ? last_item : through; }
@@ -115,8 +117,9 @@ class Record {
   bool hears_host() const { return host_heard_ && head_.hosting.goes_on; }
   // A day, if no host was heard, or the server has since had a stop that it could not time.
   Duration host_silence() const;
-  // See Report.
+  // For these two, see Report.
   bool is_dormant(Duration uptime) const;
+  bool is_long_vacant(Duration uptime) const;
   // Notes a silence. True while the host is heard.
   bool review_hosting();
 
@@ -178,6 +181,7 @@ class Record {
   void count_row(RowId id, size_t bytes);
   std::optional<Duration> host_last_heard() const;
   void set_hosting(const Hosting& hosting);
+  void note_vacancy(const Item& item);
   void append_row(const Row& row);
 
   const CipherSuite& suite_;

@@ -256,10 +256,11 @@ struct Report {
   uint32_t chat_days = 0;       // see Limits
   uint32_t minutes_behind = 0;  // is the client's date
   uint32_t minutes_ahead = 0;
-  bool may_take_back = false;  // the record, from whoever reopened it
-  bool is_dormant = false;     // the server has run for kOrdersEndAfter since it last heard a host
-  bool is_closed = false;      // nobody has joined since the log ended a meeting
-  bool wants_recalls = false;  // see Change::Kind::kRecall
+  bool may_take_back = false;   // the record, from whoever reopened it
+  bool is_dormant = false;      // the server has run for kOrdersEndAfter since it last heard a host
+  bool is_long_vacant = false;  // the same, since the log last ended a meeting
+  bool is_closed = false;       // nobody has joined since the log ended a meeting
+  bool wants_recalls = false;   // see Change::Kind::kRecall
   Withheld withheld;
   // For one who is shut out: its link was the call's once, and is not just newer than this log.
   bool link_was_replaced = false;
@@ -269,7 +270,8 @@ struct Report {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
           self.answer, self.uptime, self.chat_days, self.minutes_behind);
-    codec.flags(self.may_take_back, self.is_dormant, self.is_closed, self.wants_recalls);
+    codec.flags(self.may_take_back, self.is_dormant, self.is_closed, self.wants_recalls,
+                self.is_long_vacant);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder, self.withheld);
     if (self.standing == Standing::kBanned) codec(self.kicker);

@@ -65,13 +65,16 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   const Ledger& ledger = replica_.whole_ledger();
   if (ledger.accounts().empty()) return Boundary::kNone;
   const bool goes_on = is_vouched_for_by_backer || has_stayed(ledger);
-  if (!goes_on && is_dormant_) return Boundary::kOrders;
+  const keeper::Client* client = replica_.keeper.client();
+  const bool had_only_services = ledger.keeps_orders_for_the_absent() && client &&
+                                 client->view().is_long_vacant &&
+                                 client->view().end.position == ledger.applied();
+  if (!goes_on && (is_dormant_ || had_only_services)) return Boundary::kOrders;
   if (!ledger.in_session()) return Boundary::kMeeting;
   // If this run is left over from an earlier meeting, its companions say nothing about this one.
   if (goes_on) return ledger.is_left_over(replica_.seat()) ? Boundary::kBacklog : Boundary::kNone;
   // Voters elect without the keeper, and none of them has had a host for 30 s.
   const bool voters_were_away = !replica_.store.is_kept() && replica_.attendance.has_joined();
-  const keeper::Client* client = replica_.keeper.client();
   if (is_vacant_ || voters_were_away || (client && client->vacancy() >= keeper::kMeetingEndsAfter))
     return Boundary::kMeeting;
   // Everyone on the roster may have left since, in entries that the keeper has lost.

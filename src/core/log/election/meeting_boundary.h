@@ -16,7 +16,8 @@ enum class Boundary : uint8_t {
 // has been with the meeting throughout. Any other cannot know who is still there, so it closes the
 // backlog. If the keeper has not heard a host in the last 30 s it also begins a new meeting, which
 // is a label for the minutes and lifts no order. Orders end here only if a quorum of servers has
-// run for six hours with no host. No date is ever read. See journal/meeting-boundary.md.
+// run for six hours with no host, or with none but services. No date is ever read. See
+// journal/meeting-boundary.md.
 class MeetingBoundary {
  public:
   explicit MeetingBoundary(Replica& replica) : replica_(replica) {}

@@ -317,12 +317,25 @@ void JoinPolicy::append_expiry(const Account& account) {
                             .number = account.incarnation});
 }
 
+// A service may host for days, so the six hours count from the end of the last meeting too.
+void JoinPolicy::end_orders_if_long_vacant() {
+  const keeper::View& view = replication_.keeper().view();
+  if (!view.is_long_vacant || view.end.position != replica_.store.last() ||
+      replica_.ledger().applied() != replica_.store.last())
+    return;
+  replication_.append({.kind = EntryKind::kCouncil,
+                       .seating = replica_.store.seating(),
+                       .begins_meeting = true,
+                       .ends_orders = true});
+}
+
 void JoinPolicy::poll(Alarm& alarm) {
   const Time now = replica_.now();
   const Ledger& ledger = replica_.ledger();
   if (!replication_.established() || !has_room()) return;
   if (ledger.invite_code() == kDoorShut && !any_uncommitted(EntryKind::kInviteCode))
     append_new_code();
+  if (ledger.keeps_orders_for_the_absent()) end_orders_if_long_vacant();
   if (!ledger.outdated_mutes().empty() && !any_uncommitted(EntryKind::kMuteEnded))
     end_mutes(ledger.outdated_mutes());
   if (ledger.in_session() && (now >= next_sweep_ || !ledger.roster().has_moderator()))

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "core/membership/admission/acting_moderator.h"
 #include "core/membership/admission/waiting_list.h"
@@ -58,6 +59,7 @@ class JoinPolicy {
   bool any_uncommitted(EntryKind kind) const;
   void append_new_code();
   void end_mutes(const std::set<MemberId>& members);
+  void end_orders_if_long_vacant();
   void expire(const Progress& member);
   void append_expiry(const Account& account);
 
