@@ -347,5 +347,32 @@ TEST_P(MeetingOfVoters, GoesOnThoughOneWhoHasJustWokenIsElected) {
 
 INSTANTIATE_TEST_SUITE_P(, MeetingOfVoters, testing::Values(2U, 3U));
 
+// The servers get none of the goodbyes, but Ada has heard all that were said.
+class LeavingInAnOutage : public testing::TestWithParam<std::tuple<bool, Duration>> {};
+
+TEST_P(LeavingInAnOutage, EndsTheMutesIfEveryoneSaidGoodbye) {
+  const auto [one_crashes, pause] = GetParam();
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+  call.join_all({"ada", "bo", "cy"});
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "cy")), Answer::kAcked);
+  call.set_rendezvous_up(false);
+  call.run_for(6s);
+  for (const std::string name : {"cy", "bo", "ada"}) {
+    one_crashes&& name == "bo" ? call.kill(name) : call.leave(name);
+    ASSERT_TRUE(call.run_until([&] { return !call.is_up(name); }));
+  }
+  call.set_rendezvous_up(true);
+  call.run_for(pause);
+  for (const char* name : {"ada", "cy"}) {
+    call.restart(name);
+    say(call, name, "again", 15s);
+  }
+  const auto members = call.stats("ada").members;
+  EXPECT_EQ(std::ranges::find(members, "cy", &MemberSummary::name)->muted, one_crashes);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LeavingInAnOutage,
+                         testing::Combine(testing::Bool(), testing::Values(1s, 10min)));
+
 }  // namespace
 }  // namespace lanternhall::story

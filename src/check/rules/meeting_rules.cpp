@@ -85,8 +85,9 @@ void MeetingRules::on_applied(Seat seat, const Applied& event) {
 
 void MeetingRules::follow(Seat witness, const Applied& event) {
   followed_ = event.index;
+  const auto stays = [](const SeatState& one) { return one.is_present && one.leaves_asked == 0; };
   if (event.after_meeting && !std::exchange(is_over_, true) && was_hosted_ &&
-      longest_vacancy_ < kVacancyThatEnds) {
+      std::ranges::any_of(seats_, stays) && longest_vacancy_ < kVacancyThatEnds) {
     call_.violated(Violation::kOrder, witness,
                    "saw its meeting end before index {}, after only {:.1f} s with no host",
                    event.index, to_seconds(longest_vacancy_));

@@ -26,6 +26,23 @@ void Farewells::send_to_all(const auto& message) {
 void Farewells::say() {
   const Bytes leave = packed_leave(replica_.seat(), 0);
   send_to_all(Submit{replica_.commit(), leave, true});
+  if (replica_.ledger().present(replica_.seat()) && have_all_others_gone())
+    replica_.store.note_all_left_at(replica_.ledger().applied());
+}
+
+bool Farewells::have_all_others_gone() const {
+  const Ledger& ledger = replica_.ledger();
+  const auto has_gone = [&](const Member& member) {
+    if (member.id == replica_.id() || member.is_service) return true;
+    const BootId run = ledger.account(member.id)->boot;
+    // It may have come back since, in a run that no host has admitted.
+    const Contact* contact = replica_.transport.find(member.id);
+    if (contact && contact->boot != run) return false;
+    const auto farewell = kept_.find(member.id);
+    return ledger.has_said_goodbye(member.id) ||
+           (farewell != kept_.end() && farewell->second.boot == run);
+  };
+  return !ledger.is_owed_goodbyes() && std::ranges::all_of(ledger.roster().members(), has_gone);
 }
 
 void Farewells::say_closing() {

@@ -13,7 +13,7 @@ class Farewells {
  public:
   explicit Farewells(Replica& replica) : replica_(replica) {}
 
-  // Tells everyone that this run ends now.
+  // Tells everyone that this run ends now. If it is the last, its folder keeps that for the next.
   void say();
   void say_closing();
   void on_closing(const Seat& run) { keep(run, true); }
@@ -32,6 +32,7 @@ class Farewells {
     bool may_reload = false;
   };
 
+  bool have_all_others_gone() const;
   void send_to_all(const auto& message);
   void keep(const Seat& run, bool may_reload);
 

@@ -189,9 +189,10 @@ class Ledger {
   bool is_left_over(const Seat& run) const;
   // It went silent, or was signed off, under the orders that still stand.
   bool owes_goodbye(MemberId member) const { return owe_goodbye_.contains(member); }
+  bool is_owed_goodbyes() const { return !owe_goodbye_.empty(); }
   // Mutes and limits stand only for the sake of such people, since nobody but services is here.
   bool keeps_orders_for_the_absent() const {
-    return !owe_goodbye_.empty() && !roster_.has_people() && !orders_await_people_;
+    return is_owed_goodbyes() && !roster_.has_people() && !orders_await_people_;
   }
   // It is on the roster only because its tab may be reloading.
   bool has_said_goodbye(MemberId member) const { return said_goodbye_.contains(member); }

@@ -60,6 +60,14 @@ bool MeetingBoundary::has_restarted_in_time(const Ledger& ledger) const {
          ledger.roster().find(replica_.id()) && replica_.isolation.found_at() == kLongAgo;
 }
 
+// Anyone who has joined since may have held another meeting, or gone on with that one.
+bool MeetingBoundary::have_all_left(const Ledger& ledger) const {
+  const Position left_at = replica_.store.all_left_at();
+  return left_at != 0 && std::ranges::all_of(ledger.accounts(), [&](const auto& each) {
+           return each.second.incarnation <= left_at;
+         });
+}
+
 Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   review();
   const Ledger& ledger = replica_.whole_ledger();
@@ -69,7 +77,8 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   const bool had_only_services = ledger.keeps_orders_for_the_absent() && client &&
                                  client->view().is_long_vacant &&
                                  client->view().end.position == ledger.applied();
-  if (!goes_on && (is_dormant_ || had_only_services)) return Boundary::kOrders;
+  if (!goes_on && (is_dormant_ || had_only_services || have_all_left(ledger)))
+    return Boundary::kOrders;
   if (!ledger.in_session()) return Boundary::kMeeting;
   // If this run is left over from an earlier meeting, its companions say nothing about this one.
   if (goes_on) return ledger.is_left_over(replica_.seat()) ? Boundary::kBacklog : Boundary::kNone;

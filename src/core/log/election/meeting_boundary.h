@@ -16,8 +16,8 @@ enum class Boundary : uint8_t {
 // has been with the meeting throughout. Any other cannot know who is still there, so it closes the
 // backlog. If the keeper has not heard a host in the last 30 s it also begins a new meeting, which
 // is a label for the minutes and lifts no order. Orders end here only if a quorum of servers has
-// run for six hours with no host, or with none but services. No date is ever read. See
-// journal/meeting-boundary.md.
+// run for six hours with no host, or with none but services, or if the winner left last and heard
+// all others say goodbye. No date is ever read. See journal/meeting-boundary.md.
 class MeetingBoundary {
  public:
   explicit MeetingBoundary(Replica& replica) : replica_(replica) {}
@@ -45,6 +45,7 @@ class MeetingBoundary {
 
  private:
   bool has_stayed(const Ledger& ledger) const;
+  bool have_all_left(const Ledger& ledger) const;
   bool has_restarted_in_time(const Ledger& ledger) const;
 
   Replica& replica_;

@@ -98,21 +98,22 @@ std::optional<OldHeader> LogStore::load_header(ByteView header) {
       Decoder{mutes}(author, number);
     }
     if (!mutes.ok()) in.fail();
-    if (is_extended) Decoder{in}.extensions(extension<15>(is_in_meeting_));
+    if (is_extended)
+      Decoder{in}.extensions(extension<15>(is_in_meeting_), extension<110>(all_left_at_));
   }
   if (!in.ok()) note_damage("its header cannot be read");
   return old;
 }
 
 Bytes LogStore::encode_header() const {
-  Bytes header((16 + Tenants::kMost + 2 * mutes_ahead_.size()) * kLongestVarint + receipt_.size());
+  Bytes header((18 + Tenants::kMost + 2 * mutes_ahead_.size()) * kLongestVarint + receipt_.size());
   Writer out(header);
   Encoder{out}(kFormatVersion, term_, voted_for_, join_offset_, tenants_, imported_, kept_,
                ByteView(receipt_), reentry_);
   const size_t mutes = out.size();
   for (const auto& [author, number] : mutes_ahead_) Encoder{out}(author, number);
   out.close_blob(mutes);
-  Encoder{out}.extensions(extension<15>(is_in_meeting_));
+  Encoder{out}.extensions(extension<15>(is_in_meeting_), extension<110>(all_left_at_));
   header.resize(out.size());
   return header;
 }
@@ -173,6 +174,12 @@ void LogStore::set_reentry(uint64_t number) {
 
 void LogStore::set_in_meeting(bool is_in_meeting) {
   if (std::exchange(is_in_meeting_, is_in_meeting) == is_in_meeting) return;
+  ++header_;
+  note_change();
+}
+
+void LogStore::note_all_left_at(Position applied) {
+  all_left_at_ = applied;
   ++header_;
   note_change();
 }
@@ -240,6 +247,7 @@ void LogStore::truncate(Position keep) {
   LANTERNHALL_REQUIRE(base() <= keep && keep <= last());
   records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
+  if (all_left_at_ > keep) note_all_left_at(0);
   if (kept_ > keep) {
     kept_ = keep;
     ++header_;

@@ -48,6 +48,10 @@ class LogStore {
   // The last run to join from this folder did not begin to leave, so it crashed or is this one.
   bool was_in_meeting() const { return is_in_meeting_; }
   void set_in_meeting(bool is_in_meeting);
+  // A run left last when it had applied this much, and had heard everyone else say goodbye. No host
+  // could store those goodbyes. 0 if none has.
+  Position all_left_at() const { return all_left_at_; }
+  void note_all_left_at(Position applied);
   // The last of that run's orders that muted this member's microphone before it was saved, or 0.
   uint64_t last_mute_ahead(BootId author) const;
   // Is stored at leisure, and so after the switch that it has turned off.
@@ -168,6 +172,7 @@ class LogStore {
   uint64_t join_offset_ = 0;
   uint64_t reentry_ = 0;
   bool is_in_meeting_ = false;
+  Position all_left_at_ = 0;
   std::vector<std::pair<BootId, uint64_t>> mutes_ahead_;  // oldest first
   Tenants tenants_;
 
