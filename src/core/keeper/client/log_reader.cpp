@@ -131,8 +131,13 @@ void LogReader::on_page(const Connection& from, Page page) {
   note_reports();
   const std::optional<Report>& report = from.report();
   const auto has_text = [](const Stamped& item) { return !item.text.empty(); };
-  if (!report || is_current(*report) == true || std::ranges::none_of(page.items, has_text))
-    return take_page(*key, std::move(page), from.round_trip());
+  if (!report || is_current(*report) == true || std::ranges::none_of(page.items, has_text)) {
+    take_page(*key, std::move(page), from.round_trip());
+    // The end has overtaken this page. To ask again would find more for as long as the host writes.
+    const auto* end = report ? std::get_if<ReadEnd>(&report->answer) : nullptr;
+    if (end && !end->lacks_it && cursor_ == report->tip.link) on_end(*report, *end);
+    return;
+  }
   if (page.attempt != attempt_) return;
   if (!doubted_) doubted_ = {*key, *report};
   if (doubted_->pages.size() < Read::kMostPages) doubted_->pages.push_back(std::move(page));
