@@ -7,6 +7,8 @@ constexpr Duration kOutageAfter = 2s;
 // After an outage, those who have gone on meeting reach the keeper by then. With more, recovery
 // could pass its 6 s.
 constexpr Duration kMembersReturnWithin = 4500ms;
+// On average, since a peer with no answer calls again about once a second.
+constexpr Duration kEndIsNoticedAfter = 500ms;
 constexpr Duration kHostReturnsWithin = 2s;  // it calls again each second while it has no answer
 constexpr Duration kLongestOutage = 1h;      // so that the first to come next week does not wait
 
@@ -77,7 +79,7 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   const bool had_only_services = ledger.keeps_orders_for_the_absent() && client &&
                                  client->view().is_long_vacant &&
                                  client->view().end.position == ledger.applied();
-  if (!goes_on && (is_dormant_ || had_only_services || have_all_left(ledger)))
+  if (have_all_left(ledger) || (!goes_on && (is_dormant_ || had_only_services)))
     return Boundary::kOrders;
   if (!ledger.in_session()) return Boundary::kMeeting;
   // If this run is left over from an earlier meeting, its companions say nothing about this one.
@@ -126,7 +128,8 @@ Time MeetingBoundary::members_awaited_until() {
   const bool has_restarted = view.uptime < 2 * kMembersReturnWithin;
   // A lone server holds all ballots for a while after its start, and takes those members' first.
   if (has_restarted && view.servers == 1) return kLongAgo;
-  const Time back = has_restarted ? replica_.now() - view.uptime : outage_ended_at_;
+  const Time back =
+      has_restarted ? replica_.now() - view.uptime : outage_ended_at_ - kEndIsNoticedAfter;
   return std::max(back, replica_.isolation.woke_at()) + kMembersReturnWithin;
 }
 
