@@ -680,20 +680,24 @@ TEST(AReopeningAfterAllHaveLeft, RevivesNoMeetingWhoseLastLeaveIsLost) {
   EXPECT_THAT(call.chats("stranger"), ElementsAre());
 }
 
+// Only the host of three servers writes a line to its disk before they have it.
 TEST(AnUnconfirmedLine, ComesUnderTheHistoryThatConfirmedIt) {
-  play_unchecked(with_a_lone_server(), [](Story& call) {
+  play_unchecked({.video_kbps = 0, .council = CouncilPolicy::kServers}, [](Story& call) {
     call.join_all({"ada", "bo", "cy"});
     say(call, "ada", "confirmed");
     call.run_for(3s);
     call.kill("cy");
     call.partition({"ada"});
     call.chat("ada", "can you hear me?");
+    call.run_for(100ms);
+    call.kill("ada");
     say(call, "bo", "carried");
-    for (const char* name : {"ada", "bo"}) call.kill(name);
+    call.kill("bo");
     call.heal();
-    suffer(call, Loss::kLogs);
+    for (const size_t server : {0, 1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
+    call.set_rendezvous_up(true);
     call.restart("ada");
-    force_reopening_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo", "cy"});
     call.restart("cy");
     EXPECT_TRUE(call.settle());
     for (const char* name : {"ada", "cy"}) {

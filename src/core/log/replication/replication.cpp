@@ -23,6 +23,7 @@ constexpr Duration kUnheardAfter = 5s;
 // The keeper keeps such a host in office, so its members must be told in time to replace it.
 constexpr Duration kUnheardUnderKeeperAfter = 2s;
 constexpr Duration kEntriesUnwantedAfter = 1s;
+constexpr Duration kStoredWithin = 250ms;  // at the keeper, as a rule
 // What a new host gives any member to answer, however long the last one had missed it.
 constexpr Duration kLastCall = 2s;
 
@@ -192,6 +193,7 @@ void Replication::append(Entry entry) {
   // Only the host of the newest term writes, and only after entries of no later term.
   LANTERNHALL_REQUIRE(store.term() == term_ && store.end().term <= term_);
   store.append(term_, encode(entry));
+  if (is_end_in_doubt()) store.hold_back_uncommitted();
   store.hurry();
   awaiting_commit_since_ = std::min(awaiting_commit_since_, replica_.now());
   if (store.council_position() == store.last()) {
@@ -203,6 +205,14 @@ void Replication::append(Entry entry) {
     if (Progress* voter = find(seat.member)) prod(*voter);
   }
   if (store.is_kept()) forewarn_deputies();
+}
+
+// After a crash, the folder cannot show whether its last entries were acknowledged. If the keeper
+// then loses the call, a reopening must keep them, though a later host may have used their indexes.
+// So they stay off the disk while the keeper is slow, and always where one lost disk would do.
+bool Replication::is_end_in_doubt() const {
+  return replica_.store.is_kept() && replica_.commit() < replica_.store.last() &&
+         (keeper().view().servers == 1 || awaiting_commit_since_ < replica_.now() - kStoredWithin);
 }
 
 // The heir becomes the root before it has read the keeper's log, and must obey this order then.
@@ -372,6 +382,7 @@ void Replication::poll(Alarm& alarm) {
   if (const std::optional<Rules> rules = rules_to_raise_to(replica_, *this))
     append({.kind = EntryKind::kCouncil, .seating = replica_.store.seating(), .rules = *rules});
   keeper_.poll(sendable_to_keeper(), alarm);
+  if (is_end_in_doubt()) replica_.store.hold_back_uncommitted();
   const Position was_durable = std::exchange(durable_at_last_poll_, replica_.store.durable());
   for (Progress& member : members_) {
     const bool waited = was_durable < member.unseated_through;

@@ -110,6 +110,7 @@ class Replication {
  private:
   Progress keepers_progress() const;
   Position sendable_to_keeper() const;
+  bool is_end_in_doubt() const;
   void forewarn_deputies();
   void note_what_waits_for_the_disk();
   void inherit_absences(Duration of_everyone);

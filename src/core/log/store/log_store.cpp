@@ -130,6 +130,7 @@ void LogStore::set_vote(Term term, MemberId voted_for) {
 void LogStore::set_kept(Position position, const Bytes& receipt) {
   if (position <= kept_) return;
   kept_ = position;
+  holds_back_ &= position < last();
   if (!receipt.empty()) receipt_ = receipt;
   ++header_;
   if (is_kept()) note_change();  // a write of its own could hold up a voter's next one
@@ -373,8 +374,21 @@ void LogStore::on_write_done(WriteId write, bool durable) {
   writing_.reset();
 }
 
+void LogStore::hold_back_uncommitted() {
+  if (std::exchange(holds_back_, true) || (writing_ ? writing_->through : durable_) <= writable())
+    return;
+  durable_ = std::min(durable_, writable());
+  if (writing_) writing_->through = writable();
+  ++header_;  // so that there is something to write
+  hurry();
+}
+
+Position LogStore::writable() const {
+  return holds_back_ && is_kept() ? std::max({kept(), council_position_, base()}) : last();
+}
+
 bool LogStore::is_written() const {
-  return durable_ == last() && durable_header_ == header_ && !snapshot_ && older_.empty();
+  return durable_ >= writable() && durable_header_ == header_ && !snapshot_ && older_.empty();
 }
 
 void LogStore::flush() {
@@ -397,10 +411,12 @@ void LogStore::write_changes() {
                   .skip = base() - std::min(durable_, base()),
                   .older = {oldest_, {older_.rbegin(), older_.rend()}}};
   if (durable_header_ != header_) write.header = encode_header();
-  for (Position position = durable_ + write.skip + 1; position <= last(); ++position) {
+  for (Position position = durable_ + write.skip + 1; position <= writable(); ++position) {
     write.append.push_back(record_of(term_at(position), body_at(position)));
   }
-  writing_ = Write{write.id, header_, last(), context_.now, std::nullopt, older_.size(), tenants_};
+  writing_ =
+      Write{write.id,      header_, std::max(durable_, writable()), context_.now, std::nullopt,
+            older_.size(), tenants_};
   if (snapshot_) writing_->snapshot = Summary::of(snapshot_->bytes);
   write_due_ = kNever;
   context_.driver.write(std::move(write));

@@ -116,6 +116,10 @@ class LogStore {
   // Packed entries that follow `after`, and reach oldest().
   void add_older(Position after, ByteView entries);
 
+  // Takes the entries after kept() and the last council entry off the disk, and writes no more of
+  // them until the whole log is committed. A crash then leaves no event in doubt.
+  void hold_back_uncommitted();
+
   // Somebody waits for what has changed so far. Otherwise changes are gathered for a while.
   void hurry() { write_due_ = std::min(write_due_, context_.now); }
   // For a peer that stops: writes what is left without waiting for the write that is under way.
@@ -160,6 +164,7 @@ class LogStore {
   Position last_council_through(Position position) const;
   void adopt_council(Position position);
   void note_change();
+  Position writable() const;
   bool is_written() const;
   void write_changes();
 
@@ -200,6 +205,7 @@ class LogStore {
   Time retry_at_ = kLongAgo;
   Duration write_time_{};
   bool failed_ = false;
+  bool holds_back_ = false;
 };
 
 }  // namespace lanternhall::control
