@@ -78,9 +78,13 @@ TEST(AReopeningThatWaits, DoesNotWaitAgainForOneWhoCameAndGaveUp) {
 TEST(AnUnaskedReopening, UsesNoIndexOfAnEventThatItNeverSaw) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "bo", "pest"});
-    miss_a_visit(call, [&] { say(call, "bo", "carried"); });
+    miss_a_visit(call, [&] { EXPECT_TRUE(call.run_until([&] { return call.host() == "bo"; })); });
     say(call, "ada", "back", 20s);
-    EXPECT_GT(index_of(call, "ada", "back"), index_of(call, "bo", "carried") + 1000);
+    const Applied join = call.diary("bo").all<Applied>().back();
+    EXPECT_EQ(join.kind, EventKind::kJoin);
+    for (const Applied& event : call.diary("ada").all<Applied>())
+      EXPECT_NE(event.index, join.index);
+    EXPECT_GT(index_of(call, "ada", "back"), join.index + 1000);
   });
 }
 
@@ -190,7 +194,8 @@ TEST(TheOwner, IsOnlyToldOfAForkIfItsKickWasRepeatedThere) {
   });
 }
 
-// Whenever the disk is lost, the line is either not yet acknowledged, or Ada does not go on unasked.
+// Whenever the disk is lost, the line is either not yet acknowledged, or Ada does not go on
+// unasked.
 TEST(AnUnaskedReopening, LosesNoLineOfAVisitor) {
   for (const char* visitor : {"bo", "stranger"}) {
     play_unchecked(with_a_lone_server(), [&](Story& call) {
@@ -211,17 +216,23 @@ TEST(AnUnaskedReopening, LosesNoLineOfAVisitor) {
 }
 
 // Ada's line is in no log but her own when she crashes, and Bo's takes its place.
-TEST(AForcedReopening, GivesNoIndexToAnEntryThatItsCrashedHostNeverConfirmed) {
-  play_unchecked(with_a_lone_server(), [](Story& call) {
+class ACrashedHost : public testing::TestWithParam<std::pair<uint32_t, Duration>> {};
+
+TEST_P(ACrashedHost, GivesNoIndexToAnEntryThatItNeverConfirmed) {
+  const Setting setting{
+      .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = GetParam().first};
+  play_unchecked(setting, [&](Story& call) {
     call.join_all({"ada", "bo"});
     say(call, "ada", "confirmed");
     call.partition({"ada"});
     call.chat("ada", "unconfirmed");
-    call.run_for(300ms);
+    call.run_for(GetParam().second);
     call.kill("ada");
     say(call, "bo", "carried");
     call.kill("bo");
-    suffer(call, Loss::kLogs);
+    for (size_t server = 0; server < setting.servers; ++server)
+      call.set_server_up(server, false, DiskFate::kEmpty);
+    call.set_rendezvous_up(true);
     call.heal();
     call.restart("ada");
     reopen_without(call, "ada", {"bo"});
@@ -231,6 +242,9 @@ TEST(AForcedReopening, GivesNoIndexToAnEntryThatItsCrashedHostNeverConfirmed) {
     EXPECT_THAT(call.chats("ada"), ElementsAre("confirmed", "back"));
   });
 }
+
+INSTANTIATE_TEST_SUITE_P(WithOneServerOrThree, ACrashedHost,
+                         testing::Values(std::pair(1U, 20ms), std::pair(3U, 500ms)));
 
 TEST(AForcedReopening, KeepsALineThatItsHostAcknowledgedInTheInstantOfItsCrash) {
   Story call(with_a_lone_server());

@@ -448,6 +448,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.presence = Presence::kPresent;
   publish(joined);
   if (!restarted) {
+    joined.arrived = applied_;
     outcome.event = next_event(EventKind::kJoin, joined);
   } else if (recorded && rules_ > Rules::kFirst) {
     outcome.event = next_event(EventKind::kRecording, joined);

@@ -96,8 +96,9 @@ struct Account {
   Position incarnation = 0;
   uint64_t last_request = 0;
   Presence presence = Presence::kPresent;
-  uint64_t lines = 0;             // of chat, by that run
-  Position reads_after = 0;       // where the meeting that first admitted it began
+  uint64_t lines = 0;        // of chat, by that run
+  Position reads_after = 0;  // where the meeting that first admitted it began
+  Position arrived = 0;      // on the roster, last. Not in snapshots, so no verdict rests on it
   Position microphone_muted = 0;  // where that run was last told to switch it off
   uint64_t demoted_ms = 0;        // only a grant that was issued later makes it a moderator
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/log/replica/access_list.h"
 #include "core/membership/targets.h"
 
 namespace lanternhall::control {
@@ -130,6 +131,7 @@ bool Admission::clear_the_way(const Entry& request) {
   if (!replica_.ledger().in_session()) {
     return replica_.attendance.is_leaving() && replica_.whole_ledger().sitting() == Sitting::kEnded;
   }
+  if (may_be_reopened_unseen()) return false;
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // The roster must be final here: the kicked must get no new secret, and keep no seat.
   if (replica_.any_uncommitted(bears_on_orders)) return false;
@@ -137,6 +139,27 @@ bool Admission::clear_the_way(const Entry& request) {
     return true;
   }
   return clear_for_kick(replica_.ledger().target_of(request)->member.id);
+}
+
+// A guest has come as the meeting fell silent, and hosts in its place. If a lone server lost the
+// call now, that meeting would reopen it unasked, knowing nothing of this guest. So nothing is
+// acknowledged until one of its members has seen the guest join, or it would be too late for that.
+bool Admission::may_be_reopened_unseen() const {
+  const Ledger& ledger = replica_.ledger();
+  const Account* host = ledger.account(replica_.id());
+  if (!host || host->arrived <= ledger.meeting_began() || host->is_appointed() ||
+      !replica_.store.is_kept() || replication_.keeper().view().servers > 1)
+    return false;
+  bool has_moderator = false;
+  bool is_recent = false;
+  for (const Progress& member : replication_.members()) {
+    const Account* account = ledger.account(member.run.member);
+    if (!account || account->incarnation > ledger.meeting_began()) continue;
+    if (member.commit >= host->arrived) return false;
+    has_moderator |= account->is_appointed();
+    is_recent |= member.absence(replica_.now()) < kStandInAfter;
+  }
+  return has_moderator && is_recent;
 }
 
 // The last host goes last, since nobody would be there to log the others' leaves.

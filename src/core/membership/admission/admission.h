@@ -48,6 +48,7 @@ class Admission {
   bool has_room_for(const Entry& request, size_t bytes, double credit);
   void append(const Entry& request);
   bool clear_the_way(const Entry& request);
+  bool may_be_reopened_unseen() const;
   bool see_off_leavers();
   bool clear_for_kick(MemberId target);
   bool relieve(MemberId member);
