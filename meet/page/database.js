@@ -80,7 +80,9 @@ export class Database {
   async #transact(mode, use) {
     const transaction = (await this.open()).transaction(this.#store, mode, { durability: this.#durability });
     const asked = use(transaction.objectStore(this.#store));
-    transaction.commit(); // or a page that closes just now would abort it
+    // A page that closes just now would otherwise abort the write. A read must end by itself, because Chromium
+    // fetches a value of over 64 kB separately, and would report the transaction complete before it has that.
+    if (mode === "readwrite") transaction.commit();
     return new Promise((resolve, reject) => {
       this.#underWay.add(reject);
       transaction.oncomplete = transaction.onabort = ({ type }) => {

@@ -1,11 +1,13 @@
 """What a visit to the page asks of its server."""
 
+import os
 import re
 import socket
 
 import pytest
 
 from harness.tabs import TabCall
+from tests.pages.chaired_meeting import all_see, until
 
 METRICS = "127.0.0.1:9710"
 
@@ -28,3 +30,20 @@ def test_a_second_visit_takes_at_most_three_requests(call: TabCall, kind: str) -
     first = requests_so_far(call)
     call.enter(ada).chat().acked()
     assert 0 < requests_so_far(call) - first <= 3 < first
+
+
+def test_a_tab_comes_back_after_a_long_chat(call: TabCall) -> None:
+    """Chromium keeps a stored value of over 64 kB in a file of its own."""
+    largest = """new Promise((give) => (indexedDB.open("lanternhall").onsuccess = ({ target }) =>
+        (target.result.transaction("entries").objectStore("entries").getAll().onsuccess =
+            ({ target }) => give(Math.max(...target.result.map(({ length }) => length))))))"""
+    (ada,) = call.meet("chromium")
+    bo = call.add_native("bo")
+
+    def has_stored_a_large_entry() -> bool:
+        [bo.request("chat", text=os.urandom(440).hex()) for _ in range(50)][-1].acked()
+        return bool(ada.evaluate(largest) > 80_000)
+
+    until(has_stored_a_large_entry, "a large entry")
+    bo.request("chat", text="the last line").acked()
+    all_see([call.enter(ada)], "#log .chat", "the last line")
