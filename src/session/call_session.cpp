@@ -360,13 +360,24 @@ bool CallSession::obey(const MicrophoneMuted& mute) {
   return is_news;
 }
 
+void CallSession::note_announced(const Applied& event) {
+  announced_through_ = event.index;
+  if (event.kind != EventKind::kMute || event.subject != peer_.id() || !event.was_foretold ||
+      !switched_on_since_foretold_)
+    return;
+  // The switching came after this mute, and a later run that applies the mute again must know that.
+  StoredProfile profile = saver_.profile();
+  profile.switched_on_after = std::max(profile.switched_on_after, event.index);
+  saver_.set_profile(std::move(profile));
+}
+
 void CallSession::announce(const Event& event) {
   if (const auto* mute = std::get_if<MicrophoneMuted>(&event); mute && !obey(*mute)) return;
   // Before the listener hears of it, so that a request which it makes in answer counts.
   const std::optional<MicrophoneMuted> whole_mute = whole_mute_in(event);
   const bool switches_off = whole_mute && obey(*whole_mute);
   incoming_.on_event(event);
-  if (const auto* applied = std::get_if<Applied>(&event)) announced_through_ = applied->index;
+  if (const auto* applied = std::get_if<Applied>(&event)) note_announced(*applied);
   if (const auto* mutes = std::get_if<UnsavedMutes>(&event); mutes && !mutes->self_muted_by.empty())
     switched_on_since_foretold_ = false;
   if (const auto* refused = std::get_if<Refused>(&event))

@@ -152,6 +152,7 @@ class CallSession final : private Driver {
   void store_confirmed();
   bool precedes_switching_on(uint64_t index) const;
   std::optional<MicrophoneMuted> whole_mute_in(const Event& event) const;
+  void note_announced(const Applied& event);
   bool obey(const MicrophoneMuted& mute);
   void announce(const Event& event);
   void end(const Event& last);

@@ -61,6 +61,10 @@ def test_a_mute_that_is_lifted_at_once_leaves_a_programs_devices_off_until_it_as
         call.rendezvous.launch()
         ada.chat().acked()
         bo.chat().acked()
+    bo.stop()
+    bo.run.process.wait()
+    call.restart(bo)  # nor as the next run applies it again
+    bo.chat().acked()
     assert len(bo.events("microphone_off")) == 1
 
 
