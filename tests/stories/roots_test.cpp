@@ -47,6 +47,17 @@ TEST_F(Roots, TheBackupTakesOverWithoutAnElection) {
   EXPECT_EQ(call.missed(guests.back()), 0U);
 }
 
+// A page that changes networks while the servers are down is cut off in this way.
+TEST_F(Roots, OneThatHearsNobodyStepsDownAndComesBackAsAMember) {
+  call.partition({"ada"}, 8s);
+  call.run_for(5s);
+  EXPECT_EQ(call.count("ada", TraceKind::kRootEnded), 1U);
+
+  call.run_for(3s);
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(call.count("ada", TraceKind::kRootBegan), 0U);
+}
+
 Duration median_gap_under_loss(Story& call, const std::string& speaker) {
   call.impair(kEveryone, {.loss = {0.1}});
   call.run_for(5s);

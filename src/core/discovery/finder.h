@@ -32,6 +32,7 @@ class Finder {
   // For one who waits in the lobby: when it last knew that it still has to.
   Time door_heard_at() const;
   bool is_behind_door_empty() const { return knocker_.have_all_gone(); }
+  bool any_server_answers() const { return client_.any_server_answers(); }
   // Its room, or whether it has a place there, is not what the log now asks for.
   bool is_misplaced() const {
     return code_ != context_.config.invite_code || only_looks_ != knocker_.is_outside();

@@ -174,6 +174,7 @@ class Transport : public Verifier {
   // direct connections does not shorten it.
   virtual std::span<const Contact> contacts() const = 0;
   virtual Time anyone_heard_at() const { return kLongAgo; }
+  virtual bool any_server_answers() const { return true; }
   // Those of them to whom it has a direct connection.
   std::vector<const Contact*> neighbours() const {
     std::vector<const Contact*> direct;

@@ -49,6 +49,7 @@ class Links final : public Transport {
   const Contact& self() const override;
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override;
+  bool any_server_answers() const override { return finder_.any_server_answers(); }
   Time anyone_heard_at() const override { return last_heard_; }
   void need_direct(MemberId member) override;
   bool is_large_call() const override { return directory_.is_large(); }

@@ -12,6 +12,8 @@ constexpr Duration kDeafAfter = 700ms;
 constexpr Duration kCountSettles = 300ms;
 // Two roots that hear each other have decided by then.
 constexpr Duration kMeetWithin = 1s;
+// Once the servers answer, the members that they list have been reached by then.
+constexpr Duration kFoundWithin = 1500ms;
 // Then it stops without a parent. What it still sends may be what keeps its asks from getting out.
 constexpr Duration kYieldFor = 1500ms;
 static_assert(kTimeForMoves + kYieldFor < kLongestOverlap);
@@ -81,7 +83,8 @@ void Role::take_epoch(const Epoch& overrules) {
 
 void Role::tick() {
   // Not before its children have gone, who would wait for it to find a parent.
-  if (around_.transport.budget().deaf && slots_.active_count() == 0) step_down();
+  if (cannot_serve()) unable_at_ = around_.now();
+  if (unable_at_ == around_.now() && slots_.active_count() == 0) step_down();
   root_failure_.tick();
   std::visit([this](auto& state) { step(state); }, state_);
   if (upstream_.is_root()) originate();
@@ -94,10 +97,30 @@ void Role::step_down() {
 
 // ---- Following, and calling the roll ----
 
+bool Role::is_alone() const {
+  const CallView& call = around_.call;
+  const Time lately = around_.now() - kSilentEdge;
+  const bool hosts =
+      call.hosting && (call.roster().members().size() == 1 || call.hosted_at > lately);
+  return !hosts && around_.transport.anyone_heard_at() <= lately;
+}
+
+// A root that has lost the members and the servers comes back sooner as an orphan, which asks for a
+// parent, than as a second root, which waits to be met.
+bool Role::cannot_serve() const {
+  return around_.transport.budget().deaf || (is_alone() && !around_.transport.any_server_answers());
+}
+
+// It stepped down for that, and the servers are back, but nobody else is.
+bool Role::is_all_that_is_left() const {
+  return upstream_.root() == around_.self() && is_alone() &&
+         around_.now() - unable_at_ >= kFoundWithin;
+}
+
 // A host needs a root even if it feeds nobody, but one that departs leaves that to its successor.
 bool Role::eligible() const {
   const CallView& call = around_.call;
-  if (!call.is_present() || around_.transport.budget().deaf) return false;
+  if (!call.is_present() || cannot_serve()) return false;
   if (departing()) return call.hosting && around_.host_role.best_successor({}) == kNobody;
   return call.hosting || takes_children();
 }
@@ -110,7 +133,7 @@ void Role::step(const Following& /*following*/) {
 
 void Role::step(CallingRoll& calling) {
   if (!eligible()) return become(Following{});
-  if (root_failure_.must_take_over()) return become(Reigning{});
+  if (root_failure_.must_take_over() || is_all_that_is_left()) return become(Reigning{});
   if (!root_failure_.starved()) return become(Following{});
   if (root_failure_.wins(calling.roll)) become(Reigning{});
 }

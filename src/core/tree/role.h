@@ -131,6 +131,9 @@ class Role {
   void proclaim_to(MemberId member);
   bool departing() const { return around_.intent() != Intent::kStaying; }
   bool takes_children() const { return around_.context.config.max_children > 0; }
+  bool is_alone() const;
+  bool cannot_serve() const;
+  bool is_all_that_is_left() const;
   bool eligible() const;
   bool yielding() const { return std::holds_alternative<Yielding>(state_); }
   bool has_lost() const { return yielding() || std::holds_alternative<Draining>(state_); }
@@ -149,6 +152,7 @@ class Role {
 
   State state_;
   Reign reign_;
+  Time unable_at_ = kLongAgo;
   Epoch highest_;                    // that this peer has heard of, without following it
   Time overheard_since_ = kLongAgo;  // a member has heard another root than its own
   std::optional<control::TransferTicket> ticket_;  // of the last transfer that it began
