@@ -25,7 +25,8 @@ void Status::begin() {
 void Status::review() {
   if (call_.waits) {
     started_ = in_touch_at_ = std::max(started_, links_.door_heard_at());
-    if (!is_overdue(started_)) return announce(PeerState::kWaiting);
+    if (!is_overdue(std::max(started_, links_.door_seemed_empty_at())))
+      return announce(PeerState::kWaiting);
   }
   if (state_ == PeerState::kWaiting)
     announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);

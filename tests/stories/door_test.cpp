@@ -209,6 +209,21 @@ TEST(Knocks, OneWhoLearnsLateOfItsAdmissionAndCannotJoinSaysSoInTime) {
   });
 }
 
+// Its first lists of the door's room are empty, and only later ones show the dead.
+TEST(Knocks, OneWhoComesAfterEveryoneInsideHasDiedSaysSoInTime) {
+  play_unchecked({.video_kbps = 0, .first_invite = true}, [](Story& call) {
+    call.join_all({"ada", "bo"});
+    call.run_for(2s);
+    call.set_server_up(1, false);
+    ASSERT_EQ(call.await(call.order("ada", kDoor, "lobby")), Answer::kAcked);
+    for (const char* name : {"ada", "bo"}) call.kill(name);
+    call.run_for(2s);
+    call.arrive("flo");
+    call.run_for(6s);
+    EXPECT_EQ(call.state("flo"), PeerState::kDisconnected);
+  });
+}
+
 TEST(Knocks, OneWhoMissedItsAdmissionFromACrowdedLobbyDoesNotSayThatItWaits) {
   EXPECT_TRUE(says_that_it_is_unanswered(numbered(50), 10s));
 }

@@ -445,15 +445,21 @@ bool Finder::knows_of_member() const {
 void Finder::note_who_is_inside() {
   const Time settled = context_.now - kUnlistedHoldsFor;
   if (knocker_.empty_since() == kNever) {
-    is_nobody_inside_ = false;
-  } else if (client_.answered_since() <= settled) {
-    is_nobody_inside_ |= is_nobody_listed() || knocker_.empty_since() <= settled;
+    nobody_inside_since_ = kNever;
+  } else if (client_.answered_since() <= settled &&
+             (is_nobody_listed() || knocker_.empty_since() <= settled)) {
+    nobody_inside_since_ = std::min(nobody_inside_since_, context_.now);
   }
 }
 
-// A server knows nothing of admissions.
+// A server knows nothing of admissions. Its first lists of the door's room can be empty by mistake.
 Time Finder::door_heard_at() const {
-  return std::min(client_.heard_at(), is_nobody_inside_ ? kNever : knocker_.informed_at());
+  const bool is_empty = nobody_inside_since_ <= context_.now - kUnlistedHoldsFor;
+  return std::min(client_.heard_at(), is_empty ? kNever : knocker_.informed_at());
+}
+
+Time Finder::door_seemed_empty_at() const {
+  return nobody_inside_since_ != kNever ? client_.heard_at() : kLongAgo;
 }
 
 std::string_view Finder::why_alone(bool had_company, std::string_view carriers_trouble) const {

@@ -31,6 +31,8 @@ class Finder {
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
   // For one who waits in the lobby: when it last knew that it still has to.
   Time door_heard_at() const;
+  // The same by lists that show nobody inside. It is kLongAgo again once one shows somebody.
+  Time door_seemed_empty_at() const;
   bool is_behind_door_empty() const { return knocker_.have_all_gone(); }
   bool any_server_answers() const { return client_.any_server_answers(); }
   // Its room, or whether it has a place there, is not what the log now asks for.
@@ -90,7 +92,7 @@ class Finder {
   Letters& letters_;
   std::optional<Secret> code_;  // that it is listed under
   Knocker knocker_{context_, directory_, letters_};
-  bool is_nobody_inside_ = false;
+  Time nobody_inside_since_ = kNever;
   bool only_looks_ = false;
   RendezvousClient client_;
   RendezvousClient::Role role_;

@@ -65,6 +65,7 @@ class Links final : public Transport {
   void forget(MemberId member) override;
   void admit(const GuestTable& guests) override;
   Time door_heard_at() const { return finder_.door_heard_at(); }
+  Time door_seemed_empty_at() const { return finder_.door_seemed_empty_at(); }
   bool is_behind_door_empty() const { return finder_.is_behind_door_empty(); }
   bool has_unlogged_bans() const override { return directory_.has_unlogged_bans(); }
   void replace_secret(const Secret& call_secret) override;
