@@ -61,8 +61,12 @@ TEST(PictureGap, WhoeverTakesADeadRootsFloorIsSeenAboutAsSoonAsHeard) {
     call.give_floor("eli");
     call.run_for(2s);
 
+    // The backup sends sound ahead by one trip, and pictures only once it has taken over.
+    constexpr Duration kTrip = 44ms;
     for (const char* name : {"bo", "cy", "di"}) {
-      EXPECT_LT(picture_gap(call, name, since), call.gap(name) + 40ms) << name << ", seed " << seed;
+      const Duration ahead = call.stats(name).depth == 0 ? 0ms : kTrip;
+      EXPECT_LT(picture_gap(call, name, since), call.gap(name) + ahead + 40ms)
+          << name << ", seed " << seed;
     }
   }
 }
@@ -89,7 +93,8 @@ TEST(PictureGap, AThinSpeakerSendsANewRootAKeyframeInPlaceOfALongReplay) {
 TEST(PictureGap, ATalkerIsSeenThoughItTakesOverFromALivingRoot) {
   for (const std::vector<double>& layers : {std::vector<double>{}, {100, 300, 900}}) {
     int takeovers = 0;
-    for (Duration stall = 100ms; stall <= 160ms; stall += 10ms) {
+    for (int story = 0; story < 14; ++story) {
+      const Duration stall = 100ms + story / 2 * 10ms;
       Story call({.video_kbps = 900, .layers_kbps = layers, .rtt_same_region_ms = 40});
       call.join_all({"ada", "bo", "cy", "di", "eli"});
       call.give_floor("bo");
@@ -97,6 +102,8 @@ TEST(PictureGap, ATalkerIsSeenThoughItTakesOverFromALivingRoot) {
       call.mark();
       const Time since = call.now();
 
+      // Without the audio that it sends ahead, nobody follows it, and so it must yield again.
+      if (story % 2 == 1) call.lose(tree::Pulse{});
       call.pause("ada", stall);
       call.run_for(3s);
 

@@ -47,6 +47,31 @@ TEST_F(Roots, TheBackupTakesOverWithoutAnElection) {
   EXPECT_EQ(call.missed(guests.back()), 0U);
 }
 
+// The backup sends the speakers' audio ahead, so nobody waits for a trip after giving the root up.
+TEST(RootsOnSlowLinks, TheRootsChildrenHearAgainAsSoonAsTheBackupDoes) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 60});
+  const Names children = {"bo", "cy", "di", "eli"};
+  call.join("ada", {.link = kFibre});
+  call.join_all(children);
+  for (const std::string& child : children) call.place(child, "ada");
+  call.run_for(4s);
+  const std::string speaker = call.stats("eli").standby ? "eli" : "di";
+  call.give_floor(speaker);
+  call.run_for(2s);
+
+  call.mark();
+  call.pause("ada", 90ms);
+  call.run_for(2s);
+  EXPECT_EQ(call.count("", TraceKind::kSwapped), 0U);
+
+  call.mark();
+  call.kill("ada");
+  call.run_for(1s);
+  for (const std::string& child : children) {
+    if (child != speaker) EXPECT_LT(call.gap(child), 140ms) << child;
+  }
+}
+
 // A page that changes networks while the servers are down is cut off in this way.
 TEST_F(Roots, OneThatHearsNobodyStepsDownAndComesBackAsAMember) {
   call.partition({"ada"}, 8s);

@@ -56,6 +56,8 @@ class Media {
 
   // For a standby's pulse: each speaker's newest audio, if it has come since then.
   void write_newest_audio(Writer& out, Time since, Duration trip) const;
+  // The same of what speakers have sent to this peer as the backup, as it would choose as the root.
+  void write_uploaded_audio(Writer& out, Duration trip) const;
   // The same from a pulse that the tree has admitted.
   void on_standby_audio(ByteView audio);
 

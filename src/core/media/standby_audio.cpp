@@ -3,16 +3,36 @@
 // A standby sends each speaker's newest audio once, with no repair. It only has to bridge the round
 // trip until a real feed opens, and that replays the rest.
 namespace lanternhall {
+namespace {
+
+void write_if_audible(Writer& out, const media::Stream& stream, media::Number number,
+                      Time arrives) {
+  const std::optional<media::Packet> packet = stream.packet(number);
+  if (!packet || !media::audible(packet->audio_level)) return;
+  Message entry(Channel::kTree);
+  media::write_packet(entry, stream.name(), *packet, {}, arrives, stream.time_to_root);
+  if (entry.size() + sizeof(uint16_t) <= out.room()) out.blob(entry.written());
+}
+
+}  // namespace
 
 void Media::write_newest_audio(Writer& out, Time since, Duration trip) const {
   for (const media::Stream* stream : streams_.live()) {
     if (stream->is_video() || stream->silenced || stream->last_released() <= since) continue;
-    const std::optional<media::Packet> packet = stream->packet(stream->released_end() - 1);
-    if (!packet || !media::audible(packet->audio_level)) continue;
-    Message entry(Channel::kTree);
-    media::write_packet(entry, stream->name(), *packet, {}, context_.now + trip,
-                        stream->time_to_root);
-    if (entry.size() + sizeof(uint16_t) <= out.room()) out.blob(entry.written());
+    write_if_audible(out, *stream, stream->released_end() - 1, context_.now + trip);
+  }
+}
+
+void Media::write_uploaded_audio(Writer& out, Duration trip) const {
+  for (const media::Stream* stream : streams_.live()) {
+    if (stream->is_video() || stream->silenced || !choice_.admits(stream->name())) continue;
+    const media::Stream::Slot* newest = stream->find(stream->end() - 1, media::Stage::kHeld);
+    if (newest == nullptr || newest->stage != media::Stage::kHeld ||
+        context_.now - newest->born >= media::kPlayable ||
+        stream->may_be_from_a_mute(newest->number)) {
+      continue;
+    }
+    write_if_audible(out, *stream, newest->number, context_.now + trip);
   }
 }
 

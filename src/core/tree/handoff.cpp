@@ -188,9 +188,9 @@ void Handoff::on_member_gone(MemberId member) {
   if (member == upstream_.parent()) upstream_.drop_parent();
 }
 
-bool Handoff::admit(MemberId from, const FeedHeader& header) {
+bool Handoff::admit(MemberId from, const FeedHeader& header, bool stands_in) {
   const bool active = from == upstream_.parent() && header.generation == upstream_.generation();
-  if (!active && !try_swap(from, header)) return false;
+  if (!active && !try_swap(from, header, stands_in)) return false;
   const Epoch& epoch = header.position.label.epoch;
   if (epoch < upstream_.epoch()) {
     ++around_.context.counters.stale_dropped;
@@ -204,7 +204,7 @@ bool Handoff::admit(MemberId from, const FeedHeader& header) {
   return true;
 }
 
-bool Handoff::try_swap(MemberId from, const FeedHeader& header) {
+bool Handoff::try_swap(MemberId from, const FeedHeader& header, bool stands_in) {
   Attempt* attempt = find(from, header.generation);
   if (attempt == nullptr) {
     reject_stale(from, header.generation);
@@ -215,8 +215,10 @@ bool Handoff::try_swap(MemberId from, const FeedHeader& header) {
     abort(header.generation, AbortReason::kLeaseEnded);
     return false;
   }
-  if (attempt->phase != Attempt::Phase::kCommitting ||
-      !header.position.label.better_than(upstream_.position().label)) {
+  const Label& label = header.position.label;
+  const bool is_feasible = stands_in ? upstream_.may_follow_stand_in(label)
+                                     : label.better_than(upstream_.position().label);
+  if (attempt->phase != Attempt::Phase::kCommitting || !is_feasible) {
     // A candidate that opens the slot at once sends no grant, though our own feed may stay ahead.
     if (!attempt->planned() && !std::exchange(attempt->answered, true)) around_.run_soon();
     return false;
@@ -343,20 +345,24 @@ bool Handoff::admit(MemberId from, const Pulse& pulse) {
     }
     return false;
   }
-  if (pulse.audio.empty() || !header.position.leads(upstream_.position(), kRescueLead))
-    return false;
-  if (around_.now() < swap_due(header)) return false;
+  const bool helps = pulse.stands_in ? upstream_.parent() == upstream_.root()
+                                     : header.position.leads(upstream_.position(), kRescueLead);
+  if (pulse.audio.empty() || !helps || around_.now() < swap_due(pulse)) return false;
   Attempt claim = *attempt;
   claim.position = upstream_.position();
-  if (!admit(from, header)) return false;
+  if (!admit(from, header, pulse.stands_in)) return false;
   claim_ = claim;
   return true;
 }
 
 // A new root has already waited out the silence.
-Time Handoff::swap_due(const FeedHeader& pulse) const {
+Time Handoff::swap_due(const Pulse& pulse) const {
   if (upstream_.parent() == kNobody) return kLongAgo;
-  const bool new_root = pulse.position.label.epoch > upstream_.epoch();
+  if (pulse.stands_in) {
+    const Time soonest = upstream_.lossy() ? kLongAgo : upstream_.heard_at() + kAlwaysBorne;
+    return std::max(upstream_.gives_root_up_at(), soonest);
+  }
+  const bool new_root = pulse.header.position.label.epoch > upstream_.epoch();
   return new_root ? upstream_.missed_at() : upstream_.suspect_at();
 }
 

@@ -74,12 +74,12 @@ class Handoff {
   void on_member_gone(MemberId member);
 
   // Whether the datagram's media may be used. May swap parents first.
-  bool admit(MemberId from, const FeedHeader& header);
+  bool admit(MemberId from, const FeedHeader& header, bool stands_in = false);
   // The same for a standby's audio. The swap needs no answer to the claim, which is then repeated
   // until the feed comes.
   bool admit(MemberId from, const Pulse& pulse);
   // Until then a pulse is refused, since the parent may yet speak.
-  Time swap_due(const FeedHeader& pulse) const;
+  Time swap_due(const Pulse& pulse) const;
   bool claiming() const { return claim_ && claim_->generation == upstream_.generation(); }
   void on_claim_honoured();
 
@@ -106,7 +106,7 @@ class Handoff {
   void send_commit(Attempt& attempt);
   void send_page(const Attempt& attempt, ByteView cursors, Page page);
   Duration resend_interval(const Attempt& attempt) const;
-  bool try_swap(MemberId from, const FeedHeader& header);
+  bool try_swap(MemberId from, const FeedHeader& header, bool stands_in);
   void swap(const Attempt& winner);
   void answer_stale(MemberId from, const Release& release);
   void reject_stale(MemberId from, Generation generation);

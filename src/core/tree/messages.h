@@ -213,8 +213,10 @@ struct Pulse {
   FeedHeader header;
   uint32_t ask = 0;  // the latest that it has granted
   ByteView audio;    // what has come since the last pulse
+  // The sender is the backup and misses the root, so the audio is straight from the speakers.
+  bool stands_in = false;
   static void fields(auto& self, auto& codec) {
-    codec(self.header, self.ask);
+    codec(self.header, self.ask, self.stands_in);
     codec.rest(self.audio);
   }
 };

@@ -12,8 +12,6 @@ constexpr Duration kLastTurn = 1500ms;
 constexpr Duration kUsuallyLost = 3ms;
 constexpr int kWaitForTimeLost = 20;
 constexpr Duration kUnknownBurst = 560ms;
-// The silence that a pause of 50 ms can make. However steady a call is, it moves nobody.
-constexpr Duration kAlwaysBorne = 50ms + kHeartbeatInterval;
 constexpr int kHailsInARound = 4;
 constexpr size_t kWitnesses = 3;
 
@@ -31,10 +29,9 @@ void RootFailure::tick() {
   if (backup == around_.self()) return accuse_as_only_child();
   if (now >= std::max(next_accusation_, upstream_.time_to_call(backup))) {
     next_accusation_ = now + upstream_.silence_limit() / 8;
-    const Duration limit = upstream_.suspect_at() - upstream_.heard_at();
-    around_.send(backup, Accuse{upstream_.position(),
-                                upstream_.lossy() ? limit : std::max(limit, upstream_.hiccup()),
-                                upstream_.lost_in_bursts()});
+    around_.send(backup,
+                 Accuse{upstream_.position(), upstream_.gives_root_up_at() - upstream_.heard_at(),
+                        upstream_.lost_in_bursts()});
   }
   around_.alarm.no_later_than(std::max(next_accusation_, upstream_.time_to_call(backup)));
 }
@@ -113,6 +110,17 @@ bool RootFailure::must_take_over() {
   }
   due = std::max(due, bursts_sat_out_at());
   return around_.has_come(due) && around_.now() - accused_at_ < limit;
+}
+
+bool RootFailure::may_soon_take_over() const {
+  const Time now = around_.now();
+  if (upstream_.parent() != upstream_.root() || now < upstream_.missed_at() ||
+      survey_.backup() != around_.self() || survey_.in_transfer() || upstream_.idle()) {
+    return false;
+  }
+  const Time due = std::max(root_suspected_at(), bursts_sat_out_at());
+  return now + around_.round_trip(upstream_.root()) + kBeaconInterval >= due &&
+         now < due + 2 * upstream_.silence_limit();
 }
 
 // By the median, since one member's bursts may be those of its own link.

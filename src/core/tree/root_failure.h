@@ -37,6 +37,8 @@ class RootFailure {
 
   // As the backup, or as a host that is alone.
   bool must_take_over();
+  // As the backup, it would within about a round trip, if the root's children agreed.
+  bool may_soon_take_over() const;
   // Neither this peer nor anyone whom it has asked has a root.
   bool starved();
   // Goes on with the roll call. True once this peer should be the root.

@@ -87,25 +87,60 @@ void StandbyGrants::end(MemberId child, Generation generation) {
 
 // In an idle call a pulse answers each renewal, and the timer only ends grants that have run out.
 Time StandbyGrants::deadline() const {
+  if (stands_in_) return pulsed_at_ + kBeaconInterval;
   if (grants_.empty()) return kNever;
   if (upstream_.beats_slowly()) return std::ranges::min(grants_, {}, &Held::expires).expires;
   return pulsed_at_ + kBeaconInterval;
 }
 
-void StandbyGrants::send_pulse(const Held& grant, ByteView audio) {
+void StandbyGrants::send_pulse(const Held& grant, ByteView audio, bool stands_in) {
   around_.trace({.kind = TraceKind::kStandbySent,
                  .other = grant.child,
                  .generation = grant.generation,
                  .epoch = upstream_.epoch()});
   const Pulse pulse{upstream_.header_for(grant.child, grant.generation, grant.epoch), grant.ask,
-                    audio};
+                    audio, stands_in};
   around_.send(grant.child, pulse, audio.empty() ? Priority::kRoutine : Priority::kAudio);
 }
 
-void StandbyGrants::pulse() {
+// The backup's first packets as the root would reach the root's other children a trip after they
+// have given the root up. So it sends them the speakers' audio ahead. If the root is alive, they
+// hear it again before their time is up, and drop these packets.
+void StandbyGrants::stand_in() {
+  std::array<uint8_t, kMessageBudget - 100> storage;
+  size_t bytes = bytes_for_a_pulse();
+  const auto audio_for = [&](MemberId child) {
+    Writer audio(storage);
+    if (bytes > 0) around_.media.write_uploaded_audio(audio, around_.round_trip(child) / 2);
+    bytes -= std::min(bytes, audio.size() + media::kLinkOverheadBytes);
+    return audio.written();
+  };
+  upstream_.note_standing_in();
+  // A claim has turned these children's grants into slots, which cannot open yet.
+  for (const Slot& slot : slots_.slots()) {
+    if (slot.state != Slot::State::kCommitted || slot.plea.parent_gone != upstream_.root() ||
+        around_.now() >= slot.expires) {
+      continue;
+    }
+    const FeedHeader header = upstream_.header_for(slot.child, slot.generation, upstream_.epoch());
+    around_.trace({.kind = TraceKind::kFeedSent,
+                   .other = slot.child,
+                   .generation = slot.generation,
+                   .epoch = upstream_.epoch()});
+    around_.send(slot.child, Pulse{header, 0, audio_for(slot.child), true}, Priority::kAudio);
+  }
+  for (const Held& grant : grants_) {
+    if (grant.covers == upstream_.root() && around_.now() < grant.expires)
+      send_pulse(grant, audio_for(grant.child), true);
+  }
+}
+
+void StandbyGrants::pulse(bool stands_in) {
   if (upstream_.is_root()) upstream_.beat();
   const Time since = std::exchange(pulsed_at_, around_.now());
   ++beacons_;
+  stands_in_ = stands_in;
+  if (stands_in_) stand_in();
   size_t bytes = bytes_for_a_pulse();
   bytes -= std::min(bytes, grants_.size() * media::kLinkOverheadBytes);
   for (size_t i = grants_.size(); i-- > 0;) {
@@ -114,6 +149,7 @@ void StandbyGrants::pulse() {
       on_member_gone(grant.child);
       continue;
     }
+    if (stands_in_ && grant.covers == upstream_.root()) continue;
     std::array<uint8_t, kMessageBudget - 100> storage;
     Writer audio(storage);
     const bool orphaned = grant.epoch < upstream_.epoch();

@@ -23,7 +23,8 @@ class StandbyGrants {
   // Ends the child's grant, if it is for this generation or an older one.
   void end(MemberId child, Generation generation);
 
-  void pulse();
+  // `stands_in`: this peer is the backup, and is about to take over from a silent root.
+  void pulse(bool stands_in);
   Time deadline() const;
 
  private:
@@ -38,7 +39,8 @@ class StandbyGrants {
     Time expires;
   };
 
-  void send_pulse(const Held& grant, ByteView audio = {});
+  void send_pulse(const Held& grant, ByteView audio = {}, bool stands_in = false);
+  void stand_in();
   size_t bytes_for_a_pulse() const;
   bool fits(MemberId child, MemberId covers) const;
 
@@ -47,6 +49,7 @@ class StandbyGrants {
   Slots& slots_;
   std::vector<Held> grants_;
   uint32_t beacons_ = 0;
+  bool stands_in_ = false;
   Time pulsed_at_ = kLongAgo;
 };
 

@@ -190,13 +190,14 @@ void Tree::take_pulse(MemberId from, const Pulse& pulse) {
 
 // So that the gap ends with the silence limit, and not with the pulse after it.
 void Tree::keep_pulse(MemberId from, const Pulse& pulse) {
-  const Time due = handoff_.swap_due(pulse.header);
+  const Time due = handoff_.swap_due(pulse);
   const Time now = around_.now();
   if (pulse.audio.empty() || now >= due || due - now > 2 * kBeaconInterval ||
       now < upstream_.missed_at()) {
     return;
   }
-  kept_pulse_ = {from, pulse.header, {pulse.audio.begin(), pulse.audio.end()}, due};
+  kept_pulse_ = {
+      from, pulse.header, {pulse.audio.begin(), pulse.audio.end()}, pulse.stands_in, due};
   around_.alarm.no_later_than(due);
 }
 
@@ -205,7 +206,7 @@ void Tree::release_kept_pulse() {
   const KeptPulse kept = *std::exchange(kept_pulse_, std::nullopt);
   if (handoff_.attempt_at(kept.from) == nullptr || around_.transport.find(kept.from) == nullptr)
     return;
-  take_pulse(kept.from, {.header = kept.header, .audio = kept.audio});
+  take_pulse(kept.from, {.header = kept.header, .audio = kept.audio, .stands_in = kept.stands_in});
 }
 
 void Tree::on_restart(MemberId member) {
@@ -228,7 +229,7 @@ void Tree::on_became_root() {
   advisor_.on_became_root();
   publish_place();
   slots_.open_committed();
-  grants_.pulse();
+  grants_.pulse(false);
 }
 
 // Any other root may have members, and they hear only what is sent to it.
@@ -283,7 +284,7 @@ void Tree::publish_new_source() {
 
 void Tree::on_timer() {
   release_eased();
-  if (around_.now() >= grants_.deadline()) grants_.pulse();
+  if (around_.now() >= grants_.deadline()) grants_.pulse(role_.may_soon_take_over());
   if (around_.now() < around_.alarm.due()) return;
   around_.alarm.clear();
   upstream_.review_silence();

@@ -49,6 +49,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
     MemberId from;
     FeedHeader header;
     Bytes audio;
+    bool stands_in;
     Time due;
   };
 

@@ -97,6 +97,18 @@ Time Upstream::suspect_at() const {
   return heard_at_ + (pinned() ? limit * 3 / 2 : limit) + idle_slack();
 }
 
+// A lossy feed cannot spare the wait, since repair adds to its gaps.
+Time Upstream::gives_root_up_at() const {
+  return lossy() ? suspect_at() : std::max(suspect_at(), heard_at_ + hiccup_);
+}
+
+// Siblings have equal labels, so standing in breaks the tie: it makes the backup's label better by
+// half a hop, and that of a member which has stood in itself as well.
+bool Upstream::may_follow_stand_in(const Label& label) const {
+  const Label& own = position_.label;
+  return label.better_than(own) || (!own.better_than(label) && own.better_than(stood_in_at_));
+}
+
 Time Upstream::missed_at() const {
   constexpr double kTwo = 2.2;
   if (idle()) return heard_at_ + scaled(kIdleInterval, kTwo);

@@ -10,6 +10,9 @@ namespace lanternhall::tree {
 // A root calls out at least this often to each member that does not follow it.
 inline constexpr Duration kLongestProclaimInterval = 200ms;
 
+// The silence that a pause of 50 ms can make. However steady a call is, it moves nobody.
+inline constexpr Duration kAlwaysBorne = 50ms + kHeartbeatInterval;
+
 // Whom a root's packets are for, and so what its own beacons are worth to it.
 enum class Audience : uint8_t {
   kCall,
@@ -66,6 +69,8 @@ class Upstream {
   Duration forbearance() const;
   // It has been replaced as the root more than once, though it was alive.
   bool is_fickle(MemberId member) const { return lapses_.count(around_.now(), member) > 1; }
+  // When this child of the root would have it replaced, which a hiccup is not worth.
+  Time gives_root_up_at() const;
   // When it will have missed two datagrams, or one of a steady feed.
   Time missed_at() const;
   // When to call on this member, if the parent stays silent, for it to answer by suspect_at().
@@ -99,6 +104,9 @@ class Upstream {
   // `held`: for how long this peer has kept the datagram back itself.
   void note_age(const FeedHeader& header, const Contact& parent, Duration held);
   void note_pulse() { pulsed_at_ = around_.now(); }
+  void note_standing_in() { stood_in_at_ = position_.label; }
+  // Whether a backup that stands in with this label may become the parent.
+  bool may_follow_stand_in(const Label& label) const;
   // Call before leaving a parent, and then with the sender of each message.
   void abandon_parent();
   void note_alive(const Contact& sender);
@@ -156,6 +164,7 @@ class Upstream {
   Time stirred_at_ = kLongAgo;
   Time idle_since_ = kNever;
   Position position_;
+  Label stood_in_at_;
   OtherRoot rival_;
   OtherRoot elder_;
   Abandoned abandoned_;
