@@ -14,6 +14,8 @@ constexpr Duration kDisconnectedAfter = 5s;
 constexpr Duration kSteadyFor = 400ms;
 // A host that lasts this long has served, though nothing was asked of it.
 constexpr Duration kTimeToServe = 1s;
+// A queue this long is a large part of why speech is late.
+constexpr Duration kTellingQueue = 150ms;
 constexpr Duration kExplainEvery = 2s;
 
 }  // namespace
@@ -30,7 +32,7 @@ void Status::review() {
   }
   if (state_ == PeerState::kWaiting)
     announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);
-  late_speech_.review(context_.now, upstream_.age());
+  late_speech_.review(context_.now, upstream_.age(), is_speech_queued());
   note_arrivals();
   note_host();
   announce(derive());
@@ -39,6 +41,18 @@ void Status::review() {
 // Each thing that a peer needs is dated by when it last had it, and never by when it found out.
 bool Status::is_overdue(Time last_had) const {
   return last_had <= context_.now - kDisconnectedAfter;
+}
+
+// On the way from the parent or at the root. Delay that shows both ways may be a longer route.
+bool Status::is_speech_queued() const {
+  const Contact* parent = links_.find(upstream_.parent());
+  const Contact* root = upstream_.is_root() ? &links_.self() : links_.find(upstream_.root());
+  return (parent != nullptr && parent->queue >= kTellingQueue && !parent->queued_there) ||
+         (root != nullptr && 1ms * root->profile.lag_ms >= kTellingQueue);
+}
+
+bool Status::is_speech_overdue() const {
+  return is_overdue(std::max(late_speech_.since(context_.now), started_));
 }
 
 void Status::note_arrivals() {
@@ -94,8 +108,7 @@ PeerState Status::derive() const {
       !is_overdue(std::min(hosted_at_, call_.chat_waits_since)) && !hosts_only_give_up();
   // Until then it can name nobody, so the application has neither a root nor media.
   const bool caught_up = !call_.roster().members().empty() && call_.incarnation != 0;
-  if (is_overdue(std::min(call_.minority_since, late_speech_.since(now))))
-    return PeerState::kDisconnected;
+  if (is_overdue(call_.minority_since) || is_speech_overdue()) return PeerState::kDisconnected;
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
   // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
@@ -126,8 +139,11 @@ std::string Status::why_disconnected() const {
     return "no parent took this peer: they are full, have no media, or do not hear it";
   }
   if (upstream_.age() > kFreshWithin) return "media arrives over a second late";
-  if (is_overdue(late_speech_.since(now)))
-    return "speech arrives over a second late: the speaker's uplink is slow or overloaded";
+  if (is_speech_overdue()) {
+    return late_speech_.is_over_a_second_late()
+               ? "speech arrives over a second late: the speaker's uplink is slow or overloaded"
+               : "speech arrives too late to be played: a link on its way is overloaded";
+  }
   if (is_overdue(upstream_.heard_above_at())) {
     return "this peer hears the call, but is not heard";
   }

@@ -36,6 +36,8 @@ class Status {
   bool begun() const { return begun_; }
 
  private:
+  bool is_speech_queued() const;
+  bool is_speech_overdue() const;
   void note_arrivals();
   void note_host();
   bool hosts_only_give_up() const;

@@ -7,10 +7,10 @@ namespace {
 
 class LateSpeechTest : public testing::Test {
  protected:
-  void hear(Duration age, Duration span) {
+  void hear(Duration age, Duration span, bool is_queued = false) {
     for (const Time end = now + span; now < end; now += 100ms) {
       speech.on_heard(age);
-      speech.review(now, {});
+      speech.review(now, {}, is_queued);
     }
   }
   bool is_stale() const { return speech.since(now) != kNever; }
@@ -24,6 +24,17 @@ TEST_F(LateSpeechTest, EndsOnAPathThatIsNeverInTime) {
   hear(1600ms, 7s);
   ASSERT_TRUE(is_stale());
   hear(500ms, 3s);
+  EXPECT_FALSE(is_stale());
+}
+
+TEST_F(LateSpeechTest, IsUnderASecondOldOnlyBehindAQueue) {
+  hear(100ms, 1s);
+  const Time last_in_time = now;
+  hear(600ms, 3s);
+  EXPECT_FALSE(is_stale());
+  hear(600ms, 3s, true);
+  EXPECT_LE(speech.since(now), last_in_time);
+  hear(300ms, 4s, true);
   EXPECT_FALSE(is_stale());
 }
 

@@ -142,7 +142,12 @@ TEST(Speech, IsStaleIfItsTwoLegsTogetherTakeOverASecond) {
     build_queue(call, "ada", "cy", 700ms);
     call.run_for(5s);
     EXPECT_EQ(call.state("cy"), PeerState::kDisconnected);
-    EXPECT_FALSE(has_said_disconnected(call, "ada"));
+    const auto why = [&](const char* name) {
+      return call.diary(name).all<StateChanged>().back().why;
+    };
+    EXPECT_THAT(why("cy"), HasSubstr("over a second late"));
+    // One leg is under a second, though it is still a queue that nobody can talk through.
+    EXPECT_THAT(why("ada"), HasSubstr("too late to be played"));
   });
 }
 

@@ -21,15 +21,21 @@ class LateSpeech {
     quickest_ = std::min(quickest_.value_or(time_to_root), time_to_root);
   }
 
-  // Call several times a second.
-  void review(Time now, Duration time_from_root) {
+  bool is_over_a_second_late() const { return age_ >= kFreshWithin; }
+
+  // Call several times a second. Listeners on a long path play later and lose nothing, but what a
+  // queue holds for longer than kPlayable is lost. `is_queued` says that one stands on the way.
+  void review(Time now, Duration time_from_root, bool is_queued) {
     if (!quickest_) return;
-    const Duration age = *std::exchange(quickest_, std::nullopt) + time_from_root;
-    const bool resumes = now - std::exchange(heard_at_, now) >= kPause;
-    if (resumes || age <= kPlayable) in_time_at_ = now - age;
-    if (resumes || age < kFreshWithin) fresh_at_ = now;
+    age_ = *std::exchange(quickest_, std::nullopt) + time_from_root;
+    const bool is_stale = age_ >= kFreshWithin || (is_queued && age_ > kPlayable);
+    const Time last_heard = std::exchange(heard_at_, now);
+    const bool resumes = now - last_heard >= kPause;
+    // A newcomer has waited since its start, and late speech does not end that wait.
+    if ((resumes && last_heard != kLongAgo) || age_ <= kPlayable) in_time_at_ = now - age_;
+    if (resumes || !is_stale) fresh_at_ = now;
     // Ages behind a long queue are rough, so a few of under a second do not show that it has gone.
-    const bool goes_on = age >= kFreshWithin && now - stale_at_ < kPause;
+    const bool goes_on = is_stale && now - stale_at_ < kPause;
     if (goes_on || now - fresh_at_ >= kLongestHiccup) stale_at_ = now;
   }
 
@@ -39,6 +45,7 @@ class LateSpeech {
   static constexpr Duration kLongestHiccup = 2s;
 
   std::optional<Duration> quickest_;  // since the last review
+  Duration age_{};
   Time heard_at_ = kLongAgo;
   Time in_time_at_ = kLongAgo;
   Time fresh_at_ = kLongAgo;
