@@ -18,7 +18,7 @@ from .browser_rig import (SETTLE_S, UNATTENDED, WINDOW_S, Results, clip, meeting
 CAMERAS, CHILDREN = 9, 8
 _SHOWN = """[...document.querySelectorAll(".tile :is(canvas, video)")].filter(
   (one) => one.videoWidth ?? one.width).length"""
-_STOP_PLAYING = 'import("./media/media.js").then(({ media }) => media.close())'
+_STOP_PLAYING = 'import("./bundle/page.js").then(({ media }) => media.close())'
 
 
 def thread_seconds(tab: Tab) -> dict[str, float]:

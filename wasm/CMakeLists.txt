@@ -71,11 +71,16 @@ set(page ${CMAKE_BINARY_DIR}/page)
 file(GLOB licences ${debian}/*/debian/copyright /usr/share/doc/wasi-libc/copyright
      /usr/share/doc/libc++-19-dev-wasm32/copyright /usr/share/doc/libfmt-dev/copyright
      /usr/share/doc/nlohmann-json3-dev/copyright /usr/share/doc/bootstrap-icons/copyright)
+# Each of these takes in what it imports. Names are kept, so that a stack trace can be read.
+set(bundles bundle/page.js bundle/page.css peer/worker/worker.js media/worker/worker.js)
 add_custom_target(page ALL
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${page}
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${root}/meet/page ${page}
   COMMAND ${CMAKE_COMMAND} -DPAGE=${page}/index.html -DOUTPUT=${page}/icons.css
           -P ${PROJECT_SOURCE_DIR}/icons.cmake
+  COMMAND ${CMAKE_COMMAND} -E chdir ${page} esbuild ${bundles} --bundle --format=esm --charset=utf8
+          --minify-whitespace --minify-syntax --outdir=. --allow-overwrite --log-level=warning
+  COMMAND ${CMAKE_COMMAND} -E chdir ${page} brotli --best ${bundles}
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module> ${page}/peer/core.wasm
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:media> ${page}/media/media.wasm
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module>.br ${page}/peer/core.wasm.br

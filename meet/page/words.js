@@ -9,7 +9,8 @@ const ATTRIBUTES = ["aria-label", "title", "placeholder"];
 const wanted = [recall("localStorage", "language", ""), ...navigator.languages].map((tag) => tag.split("-")[0])
   .find((tag) => Object.hasOwn(LANGUAGES, tag)) ?? "en";
 /** @type {Record<string, string> | undefined} */
-const loaded = wanted === "en" ? undefined : await import(`./languages/${wanted}.js`).then((file) => file.default, () => undefined);
+const loaded = wanted === "en" ? undefined
+  : await import(new URL(`languages/${wanted}.js`, document.baseURI).href).then((file) => file.default, () => undefined);
 const catalogue = new Map(Object.entries(loaded ?? {}));
 export const language = /** @type {keyof typeof LANGUAGES} */ (loaded ? wanted : "en");
 

@@ -110,6 +110,9 @@ void PageServer::answer(Exchange& exchange) {
   // The page reaches its room through this file. Here the room is not in a Worker.
   if (route == "GET backend.js")
     return exchange.answer(kOk, "text/javascript", R"(export * from "./program/backend.js";)");
+  // The bundle has the other backend built in.
+  if (route == "GET bundle/page.js")
+    return exchange.answer(kOk, "text/javascript", R"(import "../page.js";)");
   const auto* file = exchange.method == "GET" ? site_.find_original('/' + name) : nullptr;
   if (file != nullptr) exchange.answer(kOk, file->type, file->plain);
 }

@@ -14,7 +14,7 @@ LONGER_THAN_A_RELOAD_MAY_TAKE_S = 8
 
 def limit_chat(chair: Tab) -> None:
     order = "{do: 'who_may_chat', to: 'moderators'}"
-    chair.evaluate(f"import('./requests.js').then(({{ act }}) => act({order}))")
+    chair.evaluate(f"import('./bundle/page.js').then(({{ act }}) => act({order}))")
     chair.wait_for("applied", kind="who_may_chat")
 
 

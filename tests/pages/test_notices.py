@@ -9,7 +9,7 @@ from tests.pages.test_devices import onlooker, talker
 from tests.pages.test_record import minutes
 
 BE_BUSY = "void setTimeout(() => { for (const end = Date.now() + 1500; Date.now() < end;); })"
-LEAVE_LINES_UNANSWERED = """import("./requests.js").then(
+LEAVE_LINES_UNANSWERED = """import("./bundle/page.js").then(
   (all) => addEventListener("pagehide", () => all.noteWaiting(["sent", "in doubt"], [], 1)))"""
 
 

@@ -94,7 +94,7 @@ def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -
 def test_a_moderator_who_mistypes_her_name_keeps_her_link_until_she_is_in(call: TabCall) -> None:
     ada, _ = start(call)
     for_guests = ada.link
-    own = ada.evaluate('import("./page.js").then((page) => page.currentView().moderator_link)')
+    own = ada.evaluate('import("./bundle/page.js").then((page) => page.currentView().moderator_link)')
     call.invite = for_guests
     call.add_native("bo")
     second, user = visitor(call, f"{call.server.url}#{own}", "preview")
@@ -120,7 +120,7 @@ def test_a_link_that_was_cut_short_and_a_script_that_is_lost_are_explained(call:
 
     assert isinstance(ada.browser, Browser) and not user.sees("#unloaded")
     ada.browser.command("Network.enable")
-    ada.browser.command("Network.setBlockedURLs", urls=["*/gallery.js"])
+    ada.browser.command("Network.setBlockedURLs", urls=["*/bundle/page.js"])
     ada.visit(link)
     user.wait_to_see("#unloaded", "reload")
 
@@ -128,7 +128,7 @@ def test_a_link_that_was_cut_short_and_a_script_that_is_lost_are_explained(call:
 def test_the_preview_offers_the_name_that_makes_you_the_same_member(call: TabCall) -> None:
     ada, user = start(call)
     link = ada.link
-    ada.evaluate('import("./requests.js").then((all) => addEventListener("pagehide", '
+    ada.evaluate('import("./bundle/page.js").then((all) => addEventListener("pagehide", '
                  '() => all.noteWaiting(["for the first meeting"])))')
     ada.visit(call.server.url)
     ada.wait_for_screen("welcome")

@@ -269,7 +269,7 @@ class Tab(Peer, Viewer):
             return request
         if do in ("transfer_host", "move"):
             body = json.dumps({"do": do, "target": fields["to"]})
-            self.evaluate(f'import("./requests.js").then(({{ act }}) => act({body}))')
+            self.evaluate(f'import("./bundle/page.js").then(({{ act }}) => act({body}))')
             return request
         name = json.dumps(fields["target"])
         button = f"""[...document.querySelectorAll("#roster li")]

@@ -11,7 +11,7 @@ const RETRY_MS = 2000;
  */
 export function loadWorker(onSetback) {
   return new Promise((resolve) => {
-    const worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
+    const worker = new Worker(new URL("../media/worker/worker.js", import.meta.url), { type: "module" });
     const retry = () => {
       worker.onerror = worker.onmessage = null;
       worker.terminate();

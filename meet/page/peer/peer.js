@@ -21,7 +21,7 @@ const GOODBYE_MS = 60;
 
 // Making one loads the member and connects it to the servers, so do that well before the user joins.
 export class Peer {
-  #worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
+  #worker = new Worker(new URL("../peer/worker/worker.js", import.meta.url), { type: "module" });
   #connections = new Connections(this.#worker, (message) => this.#tell(message));
   #listening = new AbortController();
   #failure = "";

@@ -10,7 +10,7 @@ const HEIGHT = 720;
 const STILL_EVERY_MS = 1000;
 
 // A hidden page's own timers run once a second. It loads now, since the server may be away when a recording begins.
-const clock = new Worker(new URL("worker/clock.js", import.meta.url), { type: "module" });
+const clock = new Worker(new URL("../recording/worker/clock.js", import.meta.url), { type: "module" });
 const own = unseenVideo();
 
 export class Stage {
