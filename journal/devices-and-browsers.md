@@ -89,3 +89,14 @@ It aborts the running script when a process is about to lose its last tab, so wh
 
 The abort takes one script, so the handler is now registered twice, and the second does nothing if the first finished. Both Firefox cases passed in six runs of six.
 `beforeunload` comes early enough too, but the user can still stay after it, and the others would already have logged the goodbye.
+
+## Firefox froze on PulseAudio
+
+Three of ten calls between two Firefoxes on PulseAudio froze one of them for good. In each, gdb showed the same ring. The page's thread waited for an answer from the parent process,
+the parent's PulseAudio thread waited in a callback for the page's graph, and the graph waited for a lock. The page reads `outputLatency` once a second, and that was the only thing on its thread
+that asks the device anything. A bare page that opened contexts and read it froze at the 32nd, and one that read `baseLatency` did all 40.
+
+The page no longer reads it in Firefox on Linux. There, and in Safari before 18.4, which lacks it, the pictures wait as if the device took 60 ms. That is within what people miss for any device from
+15 to 185 ms. The former 0 was outside it for wireless headsets. Telling a headset by its label was not built, since a page sees the labels of microphones only.
+
+Firefox's mock sound card, which the tests used, crashed on the spare context of 432 kHz, and could not have shown this freeze. The tests now give each Firefox a real PulseAudio.

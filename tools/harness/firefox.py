@@ -8,6 +8,7 @@ from typing import Any
 
 from .clock import wait_until
 from .network import Network
+from .sound_server import SoundServer
 
 _START_WITHIN_S = 90
 _ENTER = "\ue007"
@@ -15,7 +16,6 @@ _PREFERENCES = {
     "marionette.port": 0,
     "media.navigator.streams.fake": True,
     "media.navigator.permission.disabled": True,
-    "media.cubeb.force_mock_context": True,  # with no sound card, no AudioContext runs
 }
 
 
@@ -23,9 +23,10 @@ class Firefox:
     """Has those of Browser's methods that need no DevTools."""
 
     def __init__(self, network: Network, folder: Path, *sound: str, **preferences: object) -> None:
-        """`sound` is the environment of a SoundServer, whose loudspeaker it then uses."""
-        if sound:
-            preferences["media.cubeb.force_mock_context"] = False
+        """`sound` is the environment of a SoundServer, or else it gets one of its own."""
+        if not sound:  # with no sound card, no AudioContext runs
+            self._sound_server = SoundServer(network)
+            sound = tuple(self._sound_server.environment)
         assert network.isolated, "Firefox calls its makers' servers"
         folder.mkdir(exist_ok=True)
         (folder / "user.js").write_text("".join(

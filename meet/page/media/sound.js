@@ -5,6 +5,10 @@ import { Outlet } from "./outlet.js";
 const LOOK_EVERY_MS = 1000;
 // After a phone call or a change of headset, Safari may leave one that says that it runs, and does not.
 const STALLED_AFTER_LOOKS = 5;
+// Firefox asks PulseAudio for it under a lock that its playing needs, which can freeze the tab for good.
+const MAY_ASK_LATENCY = "outputLatency" in AudioContext.prototype && !/X11.*Firefox/.test(navigator.userAgent);
+// People miss sound that is 45 ms early or 125 ms late, so this serves a wire and most wireless headsets alike.
+const UNKNOWN_LATENCY_S = 0.06;
 
 export class Sound {
   /** @type {AudioContext | undefined} */
@@ -38,7 +42,8 @@ export class Sound {
   }
 
   get latencyMs() {
-    return 1000 * ((this.#context?.baseLatency ?? 0) + (this.#context?.outputLatency ?? 0)) + (this.#outlet?.delayMs ?? 0);
+    const device = MAY_ASK_LATENCY ? this.#context?.outputLatency ?? 0 : UNKNOWN_LATENCY_S;
+    return 1000 * ((this.#context?.baseLatency ?? 0) + device) + (this.#outlet?.delayMs ?? 0);
   }
 
   /** Until the user clicks, or a phone call ends. One that is only slow to start is given a moment. */
