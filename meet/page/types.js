@@ -148,6 +148,7 @@
  * Where the member runs: in the page's own Worker, or in lanternhall-meet.
  * @typedef {object} Room
  * @property {() => Promise<Preview>} preview tells the call nothing
+ * @property {() => Promise<void> | undefined} [loaded] resolves once it has no more to download
  * @property {() => Promise<Visits>} [visits]
  * @property {(number: number) => Promise<SavedFile[]>} [keptMinutes] of one of those visits' meetings
  * @property {(visit: Visit) => Promise<MessagePort | string>} join gives the way to the member for sound and picture

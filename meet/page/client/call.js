@@ -124,11 +124,12 @@ export class Call {
     if (!room) this.#server = placeOf(link, server);
     this.#room = room ?? new WorkerRoom(this.#server, link, (event) => this.#takeEvent(event));
     current = this;
-    media.open();
     this.#requests = new Requests(this.#room);
     this.devices = new Devices((request) => this.send(request), () => this.#change(), switchNotes);
     this.ended = new Promise((resolve) => (this.#onEnded = resolve));
     if (!room) this.preview().catch(() => {}); // join() tells of that
+    // Joining needs only the member, and leaves the line idle for the rest.
+    media.open(this.#room.loaded?.());
   }
 
   /**

@@ -55,6 +55,10 @@ export class WorkerRoom {
     return { name: "", microphone: true, camera: true, muted: false, mutes: 0, quietings: 0 };
   }
 
+  loaded() {
+    return this.#peer?.loaded;
+  }
+
   /** @returns {Promise<Visits>} */
   async visits() {
     if (!this.#link) return {};

@@ -72,9 +72,10 @@ function onMessage({ data }) {
   if (data.kind === "statistics") awaitingRows.shift()?.(data.rows);
 }
 
-function open() {
+/** @param {Promise<void>} [after] what should have the line first */
+function open(after = Promise.resolve()) {
   if (loading) return;
-  const own = (loading = loadWorker(() => setFailure(UNLOADED)));
+  const own = (loading = after.then(() => loadWorker(() => setFailure(UNLOADED))));
   own.then(({ worker }) => {
     if (loading !== own) return;
     worker.onerror = () => setFailure(FAILED);

@@ -11,6 +11,7 @@
 
 /**
  * @typedef {Command
+ *   | {kind: "loaded"}
  *   | {kind: "started"}
  *   | {kind: "failed", why: string}
  *   | {kind: "room", text: string}

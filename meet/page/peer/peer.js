@@ -28,6 +28,9 @@ export class Peer {
   #isMember = false;
   /** @type {Event | undefined} */
   #answeredHiding;
+  #onLoaded = () => {};
+  /** @type {Promise<void>} Resolves once the member has no more to download, even if it has failed. */
+  loaded = new Promise((resolve) => (this.#onLoaded = resolve));
   #onStarted = () => {};
   /** @type {(why: string) => void} */
   #onFailed = () => {};
@@ -100,6 +103,7 @@ export class Peer {
 
   close() {
     this.#listening.abort();
+    this.#onLoaded();
     this.#worker.terminate();
     this.#connections.end();
   }
@@ -145,6 +149,8 @@ export class Peer {
       dispatchEvent(new CustomEvent("lanternhall", { detail: data.text }));
     } else if (data.kind === "failed") {
       this.#fail(data.why);
+    } else if (data.kind === "loaded") {
+      this.#onLoaded();
     } else if (data.kind === "started") {
       this.#isMember = true;
       this.#tellDevice();

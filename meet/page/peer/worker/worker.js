@@ -108,6 +108,7 @@ function prepare(server) {
   firstServer = server;
   loading = Promise.all([fetchGroups().catch(() => undefined), module.load(new URL("../core.wasm", import.meta.url), imports)])
     .then(([groups]) => input("prepare", new URL(server).hostname, groups ?? "", Number(groups !== undefined)));
+  loading.catch(() => {}).then(() => tell({ kind: "loaded" }));
 }
 
 /** @param {{name: string, link: string, token: string, isSomeoneElse: boolean, awaitsGrant: boolean}} visit */
