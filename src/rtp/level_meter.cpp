@@ -22,6 +22,12 @@ constexpr int kMostSamples = kSampleHz * 120 / 1000;  // in each, of the longest
 constexpr double kFullScale = 32768;
 constexpr double kQuietestDb = 127;
 constexpr uint8_t kLevelBits = 0x7f;
+// A page's microphone labels every packet, and the decoder would be a tenth of its download.
+#ifdef __wasm__
+constexpr bool kDecodesOpus = false;
+#else
+constexpr bool kDecodesOpus = true;
+#endif
 
 uint8_t level_of(std::span<const int16_t> samples) {
   double energy = 0;
@@ -100,7 +106,7 @@ std::optional<uint8_t> LevelMeter::measure(Codec codec, ByteView payload) {
                            codec == Codec::kPcmu ? mu_law_sample : a_law_sample);
     return level_of(std::span(samples).first(payload.size()));
   }
-  if (codec != Codec::kOpus) return std::nullopt;
+  if (codec != Codec::kOpus || !kDecodesOpus) return std::nullopt;
   if (!opus_) opus_.reset(opus_decoder_create(kSampleHz, kChannels, nullptr));
   if (!opus_) throw std::bad_alloc();
   const int count = opus_decode(opus_.get(), payload.data(), static_cast<int>(payload.size()),
