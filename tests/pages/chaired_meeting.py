@@ -142,7 +142,8 @@ class ChairedMeeting:
             answered = len(self.chair.events("acked") + self.chair.events("refused"))
             if victim.host_name != victim.name and answered not in answers:
                 answers.append(answered)
-                self.chair.evaluate(f'import("./bundle/page.js").then(({{ act }}) => act({transfer}))')
+                self.chair.evaluate(
+                    f'import("./bundle/page.js").then(({{ act }}) => act({transfer}))')
             return victim.host_name == victim.name
 
         until(hosts, f"{victim} to host")

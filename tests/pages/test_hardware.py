@@ -26,6 +26,7 @@ SHARE_A_STILL_SLIDE = f"""void (navigator.mediaDevices.getDisplayMedia = async (
 }})"""
 POSE_AS_AN_IPHONE = """{
   delete window.MediaStreamTrackProcessor;
+  delete AudioContext.prototype.outputLatency;
   delete Element.prototype.requestFullscreen;
   delete Document.prototype.fullscreenEnabled;
   Object.defineProperties(navigator, { audioSession: { value: {} }, maxTouchPoints: { value: 5 } });
@@ -64,6 +65,15 @@ def test_a_tab_sends_while_its_loudspeaker_is_stalled_or_gone(call: TabCall, kin
     everyone_chats([ada, bo])
     call.sound.kill()
     everyone_chats([ada, bo, onlooker(call, "cy")])
+
+
+def test_firefox_is_never_asked_for_a_delay_whose_answer_can_freeze_it(call: TabCall) -> None:
+    ada = call.open_browser("firefox")
+    ada.in_preview = """void Object.defineProperty(AudioContext.prototype, "outputLatency",
+      { get: () => (window.wasAsked = 1) })"""
+    call.enter(ada)
+    until(lambda: ada.statistics("playout")["playoutDelay"], "the page to reckon the delay")
+    assert not ada.evaluate("window.wasAsked")
 
 
 def test_a_recording_keeps_its_sound_after_an_error_of_the_sound_device(call: TabCall) -> None:
@@ -160,6 +170,7 @@ def test_the_ways_of_an_iphone_work_in_a_chromium_that_poses_as_one(call: TabCal
     until(lambda: ada.evaluate("sounds.some((sound) => sound.currentTime > 0)"), "an element")
     assert ada.evaluate("window.askedToPersist")
     bo.wait_to_see("ada")
+    until(lambda: ada.statistics("playout")["playoutDelay"] >= 0.06, "time for a wireless headset")
 
     bo.evaluate(SHARE_A_STILL_SLIDE)
     press(bo, "#screen")

@@ -94,7 +94,7 @@ def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -
 def test_a_moderator_who_mistypes_her_name_keeps_her_link_until_she_is_in(call: TabCall) -> None:
     ada, _ = start(call)
     for_guests = ada.link
-    own = ada.evaluate('import("./bundle/page.js").then((page) => page.currentView().moderator_link)')
+    own = ada.evaluate('import("./bundle/page.js").then((all) => all.currentView().moderator_link)')
     call.invite = for_guests
     call.add_native("bo")
     second, user = visitor(call, f"{call.server.url}#{own}", "preview")
@@ -123,6 +123,15 @@ def test_a_link_that_was_cut_short_and_a_script_that_is_lost_are_explained(call:
     ada.browser.command("Network.setBlockedURLs", urls=["*/bundle/page.js"])
     ada.visit(link)
     user.wait_to_see("#unloaded", "reload")
+
+
+def test_the_preview_needs_two_files_and_each_worker_one(call: TabCall) -> None:
+    ada, _ = start(call)
+    wait_until(ada.all_statistics, "sound and picture")
+    files = ada.evaluate("""performance.getEntriesByType("resource").map(
+      ({ name }) => name.slice(document.baseURI.length)).filter((name) => !/clock/.test(name))""")
+    assert sorted(files[:2]) == ["bundle/page.css", "bundle/page.js"]
+    assert sorted(files[2:]) == ["media/worker/worker.js", "peer/worker/worker.js"]
 
 
 def test_the_preview_offers_the_name_that_makes_you_the_same_member(call: TabCall) -> None:

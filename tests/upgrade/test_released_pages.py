@@ -56,7 +56,8 @@ def test_a_chair_keeps_her_minutes_her_rights_and_every_index(
 
         call.enter(chair)
         # Her removal of a guest switched the lobby on, so only a moderator can let this one in.
-        chair.evaluate("""import("./bundle/page.js").then(({act}) => act({do: "door", to: "open"}))""")
+        chair.evaluate(
+            """import("./bundle/page.js").then(({act}) => act({do: "door", to: "open"}))""")
         newcomer = call.add_native("di")
         assert newcomer.chat().acked()["index"] > len(notes["events"])
         assert applied(chair)[:len(notes["events"])] == notes["events"]
