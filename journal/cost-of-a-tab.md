@@ -69,7 +69,25 @@ Browsers take Brotli only by HTTPS or from loopback, so the earlier trials had m
 
 At 1.6 Mbit/s and round trips of 150 ms, the first picture then took 11.0 s. The page's 71 scripts and styles took until 2.7 s, in rounds of six requests. The two modules took 6.1 s more, and joining 2.1 s.
 
-Preloading the module from the HTML gave 8.8 s, and was not kept. The scripts then wait in the module's queue, so the preview came at 4.9 s. That loses for anyone who spends over 4 s on their name and permissions, which a first visitor does. Bundling the scripts would win both ways, but they find their Workers by their own addresses, and `lanternhall-meet` replaces one of them.
+Preloading the module from the HTML gave 8.8 s, and was not kept. The scripts then wait in the module's queue, so the preview came at 4.9 s. That loses for anyone who spends over 4 s on their name and permissions, which a first visitor does.
+
+So the scripts were bundled after all. They find their Workers by their own addresses, which now go through `../`, and `lanternhall-meet` answers for the bundle with the plain modules. Each row below adds to the one before, and is from one or two runs that differed by at most 0.25 s.
+
+| change | preview, s | first picture, s |
+| --- | --- | --- |
+| Before | 2.6 | 11.3 |
+| One script, one style sheet and one file for each Worker, by esbuild, with Brotli | 1.0 | 9.5 |
+| The media module waits for the member's, and loads during the join | 1.0 | 8.9 |
+| The member leaves out Opus's decoder, which only measured unlabelled sound (829 to 776 kB) | 1.0 | 8.6 |
+| The HTML preloads the member's module (not kept) | 1.2 | 8.3 |
+
+The preload helps only if the Worker's request joins the page's in the browser's cache. It does in Chromium and Firefox, but where it did not, a phone would download 776 kB twice, and Safari cannot be tried here.
+
+We had expected much of the optimisers, but Brotli already removes what they remove. From 3,012 kB plain and 829 with Brotli, LTO gave 2,593 and 834, `wasm-opt -Oz` 2,291 and 809, and the linker's `--compress-relocations` 2,803 and 828. None was worth its time in each build.
+
+The target of 7 s is missed. Of the 8.6 s, 1.0 is the page, 0.6 starting the Worker, 4.1 the module's bytes, 0.45 the WebSocket and 2.4 the join's 14 round trips. With the line full from the first reply it would still be 7.6. ICU is 138 kB of the module, or 0.7 s, but every member must judge look-alike names alike and at once, so it cannot come later.
+
+The bundle may also have mended Safari. `words.js` awaits its catalogue at the top level, and by MDN's compatibility data Safari before 27 fails when several modules import such a one at once. We checked the page's other features against that data too, and the oldest browsers stay Chrome 141, Firefox 128 and Safari 16.4.
 
 ## Old and new in turn
 

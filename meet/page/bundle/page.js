@@ -3,5 +3,6 @@
 
 // The modules themselves are then other instances, so whoever debugs or tests the page takes these.
 export * from "../page.js";
+export * from "../backend.js";
 export * from "../media/media.js";
 export * from "../requests.js";
