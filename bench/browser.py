@@ -129,9 +129,9 @@ def glass_to_glass(options: argparse.Namespace) -> Results:
 
 # The cores that each part needs, and whether it runs in each browser. The longest come first.
 PARTS: dict[Part, tuple[int, bool]] = {
-    browser_gaps.host_killed_with_cameras: (20, False),
-    browser_gaps.host_killed: (9, False),
-    browser_gaps.host_killed_when_starved: (3, False),
+    browser_gaps.host_killed_with_cameras: (15, False),
+    browser_gaps.host_killed: (12, False),
+    browser_gaps.host_killed_when_starved: (5, False),
     browser_sound.mouth_to_ear: (3, True),
     browser_cost.relay: (5, True),
     glass_to_glass: (3, False),

@@ -15,6 +15,8 @@ from .browser_rig import SETTLE_S, WINDOW_S, Load, Results, janus, meeting, swit
 # A call whose cores are busier than this measures them, and not the system.
 MOST_BUSY_PERCENT = 80
 STARVED_PAGES, STARVED_CORES = 5, 2
+# A dead host's browser starts again on these, as on a machine of its own, so it holds nobody up.
+SPARE_CORES = 2
 
 
 def gather(call: TabCall, pages: int, cameras: bool = False) -> list[Tab]:
@@ -45,12 +47,15 @@ def confine(tab: Tab, cores: list[int]) -> None:
 def deaths(case: str, count: int, pages: int, cameras: bool = False, cores: int = 0) -> Results:
     """In one call. Each dead host comes back before the next dies. `cores` confines the pages."""
     results: Results = {}
+    ours = sorted(os.sched_getaffinity(0))
+    shared, spare = ours[:-SPARE_CORES] or ours, ours[-SPARE_CORES:]
+    os.sched_setaffinity(0, shared)
     with meeting(0.1) as call:
         tabs = gather(call, pages, cameras)
         time.sleep(SETTLE_S / 2)
         for _ in range(count):
-            for tab in tabs * bool(cores):
-                confine(tab, sorted(os.sched_getaffinity(0))[:cores])
+            for tab in tabs:
+                confine(tab, shared[:cores or None])
             time.sleep(SETTLE_S / 2)
             audio_gaps_ms(tabs)
             load = Load()
@@ -69,7 +74,9 @@ def deaths(case: str, count: int, pages: int, cameras: bool = False, cores: int 
             results.setdefault(f"{name}, the host killed, ms", []).extend(audio_gaps_ms(others))
             results.setdefault(f"{name}, until an orphan has a new parent, ms", []).extend(
                 1000 * (tab.wait_for("parent", began)["at"] - stopped_at) for tab in orphans)
+            os.sched_setaffinity(0, spare)
             host.start_browser()
+            os.sched_setaffinity(0, shared)
             call.enter(host)
     return results
 

@@ -87,15 +87,14 @@ class Load:
     """How busy this process's cores have been, counting what the machine's host has stolen."""
 
     def __init__(self) -> None:
+        self._ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
         self._idle, self._total = self._ticks()
 
     def percent(self) -> float:
         idle, total = self._ticks()
         return 100 - 100 * (idle - self._idle) / max(total - self._total, 1)
 
-    @staticmethod
-    def _ticks() -> tuple[int, int]:
-        ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    def _ticks(self) -> tuple[int, int]:
         lines = map(str.split, Path("/proc/stat").read_text().splitlines())
-        rows = [list(map(int, words[1:9])) for words in lines if words[0] in ours]
+        rows = [list(map(int, words[1:9])) for words in lines if words[0] in self._ours]
         return sum(row[3] + row[4] for row in rows), sum(sum(row) for row in rows)
