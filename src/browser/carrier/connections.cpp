@@ -68,6 +68,11 @@ Time Connections::turn_due() const {
 }
 
 void Connections::on_timer(Time now) {
+  for (auto& [to, packer] : packers_) {
+    if (packer.deadline() > now) continue;
+    auto* live = static_cast<Connection*>(use(now, to));
+    packer.flush([&](ByteView frame) { return live != nullptr && live->blanks().send(frame); });
+  }
   if (gathered_by_ <= now) {
     network_ = std::exchange(gathered_, Network::kNone);
     gathered_by_ = kNever;
@@ -122,7 +127,8 @@ bool Connections::send(Time now, const Address& to, ByteView datagram) {
   auto* live = static_cast<Connection*>(use(now, to));
   if (live == nullptr) return false;
   first_sent_at_ = std::min(first_sent_at_, now);
-  return live->blanks().send(datagram);
+  packers_[to].add(now, datagram, [&](ByteView frame) { live->blanks().send(frame); });
+  return true;
 }
 
 bool Connections::takes(const Address& to, Priority priority) const {
