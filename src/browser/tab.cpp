@@ -499,8 +499,7 @@ void Tab::on_frame(Time now, ConnectionId id, std::span<uint8_t> payload) {
   const std::optional<Address> from = carrier_->connections().on_received(id);
   if (!from) return;
   carrier_->count_datagram();
-  static std::map<Address, gateway::Unpacker> unpackers;
-  unpackers[*from].take(payload, [&](auto whole) { session().handle_datagram(now, *from, whole); });
+  session().handle_datagram(now, *from, payload);
   settle(now);
 }
 

@@ -68,11 +68,6 @@ Time Connections::turn_due() const {
 }
 
 void Connections::on_timer(Time now) {
-  for (auto& [to, packer] : packers_) {
-    if (packer.deadline() > now) continue;
-    auto* live = static_cast<Connection*>(use(now, to));
-    packer.flush([&](ByteView frame) { return live != nullptr && live->blanks().send(frame); });
-  }
   if (gathered_by_ <= now) {
     network_ = std::exchange(gathered_, Network::kNone);
     gathered_by_ = kNever;
@@ -127,8 +122,7 @@ bool Connections::send(Time now, const Address& to, ByteView datagram) {
   auto* live = static_cast<Connection*>(use(now, to));
   if (live == nullptr) return false;
   first_sent_at_ = std::min(first_sent_at_, now);
-  packers_[to].add(now, datagram, [&](ByteView frame) { live->blanks().send(frame); });
-  return true;
+  return live->blanks().send(datagram);
 }
 
 bool Connections::takes(const Address& to, Priority priority) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "browser/carrier/turn_probes.h"
-#include "core/gateway/packing.h"
 
 namespace lanternhall::browser {
 
@@ -32,9 +31,7 @@ class Connections final : public gateway::Dialler {
 
   void on_timer(Time now) override;
   Time deadline() const override {
-    Time packed = kNever;
-    for (const auto& [to, packer] : packers_) packed = std::min(packed, packer.deadline());
-    return std::min({packed, Dialler::deadline(), gathered_by_, turn_due(), probes_.deadline()});
+    return std::min({Dialler::deadline(), gathered_by_, turn_due(), probes_.deadline()});
   }
 
   // Where STUN has last seen this browser, with no port to speak of. IPv4 is preferred.
@@ -56,7 +53,6 @@ class Connections final : public gateway::Dialler {
   void judge_network(Time now, const Offer& offer);
   Time turn_due() const;
 
-  std::map<Address, gateway::Packer> packers_;
   WebRtc& web_rtc_;
   Address own_;
   const IceServers& servers_;

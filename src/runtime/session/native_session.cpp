@@ -1,6 +1,5 @@
 #include "runtime/session/native_session.h"
 
-#include "core/gateway/packing.h"
 #include "core/gateway/protocol.h"
 #include "runtime/session/open_folder.h"
 #include "webrtc/native_carrier.h"
@@ -113,11 +112,8 @@ void NativeSession::on_datagram(const Address& from, std::span<uint8_t> datagram
   if (loss_ > 0 && loss_draws_.chance(loss_)) return;
   webrtc::Srtp::Buffer buffer;
   if (const auto inner = carrier_->unwrap(from, datagram, buffer)) {
-    static std::map<Address, gateway::Unpacker> unpackers;
-    if (inner->datagram.empty()) return;
-    unpackers[inner->page].take(inner->datagram, [&](auto whole) {
-      session_->handle_datagram(boot_time(), inner->page, whole);
-    });
+    if (!inner->datagram.empty())
+      session_->handle_datagram(boot_time(), inner->page, inner->datagram);
     return;
   }
   if (gateway::is_page(from) || page_finder_.on_datagram(datagram, session_->invite())) return;
