@@ -8,6 +8,7 @@ import { tryPhone } from "./phone.js";
 import { comesTrue, Member } from "./trial_member.js";
 
 const STUN_WITHIN_MS = 5000;
+const CODECS = ["vp8", "avc1.42e01f", "vp09.00.10.08", "av01.0.04M.08"];
 /** @type {object[]} */
 const results = [];
 
@@ -98,9 +99,17 @@ async function phone() {
   buttonById("phone").disabled = buttonById("echo").disabled = false;
 }
 
-// It has only what the page shows and the browser's name: no link, key or address.
-function save() {
-  const text = JSON.stringify({ browser: navigator.userAgent, results }, null, 2);
+/** @param {typeof VideoEncoder | typeof VideoDecoder | undefined} coder */
+async function inHardware(coder) {
+  const answers = await Promise.all(CODECS.map((codec) =>
+    coder?.isConfigSupported({ codec, width: 640, height: 360, hardwareAcceleration: "prefer-hardware" }).catch(() => undefined)));
+  return CODECS.filter((_, at) => answers[at]?.supported);
+}
+
+// It has only what the page shows, and the browser's name and codecs: no link, key or address.
+async function save() {
+  const hardware = { encodes: await inHardware(globalThis.VideoEncoder), decodes: await inHardware(globalThis.VideoDecoder) };
+  const text = JSON.stringify({ browser: navigator.userAgent, hardware, results }, null, 2);
   const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
   Object.assign(document.createElement("a"), { href, download: "lanternhall-check.json" }).click();
 }

@@ -1,5 +1,7 @@
 // The self-test's check for echo: plays a sound as a meeting would, and listens for it at the microphone.
 
+import { Outlet } from "../media/outlet.js";
+
 const LISTEN_MS = 1500;
 // An echo canceller first has to learn the room.
 const LEARN_MS = 3000;
@@ -20,8 +22,8 @@ function speak(context) {
   const samples = buffer.getChannelData(0);
   samples.forEach((_, at) => (samples[at] = (Math.random() - 0.5) * Math.sin((8 * at) / sampleRate) ** 2));
   const noise = new AudioBufferSourceNode(context, { buffer, loop: true });
-  noise.connect(new BiquadFilterNode(context, { frequency: 3000 })).connect(context.destination);
   noise.start();
+  return new Outlet(noise.connect(new BiquadFilterNode(context, { frequency: 3000 })));
 }
 
 /**
@@ -54,16 +56,20 @@ async function listen(context, echoCancellation) {
  */
 export async function checkEcho() {
   const context = new AudioContext();
+  let outlet;
   try {
     const room = await listen(context, false);
-    speak(context);
+    outlet = speak(context);
     const plain = await listen(context, false);
     if (plain === -Infinity) return ["limited", "Your microphone gives no sound at all, so it may be muted."];
     if (plain - room < HEARD_DB) return ["passed", "Your microphone does not hear your loudspeaker at this volume, so there is no echo."];
-    const cancelled = await listen(context, true);
-    if (plain - cancelled >= CANCELLED_DB || cancelled - room < HEARD_DB / 2) return ["passed", "This browser cancels the echo of your loudspeaker."];
+    const cancels = () => listen(context, true).then((left) => plain - left >= CANCELLED_DB || left - room < HEARD_DB / 2);
+    if (await cancels()) return ["passed", "This browser cancels the echo of your loudspeaker."];
+    outlet.onEcho();
+    if (await cancels()) return ["passed", "The others may hear their own echo for a few seconds, and then the page cancels it."];
     return ["limited", "The others would hear their own echo from your loudspeaker, so use headphones."];
   } finally {
+    outlet?.close();
     context.close();
   }
 }
