@@ -132,8 +132,8 @@ PARTS: dict[Part, tuple[int, bool]] = {
     browser_gaps.host_killed_with_cameras: (15, False),
     browser_gaps.host_killed: (12, False),
     browser_gaps.host_killed_when_starved: (5, False),
-    browser_sound.mouth_to_ear: (3, True),
     browser_cost.relay: (5, True),
+    browser_sound.mouth_to_ear: (3, True),
     glass_to_glass: (3, False),
     browser_cost.leaf: (4, True),
     first_visit: (3, True),
@@ -141,6 +141,7 @@ PARTS: dict[Part, tuple[int, bool]] = {
     browser_gaps.handoffs: (5, False),
     browser_gaps.janus_killed: (2, False),
 }
+AT_EACH_LOSS = browser_cost.relay, browser_sound.mouth_to_ear
 
 
 def run(part: Part, options: argparse.Namespace, cores: list[int]) -> None:
@@ -194,9 +195,10 @@ def main() -> None:
     options = parser.parse_args()
     print(f"Round trips take {ROUND_TRIP_MS} ms, but for glass to glass.", flush=True)
     failed = run_side_by_side([
-        (part, argparse.Namespace(**vars(options) | {"browsers": [kind]}))
+        (part, argparse.Namespace(**vars(options) | {"browsers": [kind], "loss": [loss]}))
         for part, (_, in_each) in PARTS.items() if part.__name__ in options.only
-        for kind in (options.browsers if in_each else ["chromium"])])
+        for kind in (options.browsers if in_each else ["chromium"])
+        for loss in (options.loss if part in AT_EACH_LOSS else [0])])
     if failed:
         raise SystemExit(f"These failed: {', '.join(failed)}.")
 

@@ -16,6 +16,8 @@ from .browser_rig import (SETTLE_S, UNATTENDED, WINDOW_S, Results, clip, meeting
                           start_with_a_program, stream, switch_off)
 
 CAMERAS, CHILDREN = 9, 8
+# Newcomers measure their uplinks with megabytes of padding, which their parent has to receive.
+MEASURED_WITHIN_S = 30
 _SHOWN = """[...document.querySelectorAll(".tile :is(canvas, video)")].filter(
   (one) => one.videoWidth ?? one.width).length"""
 _STOP_PLAYING = 'import("./bundle/page.js").then(({ media }) => media.close())'
@@ -98,6 +100,16 @@ def adopt(call: TabCall, tab: Tab, children: list[Peer]) -> bool:
     return len(call.children(tab)) == len(children)
 
 
+def relay_figures(call: TabCall, tab: Tab, children: list[Peer]) -> dict[str, float]:
+    def frames() -> int:
+        return sum(child.stats()["framesReceived"] for child in children)
+
+    before, began = frames(), now()
+    return {"% of a core": cpu_percent(tab),
+            "each child's frames a second": (frames() - before) / CHILDREN / (now() - began),
+            "children": len(call.children(tab))}
+
+
 def relay(options: argparse.Namespace) -> Results:
     """It plays nothing. Each of its children watches all nine cameras."""
     results: Results = {}
@@ -110,18 +122,10 @@ def relay(options: argparse.Namespace) -> Results:
                             for number in range(CHILDREN)]
                 tab.evaluate(_STOP_PLAYING)
                 wait_until(lambda: adopt(call, tab, children), "eight children", 60)
-                time.sleep(SETTLE_S)
-                name = f"A relay of eight in {kind} at {loss:.0%} loss"
-                for _ in range(options.trials):
-                    before, began = [child.stats() for child in children], now()
-                    figures = {"% of a core": cpu_percent(tab)}
-                    for figure, key in (("frames", "framesReceived"),
-                                        ("datagrams", "packetsReceived")):
-                        gained = sum(child.stats()[key] - earlier[key]
-                                     for child, earlier in zip(children, before))
-                        figures[f"each child's {figure} a second"] = (
-                            gained / CHILDREN / (now() - began))
-                    figures["children"] = len(call.children(tab))
-                    for figure, value in figures.items():
-                        results.setdefault(f"{name}, {figure}", []).append(value)
+                for when, wait_s in ("at first", SETTLE_S), ("later", MEASURED_WITHIN_S):
+                    time.sleep(wait_s)
+                    name = f"A relay of eight in {kind} at {loss:.0%} loss, {when}"
+                    for _ in range(options.trials):
+                        for figure, value in relay_figures(call, tab, children).items():
+                            results.setdefault(f"{name}, {figure}", []).append(value)
     return results
