@@ -33,7 +33,7 @@ const joining = setInterval(() => {
 }, 50);
 const joined = new Promise((resolve) => setInterval(
   () => document.body?.dataset.screen === "meeting" && resolve(), 50,
-)).then(() => window.app ?? import(new URL("backend.js", document.baseURI)));
+)).then(() => window.app ?? import(new URL("bundle/page.js", document.baseURI)));
 const submit = (call, { request, ...line }) => {
   if (line.do === "devices") {
     return Promise.all(["microphone", "camera"].map((device) => call.devices.set(device, true)));
