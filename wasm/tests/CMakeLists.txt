@@ -7,7 +7,8 @@ outside_library(gmock_main HEADERS ${from}/googletest/include ${from}/googlemock
 target_compile_definitions(gmock_main PUBLIC GTEST_HAS_EXCEPTIONS=0 GTEST_HAS_PTHREAD=0
                            GTEST_HAS_STREAM_REDIRECTION=0 GTEST_HAS_POSIX_RE=1 _WASI_EMULATED_SIGNAL)
 portable_library(sim FOLDERS src/check src/scenario src/sim tests/support
-                 EXCEPT "/src/(check/report|scenario/file|sim/fleet|sim/search)/" USES core gmock_main)
+                 EXCEPT "/src/(check/report|scenario/file|sim/fleet|sim/search)/"
+                 USES endpoint gmock_main)
 target_include_directories(sim PUBLIC ${root}/tests ${CMAKE_CURRENT_SOURCE_DIR})
 
 add_library(test_headers OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/support/runtime.cpp)
