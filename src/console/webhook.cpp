@@ -43,14 +43,14 @@ std::string signature_of(const Bytes& secret, std::string_view text) {
 }
 
 Json json_of(const Activity& activity) {
-  constexpr std::array kTypes{"meeting.started", "member.joined", "member.left", "meeting.ended",
-                              "meeting.silent"};
+  constexpr std::array kTypes{"meeting.started", "member.joined",  "member.left",
+                              "meeting.ended",   "meeting.silent", "meeting.resumed"};
   const auto kind = static_cast<size_t>(activity.kind);
   const std::string call = fmt::format("{:02x}", fmt::join(activity.record, ""));
-  Json event{{"id", fmt::format("{}-{}-{}-{}", call, activity.at.term, activity.at.position, kind)},
-             {"type", kTypes.at(kind)},
-             {"call", call},
-             {"sequence", activity.at.position}};
+  std::string id = fmt::format("{}-{}-{}-{}", call, activity.at.term, activity.at.position, kind);
+  if (activity.heard != Duration{}) id += fmt::format("-{}", activity.heard / 1ms);
+  Json event{
+      {"id", id}, {"type", kTypes.at(kind)}, {"call", call}, {"sequence", activity.at.position}};
   if (activity.kind == Activity::Kind::kJoined || activity.kind == Activity::Kind::kLeft)
     event["member"] = fmt::format("{:016x}", static_cast<uint64_t>(activity.member));
   if (activity.time_ms != 0) event["time_ms"] = activity.time_ms;

@@ -141,9 +141,17 @@ def test_three_servers_agree_on_ids_and_tell_of_a_meeting_that_falls_silent(
         server.launch()
     (ada,) = call.gather(1)
     wait_until(lambda: len(backend.events) == 6, "each server's report")
+    backend.wait_for("started", "joined")
     servers[0].kill()
-    ada.kill()
-    backend.wait_for("started", "joined", "silent")
+    ada.pause()
+
+    def latest() -> str:
+        return str(max(backend.events, key=lambda event: event["time_ms"])["type"])
+
+    wait_until(lambda: latest() == "meeting.silent", "the silence", 60)
+    ada.resume()
+    wait_until(lambda: latest() == "meeting.resumed", "its end", 60)
+    assert {event["type"] for event in backend.events[6:]} == {"meeting.silent", "meeting.resumed"}
 
 
 @pytest.mark.parametrize("host, is_trusted, cause", [

@@ -6,6 +6,7 @@ namespace lanternhall::keeper {
 namespace {
 
 constexpr Duration kSettlesWithin = 1s;
+constexpr Duration kWaitsForQuorum = 10s;
 constexpr RowId kMostRowsAtOnce = 256;  // so that live calls hardly wait
 
 }  // namespace
@@ -24,18 +25,29 @@ void ActivityReader::poll() {
   if (meta.reported && has_copied) meta.reported = meta.last;
 }
 
+void ActivityReader::Ripening::advance(Time now, Duration length, RowId synced) {
+  if (now - since < length) return;
+  ripe = std::exchange(next, synced);
+  since = now;
+}
+
 ActivityBatch ActivityReader::read() {
   Journal& journal = context_.journal;
   if (!context_.is_lone() && std::ranges::none_of(partners_, &Partner::is_heard)) {
-    settling_ = settled_;
-  } else if (context_.now - settling_since_ >= kSettlesWithin) {
-    settled_ = std::exchange(settling_, journal.durable_row());
-    settling_since_ = context_.now;
+    settled_.next = settled_.ripe;
+    overdue_.next = overdue_.ripe;
+  } else {
+    settled_.advance(context_.now, kSettlesWithin, journal.durable_row());
+    overdue_.advance(context_.now, kWaitsForQuorum, journal.durable_row());
   }
-  ActivityBatch batch{.through = journal.meta().reported.value_or(settled_)};
-  const RowId last = std::min(settled_, batch.through + kMostRowsAtOnce);
-  while (batch.through < last) add(journal.row<Row>(++batch.through), batch.activities);
-  batch.more_follow = batch.through < settled_;
+  ActivityBatch batch{.through = journal.meta().reported.value_or(settled_.ripe)};
+  const RowId last = std::min(settled_.ripe, batch.through + kMostRowsAtOnce);
+  for (; batch.through < last; ++batch.through) {
+    const auto row = journal.row<Row>(batch.through + 1);
+    add_hosting(row, batch.activities);
+    if (!add_presence(row, batch.activities)) return batch;
+  }
+  batch.more_follow = batch.through < settled_.ripe;
   return batch;
 }
 
@@ -53,18 +65,33 @@ bool ActivityReader::has_fallen_silent(const Record& record) const {
          !record.head().hosting.goes_on && std::ranges::none_of(partners_, hears_host);
 }
 
-void ActivityReader::add(const Row& row, std::vector<Activity>& found) {
-  const auto record = [&] { return context_.records.find(row.record, context_.now); };
-  if (const auto* hosting = std::get_if<Hosting>(&row.body); hosting && !hosting->goes_on) {
-    if (const Record* silent = record(); silent && has_fallen_silent(*silent))
-      found.push_back({Activity::Kind::kSilent, row.record, silent->log().node.end});
-  }
+void ActivityReader::add_hosting(const Row& row, std::vector<Activity>& found) {
+  const auto* hosting = std::get_if<Hosting>(&row.body);
+  const auto* resumption = std::get_if<Resumption>(&row.body);
+  if (!resumption && (!hosting || hosting->goes_on)) return;
+  const Record* record = context_.records.find(row.record, context_.now);
+  if (!record) return;
+  const auto add = [&](Activity::Kind kind, LogEnd at, Duration heard) {
+    const Calendar& calendar = context_.journal.meta().calendar;
+    const Duration date = std::max(calendar.date() - calendar.since(heard), {});
+    found.push_back({kind, row.record, at, kNobody, static_cast<uint64_t>(date / 1ms), heard});
+  };
+  if (hosting && has_fallen_silent(*record))
+    add(Activity::Kind::kSilent, record->log().node.end, hosting->heard);
+  // A host that comes after a long silence begins another meeting.
+  if (resumption && record->access().meeting_began() <= resumption->at.position)
+    add(Activity::Kind::kResumed, resumption->at, resumption->heard);
+}
+
+bool ActivityReader::add_presence(const Row& row, std::vector<Activity>& found) {
   const auto* stored = std::get_if<ItemRow>(&row.body);
-  if (!stored || !stored->node.is_notable) return;
+  if (!stored || !stored->node.is_notable) return true;
   const Item item = decode<Item>(stored->item).value_or(Item{});
   const auto change = std::ranges::find(item.changes, Change::Kind::kPresence, &Change::kind);
-  const Record* holder = change == item.changes.end() ? nullptr : record();
-  if (!holder || !holder->holds(stored->node.tip.link)) return;
+  if (change == item.changes.end()) return true;
+  const Record* record = context_.records.find(row.record, context_.now);
+  if (!record || !record->holds(stored->node.tip.link)) return true;
+  if (stored->node.row > overdue_.ripe && !record->is_committed(stored->node.tip)) return false;
   const Presence& presence = change->presence;
   for (const auto& [happened, kind] : {std::pair(presence.started, Activity::Kind::kStarted),
                                        std::pair(presence.joined, Activity::Kind::kJoined),
@@ -72,6 +99,7 @@ void ActivityReader::add(const Row& row, std::vector<Activity>& found) {
                                        std::pair(presence.ended, Activity::Kind::kEnded)}) {
     if (happened) found.push_back({kind, row.record, item.end, change->member, presence.time_ms});
   }
+  return true;
 }
 
 }  // namespace lanternhall::keeper

@@ -144,6 +144,14 @@ struct Hosting {
   }
 };
 
+// A host is heard again after a silence, while the log has a meeting. It is only for the webhook.
+struct Resumption {
+  Duration heard{};  // see Calendar
+  LogEnd at;
+
+  static void fields(auto& self, auto& codec) { codec(self.heard, self.at); }
+};
+
 // The log has ended a meeting, or has been opened.
 struct Vacancy {
   Duration since{};  // see Calendar. 0 if never
@@ -166,7 +174,7 @@ struct Suspension {
 struct Row {
   RecordId record{};
   std::variant<ItemRow, Promises, Removal, Fate, Deletion, EarlierRuns, Hosting, Suspension,
-               Vacancy>
+               Vacancy, Resumption>
       body;
 
   static void fields(auto& self, auto& codec) { codec(self.record, self.body); }

@@ -56,6 +56,15 @@ bool Record::is_committed(Position deleted_through) const {
   });
 }
 
+bool Record::is_committed(const Tip& item) const {
+  const auto counts = [&](const Copy& copy) {
+    return copy.counts && copy.tip.reign == item.reign && copy.tip.link.index >= item.link.index;
+  };
+  const size_t holders = std::ranges::count_if(copies_, counts) + (counts(own_copy()) ? 1 : 0);
+  return journal_.meta().servers == 1 || tip().reign > item.reign ||
+         holders >= quorum_of(kMaxServers);
+}
+
 void Record::confirm_deletion() {
   const Position through = access().deleted_through();
   if (through > head_.deleted && is_committed(through)) order_deletion(through);

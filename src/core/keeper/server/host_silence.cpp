@@ -20,7 +20,10 @@ void Record::hear_host(Duration age) {
   if (host_heard_ && sent < *host_heard_) return;
   const bool is_first = !std::exchange(host_heard_, sent);
   const bool goes_on = age <= kSilentAfter;
-  if (is_first || (goes_on && !head_.hosting.goes_on)) set_hosting({sent, goes_on});
+  const bool begins = goes_on && !head_.hosting.goes_on;
+  if (begins && head_.hosting.heard != Duration{} && !access().additions.is_closed)
+    append_row({id_, Resumption{sent, log().node.end}});
+  if (is_first || begins) set_hosting({sent, goes_on});
 }
 
 // A host that was being heard when the server stopped counts as heard until then.

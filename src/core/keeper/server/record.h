@@ -131,6 +131,8 @@ class Record {
 
   Copy own_copy() const;
   const Copy& copy_at(size_t server) const { return copies_[server]; }
+  // A quorum is known to hold that item of the log, or a later host has built on it.
+  bool is_committed(const Tip& item) const;
   // Follows that server's removal, or takes back one that its log disproves.
   void hear(size_t server, const Copy& theirs);
   // Has the text of the log's last deletion erased, if a quorum is known to hold that.

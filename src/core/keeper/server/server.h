@@ -112,13 +112,16 @@ struct Listing {
 
 // Something that has happened to a call's meeting.
 struct Activity {
-  enum class Kind : uint8_t { kStarted, kJoined, kLeft, kEnded, kSilent };
+  enum class Kind : uint8_t { kStarted, kJoined, kLeft, kEnded, kSilent, kResumed };
 
   Kind kind{};
   RecordId record{};
   LogEnd at;
   MemberId member = kNobody;
   uint64_t time_ms = 0;  // see Presence
+  // For kSilent and kResumed, which can repeat at one end of the log: when this server heard the
+  // host, as a stamp of its Calendar. `time_ms` is then that moment by this server's date.
+  Duration heard{};
 };
 
 struct ActivityBatch {
