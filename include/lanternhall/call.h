@@ -240,7 +240,7 @@ struct CallMember {
   uint64_t id = 0;          // unlike its name, never another member's
   bool relay_only = false;  // see CallOptions
   std::string account;      // as its grant names it, if it has one
-  bool by_grant = false;    // a moderator only by that, who cannot change who has access
+  bool by_grant = false;    // a moderator only by that, who lacks some of the rights
   bool is_service = false;
 
   // By what a person sees of them, which leaves out the id.

@@ -21,7 +21,8 @@ export function drawModerating(view) {
   byId("open-moderating").hidden = !view.may.keep_order;
   if (!view.may.keep_order) find(document, "#moderating", HTMLDialogElement).close();
   for (const id of ["limits", "open-naming", "end"]) byId(id).hidden = !view.may.chair;
-  for (const id of ["door", "delete-chat", "delete-all-chat"]) byId(id).hidden = !view.may.govern;
+  byId("door").hidden = !view.may.keep_door;
+  for (const id of ["delete-chat", "delete-all-chat"]) byId(id).hidden = !view.may.govern;
   byId("open-naming").onclick = () => (box("#new-title").value = view.meeting.title);
   byId("copy-moderator-link").hidden = !link;
   const absent = listed(view.reopening_waits_for.map((name) => `\u2068${name}\u2069`));

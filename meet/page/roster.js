@@ -86,7 +86,7 @@ export function drawRoster(view, togglePin) {
   });
   search.hidden = view.members.length < SEARCH_FROM && !search.value;
   showMatches();
-  const banned = view.may.govern ? [...new Set(view.banned)] : [];
+  const banned = view.may.keep_door ? [...new Set(view.banned)] : [];
   byId("banned").hidden = banned.length === 0;
   reconcile(byId("banned"), "removed", banned.map((key) => ({ key })), (row, { key: name }) => {
     const count = view.banned.filter((other) => other === name).length;

@@ -10,7 +10,7 @@
  * @property {string} account as its grant names it, or empty
  * @property {boolean} stand_in
  * @property {boolean} relay_only
- * @property {boolean} by_grant a moderator only by that, who cannot change who has access
+ * @property {boolean} by_grant a moderator only by that, who lacks some of a moderator's rights
  * @property {boolean} service a bot or a relay
  * @property {boolean} muted by a moderator
  * @property {boolean} microphone
@@ -83,7 +83,7 @@
  * @property {boolean} name_refused that is why it has ended
  * @property {string} host
  * @property {Meeting} meeting
- * @property {Record<"chat" | "share" | "speak" | "record" | "keep_order" | "chair" | "govern", boolean>} may
+ * @property {Record<"chat" | "share" | "speak" | "record" | "keep_order" | "chair" | "keep_door" | "govern", boolean>} may
  * @property {{ number: number, name: string, reaction: string }[]} reactions the last few
  * @property {{ name: string, text: string }[]} captions
  * @property {boolean} records the user wants to, and the call has not refused

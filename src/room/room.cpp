@@ -303,6 +303,7 @@ void Room::follow_rights() {
   if (!may_record) recording_.want(false);
   show("may", {{"speak", !is_in_audience},
                {"record", may_record},
+               {"keep_door", chairs && (!own_.by_grant || meeting_.demands_grants)},
                {"govern", chairs && !own_.by_grant},
                {"chat", chairs || !meeting_.only_moderators_chat},
                {"share", chairs || !meeting_.only_moderators_share},

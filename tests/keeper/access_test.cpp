@@ -143,6 +143,29 @@ TEST_P(Access, AHostThatIsAGuestCannotTakeTheCallOver) {
   EXPECT_EQ(standing_of(kPest), Standing::kBanned);
 }
 
+TEST_P(Access, OnlyWhileAModeratorDemandsGrantsDoesAHostsWordOpenTheDoorAndLiftABan) {
+  const std::vector shut{Change::ban(id_of(kBo)), Change::set_door(Door::kLocked)};
+  const std::vector open{Change::unban(id_of(kBo)), Change::set_door(Door::kOpen)};
+  const Change demand{Change::Kind::kDemandGrants};
+  const auto is_opened_by_a_host = [&] {
+    EXPECT_TRUE(ada.say("shut", shut) && ada.say("open", open));
+    const Standing stranger = standing_of(kStranger);
+    EXPECT_EQ(standing_of(kBo) == Standing::kBanned, stranger == Standing::kLockedOut);
+    return stranger == Standing::kAdmitted;
+  };
+  ASSERT_TRUE(ada.say("forged", {demand, bed.add(kPest).endorsed(demand)}));
+  EXPECT_FALSE(is_opened_by_a_host());
+
+  ASSERT_TRUE(ada.say("demanded", {ada.endorsed(demand)}));
+  bed.run_for(3min);  // so that a restart reads the saved head
+  for (size_t server = 0; server < GetParam(); ++server) bed.restart(server);
+  bed.run_for(10s);
+  EXPECT_TRUE(is_opened_by_a_host());
+
+  ASSERT_TRUE(ada.say("waived", {ada.endorsed({Change::Kind::kWaiveGrants})}));
+  EXPECT_FALSE(is_opened_by_a_host());
+}
+
 TEST_P(Access, ABanOutlastsTheLongestList) {
   ASSERT_TRUE(ada.say("kick", {Change::ban(id_of(kPest)), Change::code(bed.suite, kCode)}));
   for (uint64_t n = 1; n <= 2100; ++n) ada.append("join", {Change::admit(MemberId{n})});

@@ -110,10 +110,31 @@ TEST_F(Grants, AnAccountHasOneDeviceWhichInheritsItsMuteAndWhoseBanShutsOutTheLa
   EXPECT_THAT(call.chats("bo"), IsEmpty());
 }
 
-TEST_F(Grants, TheirModeratorKeepsOrderButCannotChangeAccess) {
+// With nobody present, only the keeper's list can let them in.
+TEST_F(Grants, TheirModeratorLiftsABanAndOpensTheDoorAtTheKeeperToo) {
+  call.join("mo");
+  ASSERT_EQ(ask("mo", kKick, "cy"), "");
+  ASSERT_EQ(ask("mo", kDoor, "locked"), "");
+  grants["di"] = grants["ed"] = {"u5"};
+  call.arrive("di");
+  EXPECT_THAT(why_kept_out("di"), HasSubstr("locked"));
+  for (const auto& [kind, target] : {std::pair(kPromote, "bo"), {kDeleteChat, ""}, {kKick, "ada"}})
+    EXPECT_THAT(ask("mo", kind, target), HasSubstr("a grant does not give that right")) << target;
+  ASSERT_EQ(ask("mo", kUnban, "cy"), "");
+  ASSERT_EQ(ask("mo", kDoor, "open"), "");
+  for (const char* name : {"bo", "ada", "mo"}) leave(name);
+  call.run_for(1min);
+  come_back("cy");
+  leave("cy");
+  call.run_for(1min);
+  call.join("ed");
+}
+
+TEST_F(Grants, TheirModeratorKeepsOrderButCannotAppointOrErase) {
   call.join("mo");
   EXPECT_EQ(ask("mo", kMute, "bo"), "");
   EXPECT_EQ(ask("mo", kKick, "cy"), "");
+  ASSERT_EQ(ask("ada", kWhoMayJoin, "everyone"), "");
   for (const auto& [kind, target] : {std::pair(kPromote, "bo"),
                                      {kUnban, "cy"},
                                      {kDoor, "locked"},

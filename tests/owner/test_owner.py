@@ -144,6 +144,11 @@ def test_the_owner_reopens_a_call_after_a_restore(call: Call, backend: Backend) 
     assert backend.order("reopen", "force") == (0, "")
 
     ada.request("chat", text="we are back").acked()
+    for door in "locked", "open":  # the server's new list still takes her word on that
+        ada.request("door", to=door).acked()
+    ada.stop()
+    ada.run.process.wait()
+    connected(sign_in(call, backend, "bo", "u2"))
 
 
 def test_a_service_resumes_after_an_index_and_marks_where_live_begins(call: Call) -> None:

@@ -33,11 +33,11 @@ Verdict Ledger::judge_rank(const Entry& order, const Member& author) const {
   const bool lasting = kind == kPromote || kind == kUnban || kind == kDemote ||
                        (!has_target(kind) && kind != kMuteAll);
   if (author.stand_in && lasting) return Verdict::kBeyondStandIn;
-  // The keeper cannot read a grant, so it would not carry these out.
-  const bool changes_access = kind == kPromote || kind == kDemote || kind == kUnban ||
-                              kind == kDoor || kind == kReplaceInvite || kind == kDeleteChat ||
-                              kind == kSetCouncil;
-  if (author.by_grant && changes_access) return Verdict::kBeyondGrant;
+  // The keeper cannot read a grant, so it would not carry these out. See AccessList::apply().
+  const bool needs_appointment = kind == kPromote || kind == kDemote || kind == kReplaceInvite ||
+                                 kind == kDeleteChat || kind == kSetCouncil ||
+                                 (!demands_grants_ && (kind == kUnban || kind == kDoor));
+  if (author.by_grant && needs_appointment) return Verdict::kBeyondGrant;
   if (kind != kWhoMayJoin) return Verdict::kAccepted;
   return !call_                ? Verdict::kNoOwner
          : author.id == owner_ ? Verdict::kAccepted

@@ -70,20 +70,26 @@ bool AccessList::needs_endorsement(const Change& change) const {
   if (change.kind == kBan) return role_of(change.member) == Role::kModerator;
   if (change.kind == kDoor) return change.door < door_ || change.door == Door::kOpen;
   return change.kind == kPromote || change.kind == kUnban || change.kind == kLink ||
-         change.kind == kDelete || change.kind == kDemote;
+         change.kind == kDelete || change.kind == kDemote || change.kind == kDemandGrants ||
+         change.kind == kWaiveGrants;
+}
+
+bool AccessList::use_endorsement(const Change& change, const CipherSuite& suite,
+                                 const RecordId& record) {
+  const std::optional<Endorsement>& by = change.endorsement;
+  return by && role_of(suite.member_id(by->moderator)) == Role::kModerator &&
+         is_endorsed(suite, record, change) && use_up(*by, suite);
 }
 
 void AccessList::apply(const Change& change, Position position, const CipherSuite& suite,
                        const RecordId& record) {
   if (change.kind == Change::Kind::kMeeting || change.kind == Change::Kind::kAdmit)
     additions.is_closed = change.kind == Change::Kind::kMeeting;
-  if (needs_endorsement(change)) {
-    if (!change.endorsement) return;
-    const Endorsement& by = *change.endorsement;
-    if (role_of(suite.member_id(by.moderator)) != Role::kModerator ||
-        !is_endorsed(suite, record, change) || !use_up(by, suite)) {
-      return;
-    }
+  if (needs_endorsement(change) && !use_endorsement(change, suite, record)) {
+    if (demands_grants &&
+        (change.kind == Change::Kind::kDoor || change.kind == Change::Kind::kUnban))
+      apply_unchecked(change);
+    return;
   }
   note_kick(change, suite);
   Change placed = change;
@@ -165,6 +171,10 @@ void AccessList::apply_unchecked(const Change& change) {
       return;
     case Change::Kind::kNoCode:
       if (door_ == Door::kOpen) code_.reset();
+      return;
+    case Change::Kind::kDemandGrants:
+    case Change::Kind::kWaiveGrants:
+      demands_grants = change.kind == Change::Kind::kDemandGrants;
       return;
     case Change::Kind::kDemote:
       if (role == Role::kModerator) set_role(change.member, Role::kGuest);

@@ -69,6 +69,10 @@ class AccessList {
     }
   };
   Additions additions;
+  // The call's members then decide who comes in, by grants that no server can read, and those may
+  // make moderators whom this list takes for guests. So the door and the lifting of bans need no
+  // endorsement. That gives a dishonest host nothing new, since it can list any identity anyway.
+  bool demands_grants = false;
 
  private:
   struct Person {
@@ -82,6 +86,7 @@ class AccessList {
 
   Position vouches_after(MemberId member) const;
   bool needs_endorsement(const Change& change) const;
+  bool use_endorsement(const Change& change, const CipherSuite& suite, const RecordId& record);
   void set_role(MemberId member, Role role);
 
   std::vector<Person> people_;  // the least recently changed first

@@ -22,7 +22,8 @@ struct Head {
 
     static void fields(auto& self, auto& codec) {
       codec.trailing_extensions(extension<80>(self.head.suspension),
-                                extension<110>(self.head.vacancy));
+                                extension<110>(self.head.vacancy),
+                                extension<133>(self.head.log.summary.access.demands_grants));
     }
   };
 

@@ -59,6 +59,10 @@ struct Change {
     kPresence,
     kDemote,  // endorsed
     kNoCode,  // after a ban, in a call whose hosts admit nobody without a grant
+    // The owner starts or stops demanding grants. Both are endorsed. See
+    // AccessList::demands_grants.
+    kDemandGrants,
+    kWaiveGrants,
   };
 
   Kind kind = Kind::kAdmit;
@@ -97,7 +101,7 @@ struct Change {
     if (self.kind == Kind::kLink) codec(self.wrapped);
     if (self.kind == Kind::kPresence) codec(self.presence);
     codec(self.endorsement);
-    codec.require(self.kind <= Kind::kNoCode && self.door <= Door::kLocked);
+    codec.require(self.kind <= Kind::kWaiveGrants && self.door <= Door::kLocked);
   }
 };
 

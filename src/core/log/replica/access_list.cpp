@@ -30,6 +30,8 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
       return Change::link(suite, order.secret);
     case EntryKind::kDoor:
       return Change::set_door(keeper::Door{order.setting});
+    case EntryKind::kWhoMayJoin:
+      return Change{order.setting != 0 ? Change::Kind::kDemandGrants : Change::Kind::kWaiveGrants};
     case EntryKind::kDeleteChat:
       return Change::deletion(order.seen);
     default:
@@ -123,6 +125,7 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
     if (account.presence == Presence::kLeft) list.push_back(Change::leave(id));
   }
   list.push_back(Change::meeting(ledger.meeting_began()));
+  if (ledger.demands_grants()) list.push_back({Change::Kind::kDemandGrants});
   list.push_back(Change::deletion(ledger.deleted_through()));
   list.push_back(Change::set_door(static_cast<keeper::Door>(ledger.ordered_door())));
   if (const std::optional<Secret>& code = ledger.invite_code(); code && code != kDoorShut)
