@@ -146,7 +146,8 @@ def test_three_servers_agree_on_ids_and_tell_of_a_meeting_that_falls_silent(
     ada.pause()
 
     def latest() -> str:
-        return str(max(backend.events, key=lambda event: event["time_ms"])["type"])
+        told = sorted(backend.events[6:], key=lambda event: int(event["time_ms"]))
+        return str(told[-1]["type"]) if told else ""
 
     wait_until(lambda: latest() == "meeting.silent", "the silence", 60)
     ada.resume()
