@@ -44,6 +44,11 @@ def test_an_audience_asks_a_question_reads_captions_and_votes(call: TabCall) -> 
     assert bo.texts("#microphone") == ["Mic off"]
     click(bo, "#microphone")
     ada.wait_to_hear("bo")
+    ada.resize(390, 840)  # an upright phone
+    click(ada, "#side")
+    talker = "document.querySelector('.tile.large')?.offsetHeight > innerWidth"
+    wait_until(lambda: bool(ada.evaluate(talker)), "the talker to fill the screen", PATIENCE_S)
+    ada.resize(1280, 760)
 
     bot.request("message", body='{"caption": "<b>Is there a shed?</b>"}').acked()
     shows(ada, "#captions .text", "<b>Is there a shed?</b>")
@@ -82,3 +87,10 @@ def test_a_crowd_can_be_searched_and_its_joins_bury_no_chat(call: TabCall) -> No
     assert ada.texts("#log .chat ~ .join:not([hidden]) .from") == ["di", "ed", "flo"]
     ada.press("#search", "zoe")
     assert ada.texts("#roster li:not([hidden]) .name") == ["Zoë"]
+
+    click(ada, "#door [value=lobby]")
+    ada.wait_for("applied", kind="door")
+    namesake = call.add("BO", True, listen="0.0.0.0:0", **DEAF)
+    shows(ada, "#knocking .admit", "Ask for another name")
+    click(ada, "#knocking .admit")
+    assert "name is taken" in namesake.wait_for("error")["why"]

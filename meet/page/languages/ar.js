@@ -168,6 +168,8 @@ export default {
   "Admit all {}": "قبول الجميع ({})",
   "not answering": "لا يستجيب",
   "name is taken": "الاسم مستخدم",
+  "Ask for another name": "طلب اسم آخر",
+  "Ask for another name: {}": "طلب اسم آخر: {}",
   "Admit {}": "قبول {}",
   "Refuse {}": "رفض {}",
   "Lower hand": "خفض اليد",

@@ -168,6 +168,8 @@ export default {
   "Admit all {}": "Admitir a los {}",
   "not answering": "no responde",
   "name is taken": "el nombre está ocupado",
+  "Ask for another name": "Pedir otro nombre",
+  "Ask for another name: {}": "Pedir otro nombre: {}",
   "Admit {}": "Admitir a {}",
   "Refuse {}": "Rechazar a {}",
   "Lower hand": "Bajar la mano",
