@@ -24,8 +24,10 @@ void take_office(Member& member, Purpose purpose, FuzzedDataProvider& input) {
 }
 
 void write(Member& member, FuzzedDataProvider& input) {
-  const Change change{Change::Kind{input.ConsumeIntegralInRange<uint8_t>(0, 7)},
-                      MemberId{input.ConsumeIntegral<uint8_t>()}};
+  constexpr auto kLastKind = static_cast<uint8_t>(Change::Kind::kWaiveGrants);
+  const Change change{.kind = Change::Kind{input.ConsumeIntegralInRange<uint8_t>(0, kLastKind)},
+                      .member = MemberId{input.ConsumeIntegral<uint8_t>()},
+                      .presence = {.joined = true, .ended = input.ConsumeBool()}};
   if (input.ConsumeBool()) return member.append("order", {member.endorsed(change), change});
   member.append(std::string(input.ConsumeIntegralInRange<size_t>(0, kMaxEntryBytes), 'x'));
   if (input.ConsumeBool()) member.client.offer({{}, Bytes(1500)});
@@ -34,6 +36,8 @@ void write(Member& member, FuzzedDataProvider& input) {
 void play(FuzzedDataProvider& input) {
   const size_t servers = input.ConsumeBool() ? 3 : 1;
   Bed bed(servers);
+  bed.server().config().reports_activity = true;
+  bed.restart();
   const std::array<Member*, kMembers> members{&bed.add(1), &bed.add(2), &bed.add(3)};
   std::array<Purpose, kMembers> purposes{};
   LANTERNHALL_REQUIRE(members[0]->create());
@@ -75,6 +79,8 @@ void play(FuzzedDataProvider& input) {
         continue;
     }
     bed.run_for(input.ConsumeBool() ? 300ms : 1500ms);
+    if (Server* first = bed.server().server())
+      first->acknowledge_activity(first->read_activity(bed.now).through);
     for (size_t n = 0; n < kMembers; ++n) {
       if (members[n]->client.office() == Office::kElected)
         take_office(*members[n], purposes[n], input);

@@ -1,4 +1,5 @@
-// Whatever a page says, the room answers in JSON, throws nothing, and lets no muted member send.
+// Whatever a page says, and whatever captions and reactions come from other members, the room
+// answers in JSON, throws nothing, and lets no muted member send.
 
 #include <array>
 
@@ -30,15 +31,27 @@ constexpr std::array<std::string_view, 17> kRequests{
     R"({"do":"save","what":"quality"})",
     R"({"do":"leave"})"};
 
+void deliver_edited(room::Room& room, CallEvent::Type type, std::string_view body,
+                    FuzzedDataProvider& input) {
+  Bytes bytes(body.begin(), body.end());
+  fuzzing::Edit(input).apply(bytes);
+  room.on_event({.type = type, .name = "bo", .text = {bytes.begin(), bytes.end()}});
+}
+
 }  // namespace
 
 LANTERNHALL_FUZZ(input) {
   room::RecordingParticipant ada;
   room::Room room(ada);
+  room.on_event({.type = CallEvent::Type::kState, .state = CallState::kConnected});
   for (int number = 1; input.remaining_bytes() > 0; ++number) {
     const bool muted = input.ConsumeBool();
     ada.listed = {{.name = "ada", .muted = muted}};
     room.on_event({CallEvent::Type::kMembers});
+    if (input.ConsumeBool()) {
+      deliver_edited(room, CallEvent::Type::kMessage, R"({"caption":"hello"})", input);
+      deliver_edited(room, CallEvent::Type::kPost, R"({"reaction":"agree"})", input);
+    }
     const std::string valid = R"({"number":)" + std::to_string(number) + R"(,"request":)" +
                               std::string(input.PickValueInArray(kRequests)) + "}";
     Bytes message(valid.begin(), valid.end());
