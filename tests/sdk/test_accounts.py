@@ -68,6 +68,9 @@ def test_users_sign_in_and_vote_while_the_host_is_killed(call: TabCall) -> None:
     assert cy.wait_for("!call.meeting.vote.open && call.meeting.vote.fingerprint") in verdict
     assert "only a moderator" in cy.get("call.signedMinutes()")["why"]
 
+    assert ada.get("[call.may.keep_door, call.may.govern]") == [True, False]
+    for order in "order('kick', { name: 'bo' })", "order('unban', { name: 'bo' })":
+        assert "threw" not in ada.get(f"call.{order}")
     assert backend.order("kick", "--account", "u3") == (0, "")
     assert cy.get("call.ended")["reason"] == "kicked"
 
