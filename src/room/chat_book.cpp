@@ -92,6 +92,9 @@ bool ChatBook::take(const CallEvent& event) {
       return true;
     case Type::kUnsaved:
       unsaved_[event.index] = {{"from", event.name}, {"text", event.text}};
+      if (event.name == own_name_ &&
+          std::ranges::count(waiting_, event.text, &decltype(waiting_)::value_type::second) > 0)
+        answered_.insert(event.index);
       if (unsaved_.size() > kMaxLines) unsaved_.erase(unsaved_.begin());
       return true;
     case Type::kSaved:
@@ -128,7 +131,8 @@ void ChatBook::on_failure(const CallEvent& answer) {
 
 void ChatBook::on_fate(const CallEvent& line) {
   unsaved_.erase(line.index);
-  if (line.type == Type::kSaved || line.target == "forgotten") return;
+  const bool is_answered = answered_.erase(line.index) > 0;
+  if (is_answered || line.type == Type::kSaved || line.target == "forgotten") return;
   const char* words = line.type == Type::kMaybeSaved ? "wrote this, which may not have been saved:"
                       : line.target == "refused"     ? "wrote this, which was refused:"
                                                      : "went before this was saved:";

@@ -11,6 +11,8 @@ namespace lanternhall::room {
 // The lines of the page's chat, and the user's own messages and orders until their fate is known.
 class ChatBook {
  public:
+  explicit ChatBook(std::string own_name) : own_name_(std::move(own_name)) {}
+
   bool is_full() const;
   void await(uint64_t request, const std::string& text) { waiting_.emplace(request, text); }
   // An empty `argument` of kLowerHand means the user's own hand.
@@ -46,11 +48,13 @@ class ChatBook {
   void on_fate(const CallEvent& line);
   bool narrate(const CallEvent& event);
 
+  std::string own_name_;
   std::deque<nlohmann::json> lines_;
   uint64_t lines_dropped_ = 0;
   std::map<uint64_t, std::string> waiting_;     // by request
   std::map<uint64_t, WaitingOrder> orders_;     // likewise
   std::map<uint64_t, nlohmann::json> unsaved_;  // by id, the user's own among them
+  std::set<uint64_t> answered_;  // those of them whose fate a request's answer will tell
   std::vector<Doubt> doubts_;
   std::set<uint64_t> found_;  // the indexes of lines that have settled a doubt
   uint64_t index_ = 0;        // of the last event

@@ -72,6 +72,7 @@ std::string to_text(const json& message) {
 Room::Room(Participant& participant)
     : participant_(participant),
       attendance_(participant),
+      chat_(participant.name()),
       minutes_(participant.name(), kEarlierMeetings),
       quality_(participant.name()),
       recording_(participant) {

@@ -155,6 +155,17 @@ TEST_F(RoomTest, ALineWaitsUntilItsFateIsKnownAndComesBackIfRefused) {
   EXPECT_EQ(view()["lines"][0]["why"], "Too long.");
 }
 
+TEST_F(RoomTest, TheFateOfTheUsersOwnUnsavedLineIsToldOnce) {
+  chat("bye");
+  room.on_event({.type = Type::kUnsaved, .name = "ada", .text = "bye", .index = 1});
+  room.on_event({.type = Type::kUnsaved, .name = "bo", .text = "bye", .index = 2});
+  room.on_event({.type = Type::kRefused, .text = "left the call", .request = 1});
+  room.on_event({.type = Type::kMaybeSaved, .name = "ada", .text = "bye", .index = 1});
+  room.on_event({.type = Type::kMaybeSaved, .name = "bo", .text = "bye", .index = 2});
+  EXPECT_THAT(kinds_of_lines(), ElementsAre("unsent", "never_saved"));
+  EXPECT_EQ(view()["lines"][1]["from"], "bo");
+}
+
 TEST_F(RoomTest, AHundredLinesMayWait) {
   for (int line = 0; line < 100; ++line) ASSERT_EQ(chat("hello"), "");
   EXPECT_NE(chat("hello"), "");
