@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 namespace lanternhall::tree {
 namespace {
@@ -101,7 +102,7 @@ int Standby::merit_for_sound(const TreeMap& map, const Candidate& seat) const {
 
 // Siblings seat each other on the same map in the same order, so they spread out without a word.
 MemberId Standby::choose() {
-  awaited_ = kNobody;
+  const MemberId was_awaited = std::exchange(awaited_, kNobody);
   const MemberId parent = upstream_.parent();
   const MemberId root = parent == upstream_.root() ? survey_.backup() : upstream_.root();
   if (root == around_.self() || root == kNobody) return kNobody;
@@ -116,7 +117,6 @@ MemberId Standby::choose() {
   const auto merit = [&](const Candidate& candidate) {
     if (!candidate.trip || !map.has_slot(map.index_of(candidate.id)) ||
         !around_.is_in_reach(candidate.id) ||
-        (awaited_ != kNobody && around_.path_to(candidate.id) != Path::kDirect) ||
         (candidate.id != root &&
          (slots_.feeds(candidate.id) || slots_.draws_in(map, candidate.id))) ||
         std::ranges::count(shunned_, candidate.id, &Shunned::member) > 0) {
@@ -133,16 +133,27 @@ MemberId Standby::choose() {
     return candidate.has_room ? 3 : 1;
   };
   const std::vector<Candidate> ranked = rank_new_parents(map, around_.self(), {&parent, 1}, root);
-  const auto pick = [&] {
-    const auto best = std::ranges::max_element(ranked, {}, [&](const Candidate& candidate) {
-      return std::pair(merit(candidate), is_at(candidate.id));
-    });
-    return best != ranked.end() && merit(*best) > 0 ? best->id : kNobody;
+  const auto pick = [&](auto allowed) {
+    const auto rank = [&](const Candidate& one) {
+      return std::pair(allowed(one.id) ? merit(one) : 0, is_at(one.id));
+    };
+    const auto best = std::ranges::max_element(ranked, {}, rank);
+    const int its_merit = best != ranked.end() ? rank(*best).first : 0;
+    return std::pair(its_merit > 0 ? best->id : kNobody, its_merit);
   };
-  const MemberId best = pick();
+  auto [best, best_merit] = pick([](MemberId) { return true; });
+  const auto [linked, linked_merit] =
+      pick([&](MemberId id) { return around_.path_to(id) == Path::kDirect; });
+  // The best seat changes with every map. A page pays for each connection, so it opens one only for
+  // a clearly better seat, and sees it through.
+  if (around_.transport.self().profile.page && around_.path_to(best) != Path::kDirect) {
+    const int enough = std::max(best_merit - 1, std::min(best_merit, 2));
+    if (linked_merit >= enough) return linked;
+    if (pick([&](MemberId id) { return id == was_awaited; }).second >= enough) best = was_awaited;
+  }
   if (!around_.is_connecting_to(best)) return best;
   awaited_ = best;
-  return pick();
+  return linked;
 }
 
 void Standby::open(MemberId member) {
