@@ -24,6 +24,10 @@ constexpr int kCopiesOfAWithdrawal = 2;
 constexpr Duration kCrowdLasts = 8s;
 // Time for one request to each server.
 constexpr Duration kTurnAtDoor = 300ms;
+// A page that queues asks a server again after the first of these, and calls anyone after the
+// second.
+constexpr Duration kTimeToConnect = 1s;
+constexpr Duration kQueuesFor = 4s;
 constexpr size_t kCrowd = 8;  // of newcomers between two reviews
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
@@ -63,6 +67,20 @@ bool is_busy_page(const Contact& self, const Place& place, const link::Directory
   const int most = takes_few ? kFewConnections : kMostConnections;
   const auto is_open = [](const auto& link) { return link->demand.sought; };
   return self.profile.page && std::ranges::count_if(directory.links(), is_open) >= most;
+}
+
+// Making a connection takes a page's processor and uplink, and a root needs those for everyone.
+bool has_its_hands_full(const Contact& self, const Place& place, const link::Directory& directory) {
+  constexpr uint32_t kKbpsForADial = 150;
+  constexpr uint32_t kFewestDials = 3;
+  const uint32_t most_dials = self.profile.last_resort ? 8 : 16;
+  const uint32_t kbps = self.profile.uplink_kbps != 0 ? self.profile.uplink_kbps : kNoLimit;
+  const auto is_dialled = [](const auto& link) {
+    return link->demand.sought && link->stage == link::Stage::kStranger;
+  };
+  return self.profile.page && place.is_root &&
+         std::cmp_greater_equal(std::ranges::count_if(directory.links(), is_dialled),
+                                std::clamp(kbps / kKbpsForADial, kFewestDials, most_dials));
 }
 
 }  // namespace
@@ -239,6 +257,7 @@ void Finder::review_role(bool alone, bool settled) {
     role_.anchor = role_.rank < rendezvous::kAnchorsPerCall;
     check_on_open_anchors();
   }
+  role_.anchor &= !is_queueing();
   // Parts of a call that have lost each other's addresses have a root each, and meet through those.
   role_.anchor |= !alone && context_.place.is_root;
   // A host that is alone must still be found.
@@ -266,6 +285,15 @@ bool Finder::takes_turn_at_door() {
     turn_began_ = now;
   }
   return turn_began_ != kNever && now - turn_began_ < kTurnAtDoor;
+}
+
+// In a crowd, each answer of a server names other members, and most are newcomers too. A page pays
+// for each connection, so once it has called as many as a small call has, it waits for those, and
+// then calls only anchors.
+bool Finder::is_queueing() const {
+  return identity_.details().profile.page && context_.place.epoch == Epoch{} &&
+         directory_.links().size() > link::Directory::kLargestMeshOfAPage &&
+         queued_since_ != kNever && context_.now - queued_since_ < kQueuesFor;
 }
 
 void Finder::on_server_moved(size_t server) {
@@ -309,8 +337,12 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
   if (context_.place.epoch == Epoch{} &&
       std::cmp_greater(std::ranges::count_if(entries, is_in_room), rendezvous::kAnchorsPerCall)) {
     queued_since_ = std::min(queued_since_, context_.now);
+    directory_.note_crowd();
   }
-  for (const auto& entry : entries) {
+  if (is_queueing() && reply->proven) asks_again_at_ = context_.now + kTimeToConnect;
+  // Anchors come first.
+  const size_t most = is_queueing() ? rendezvous::kAnchorsPerCall : entries.size();
+  for (const auto& entry : entries.first(std::min(most, entries.size()))) {
     if (!is_known(entry.address) || only_looks_) continue;
     // Then this server is asked in that family too.
     const bool other_family = is_ipv4(entry.address) != is_ipv4(at);
@@ -327,7 +359,7 @@ void Finder::on_introduction(ByteView datagram) {
     ++context_.counters.malformed_dropped;
   } else if (const auto server = client_.server_of(introduction->token); !server) {
     ++context_.counters.foreign_dropped;
-  } else if (!only_looks_) {
+  } else if (!only_looks_ && !is_queueing()) {
     const Address address = as_seen_from_here(
         introduction->entry.address, context_.config.rendezvous[*server], seen_at_[*server]);
     meet(identity_.read_note(introduction->entry.note), {address, true});
@@ -399,7 +431,9 @@ void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting
     if (!it_is_looking) return;
   }
   // It goes on asking, and is introduced again.
-  if (it_is_looking && is_busy_page(self, context_.place, directory_)) return;
+  if (it_is_looking && (is_busy_page(self, context_.place, directory_) ||
+                        has_its_hands_full(self, context_.place, directory_)))
+    return;
   link::Link* link = directory_.enter(card);
   if (link == nullptr) return;
   if (link->stage == link::Stage::kBanned) {

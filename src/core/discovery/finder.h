@@ -20,7 +20,9 @@ class Finder {
          link::Sender& sender, link::Paths& paths, Letters& letters);
 
   void on_timer();
-  Time deadline() const { return client_.deadline(); }
+  Time deadline() const {
+    return std::max(client_.deadline(), role_.seeking ? asks_again_at_ : kLongAgo);
+  }
 
   // `alone`: no member is heard. `settled`: long enough in the call to know who else is in it.
   void review_role(bool alone, bool settled);
@@ -76,6 +78,7 @@ class Finder {
   size_t anchor_place() const;
   void check_on_open_anchors();
   bool takes_turn_at_door();
+  bool is_queueing() const;
   void meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
   // The same, for one that holds another code.
   void hear(size_t server, const rendezvous::Delivery& delivery, bool is_listed);
@@ -99,8 +102,9 @@ class Finder {
   std::vector<Address> seen_at_;    // by each server
   std::vector<bool> shows_nobody_;  // likewise
   Time shown_list_at_ = kLongAgo;
-  Time queued_since_ = kNever;  // when it was first shown every anchor, and a seeker besides
-  Time turn_began_ = kNever;    // at the door
+  Time queued_since_ = kNever;     // when it was first shown every anchor, and a seeker besides
+  Time asks_again_at_ = kLongAgo;  // while it queues
+  Time turn_began_ = kNever;       // at the door
   bool is_anchor_ = context_.config.creates_call;  // by rank, and not only for that turn
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;

@@ -1,9 +1,14 @@
 #include "core/link/directory.h"
 
+#include <utility>
+
 namespace lanternhall::link {
 namespace {
 
 constexpr Duration kCountHoldsFor = 5s;
+// So many arrivals in so long make a crowd, which then lasts as long again.
+constexpr size_t kCrowd = 8;
+constexpr Duration kCrowdWithin = 3s;
 
 bool is_worth_passing_on(const Link& link, Details details) {
   const Details& old = link.card.details;
@@ -73,8 +78,15 @@ void Directory::update(Link& link, const Details& details) {
 
 void Directory::follow(const GuestTable& guests) {
   guests_ = &guests;
-  present_ = std::ranges::count(guests.rows, true, &GuestTable::Row::is_present);
+  const size_t before =
+      std::exchange(present_, std::ranges::count(guests.rows, true, &GuestTable::Row::is_present));
+  if (present_ <= before) return;
+  std::erase_if(arrivals_, [&](Time at) { return context_.now - at > kCrowdWithin; });
+  arrivals_.resize(arrivals_.size() + std::min(present_ - before, kCrowd), context_.now);
+  if (arrivals_.size() >= kCrowd) note_crowd();
 }
+
+void Directory::note_crowd() { crowded_until_ = context_.now + kCrowdWithin; }
 
 void Directory::on_members_told(size_t members) {
   if (members < call_size()) return;

@@ -94,6 +94,11 @@ class Directory {
   }
   // All are.
   bool is_large() const { return call_size() > kLargestMesh; }
+  // Pages are joining by the dozen, or were within `since` of its end.
+  bool is_crowded(Duration since = {}) const {
+    return has_pages_ && context_.now - since < crowded_until_;
+  }
+  void note_crowd();
   // See tree_routes.h.
   bool routes_along_tree() const {
     return is_large() && (has_pages_ || identity_.details().profile.page);
@@ -152,6 +157,8 @@ class Directory {
   bool untidy_ = false;
   bool has_pages_ = false;
   size_t present_ = 0;
+  std::vector<Time> arrivals_;  // the latest on the roster
+  Time crowded_until_ = kLongAgo;
   size_t members_told_ = 0;
   Time members_told_until_ = kLongAgo;
   uint32_t changes_ = 0;

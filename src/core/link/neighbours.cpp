@@ -62,6 +62,7 @@ void Neighbours::review() {
 
 // Each new link costs the hubs some relaying, which a crowd of newcomers needs for getting in.
 bool Neighbours::is_arriving() const {
+  if (identity_.details().profile.page && directory_.is_crowded()) return true;
   return directory_.routes_along_tree() && directory_.contacts().size() < directory_.members() / 2;
 }
 

@@ -188,6 +188,8 @@ class Transport : public Verifier {
   virtual void need_direct(MemberId /*member*/) {}
   // It has more members than can all link to each other, so nothing should go to each in turn.
   virtual bool is_large_call() const { return false; }
+  // Pages are joining it by the dozen, so its root and host have nothing to spare.
+  virtual bool is_crowded() const { return false; }
   // False if this peer can reach that hub along the tree, and a link would be dear for either end.
   virtual bool must_link_to_hub(MemberId /*hub*/) const { return true; }
   // Sends the member's card to one that will need it at once, and in a large call may lack it.

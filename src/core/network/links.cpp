@@ -563,9 +563,13 @@ void Links::need_direct(MemberId member) {
   if (Link* link = directory_.current(member)) paths_.need_direct(*link);
 }
 
-// An anchor passes on what newcomers have for the host.
+// An anchor passes on what newcomers have for the host. A crowd leaves the hubs alone, and its
+// members then link to them one after another.
 bool Links::must_link_to_hub(MemberId hub) const {
-  if (!directory_.routes_along_tree() || finder_.is_anchor()) return true;
+  constexpr Duration kBetweenLinks = 50ms;
+  const auto turn = static_cast<int>(static_cast<uint64_t>(self().id) % directory_.members());
+  const bool waits = directory_.is_sparse() && directory_.is_crowded(kBetweenLinks * turn);
+  if ((!directory_.routes_along_tree() && !waits) || finder_.is_anchor()) return true;
   const Contact* contact = find(hub);
   return contact != nullptr && !contact->profile.page && !self().profile.page;
 }

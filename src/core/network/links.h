@@ -53,6 +53,7 @@ class Links final : public Transport {
   Time anyone_heard_at() const override { return last_heard_; }
   void need_direct(MemberId member) override;
   bool is_large_call() const override { return directory_.is_large(); }
+  bool is_crowded() const override { return directory_.is_crowded(); }
   bool must_link_to_hub(MemberId hub) const override;
   void introduce(MemberId member, MemberId to) override { gossip_.introduce(member, to); }
   void make_way_until(Time time) override { sender_.make_way_until(time); }

@@ -181,8 +181,9 @@ void EventPush::spread(Position after, Position through) {
     if (!leading || store.term_at(position) != store.term() || entry.author == replica_.seat())
       continue;
     if (is_request(entry.kind)) answer(entry.author.member);
-    // A short log is cheaper to send to a newcomer than to be asked for.
-    if (entry.kind == EntryKind::kJoin && entry.number == 0 &&
+    // A short log is cheaper to send to a newcomer than to be asked for. A crowd gets it from its
+    // parents.
+    if (entry.kind == EntryKind::kJoin && entry.number == 0 && !replica_.transport.is_crowded() &&
         store.bytes_between(0, through) <= kMostUnaskedBytes) {
       enlist(entry.author.member, 0, 0).waiting = true;
     }

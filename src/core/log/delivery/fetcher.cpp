@@ -19,9 +19,10 @@ constexpr Duration kHopelessAfter = 30s;
 constexpr Duration kSeatedWithin = 4s;
 constexpr size_t kTriesOfFirstParent = 8;
 
-// The host of a large call cannot send the log to a whole crowd, so each gets it from its parent.
+// A host cannot send the log to a whole crowd, so each gets it from its parent.
 bool is_in_crowd(const Replica& replica) {
-  return replica.store.last() == 0 && replica.transport.is_large_call();
+  return replica.store.last() == 0 &&
+         (replica.transport.is_large_call() || replica.transport.is_crowded());
 }
 
 }  // namespace

@@ -148,8 +148,10 @@ void Joiner::poll(Alarm& alarm) {
     if (in_touch) knock_around();
     // A member's new host announces itself. A newcomer has only its own knocks.
     const int slowing = !replica_.attendance.has_joined() ? 24 : 8;
-    // Hundreds may be knocking at once.
-    const Duration fastest = kFastestRepeat * (replica_.transport.is_large_call() ? 3 : 1);
+    // Hundreds may be knocking at once, and at a page that can do little else meanwhile.
+    const Duration fastest = kFastestRepeat * (replica_.transport.is_crowded()      ? 6
+                                               : replica_.transport.is_large_call() ? 3
+                                                                                    : 1);
     const Duration wait = in_touch ? std::clamp(waited / slowing, fastest, kSlowestRepeat)
                                    : std::clamp(waited / 50, kLookForContactsEvery, kSlowestRepeat);
     next_knock_ = now + replica_.context.random.jittered(wait);
