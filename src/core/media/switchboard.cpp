@@ -158,7 +158,8 @@ void Switchboard::review() {
   }
   replan();
 
-  const std::optional<uint32_t> modest = modest_view_kbps(sources_);
+  const std::optional<uint32_t> modest =
+      modest_view_kbps(sources_, call_.roster().members().size());
   const uint32_t fallen = modest_kbps_ == UINT32_MAX ? 0 : modest_kbps_ - modest_kbps_ / kSlowFall;
   modest_kbps_ = modest ? std::max(*modest + audio_kbps(), fallen) : UINT32_MAX;
 }

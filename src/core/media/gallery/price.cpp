@@ -72,8 +72,9 @@ uint32_t best_view_kbps(std::span<const Source> sources, uint32_t tiles, uint32_
   return price(kSmallest);
 }
 
-std::optional<uint32_t> modest_view_kbps(std::span<const Source> sources) {
-  uint32_t kbps = layered_view_kbps(sources, kModestTiles, kSmallest);
+std::optional<uint32_t> modest_view_kbps(std::span<const Source> sources, size_t members) {
+  uint32_t kbps =
+      layered_view_kbps(sources, members < kFewestInADeepTree ? kModestTiles : 1, kSmallest);
   if (kbps == 0) return std::nullopt;
   for (const Source& source : sources) {
     const bool on_stage = source.is_screen() || source.is(Source::kTalking);

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/media/gallery/price.h"
 #include "core/media/uplink/room.h"
 #include "core/media/wire/packet.h"
 
@@ -28,6 +29,8 @@ constexpr int kLastResortCost = 380;
 constexpr int kSaverCost = kWholeViewCost;
 // The backup's slots are for the root's children, and it should be next to the root.
 constexpr int kBackupSlotCost = 70;
+// There each child that it has puts a whole branch two hops deeper when the root dies.
+constexpr int kBackupSlotCostInADeepTree = 2000;
 constexpr int kDistantBackupCost = 150;
 // A keyframe or a handoff adds to audio's age. So delay gets dearer well before the deadline, until
 // a full parent is better than one more hop.
@@ -135,11 +138,16 @@ bool TreeMap::keeps_time(int parent, int child) const {
          (attached(child) && trip_under(parent, child) <= nodes_[child].trip);
 }
 
+bool TreeMap::is_deep() const { return layered() && nodes_.size() >= media::kFewestInADeepTree; }
+
 int TreeMap::slot_cost(int parent, int slot) const {
   const Node& node = nodes_[parent];
   const int cramped_slots = std::max(node.most - node.comfortable, 1);
   const int cramp = std::clamp(slot + 1 - node.comfortable, 0, cramped_slots);
-  return uplink_ms(slot * kFrameBits, node.profile) + (parent == backup_ ? kBackupSlotCost : 0) +
+  return uplink_ms(slot * kFrameBits, node.profile) +
+         (parent != backup_ ? 0
+          : is_deep()       ? kBackupSlotCostInADeepTree
+                            : kBackupSlotCost) +
          kLastSlotCost * cramp / cramped_slots +
          (node.profile.saves_data    ? kSaverCost
           : node.profile.last_resort ? kLastResortCost
@@ -173,7 +181,8 @@ int TreeMap::picture_cost(int parent, int child) const {
 
 int TreeMap::lateness_cost(int trip) const {
   return (layered() ? kLayeredLatenessWeight : kLatenessWeight) *
-             std::max(longest_upload_ + trip - kComfortableAge, 0) +
+             std::max(longest_upload_ + trip - kComfortableAge + (is_deep() ? kMarginOfACrowd : 0),
+                      0) +
          (trip > longest_trip_ ? kUnplayableCost : 0);
 }
 

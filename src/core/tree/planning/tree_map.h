@@ -112,6 +112,7 @@ class TreeMap {
   int audio_trip(int from, int to) const;
   int hop(int parent, int child) const;
   int slot_cost(int parent, int slot) const;
+  bool is_deep() const;
   int darkness_cost() const;
   int thinning_cost(int parent, int load) const;
   int picture_cost(int parent, int child) const;
