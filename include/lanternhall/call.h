@@ -286,6 +286,7 @@ enum class DataMode {
   kNormal,
   kSaver,      // about 170 MB an hour: the talker at its smallest. A screen comes on top
   kSoundOnly,  // about 50 MB an hour, with no pictures
+  kNoMedia,    // no sound either, as for a bot that reads only events
 };
 
 // Those who talk and those who are pinned come at their best, and the other tiles, latest to talk

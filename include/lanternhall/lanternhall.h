@@ -41,7 +41,7 @@ typedef enum {
   LH_WAITING
 } lh_state;
 
-typedef enum { LH_DATA_NORMAL, LH_DATA_SAVER, LH_DATA_SOUND_ONLY } lh_data_mode;
+typedef enum { LH_DATA_NORMAL, LH_DATA_SAVER, LH_DATA_SOUND_ONLY, LH_DATA_NO_MEDIA } lh_data_mode;
 
 typedef enum { LH_DOOR_OPEN, LH_DOOR_LOBBY, LH_DOOR_LOCKED } lh_door;
 

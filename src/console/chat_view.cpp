@@ -43,7 +43,7 @@ constexpr std::array kHelp{
     "/tiles N                see up to N cameras; 0 for no video",
     "/pin, /unpin NAME       always see someone, at their best",
     "/max_kbps N             cap the video that you take; 0 for no cap",
-    "/data MODE              normal, saver (only the talker, small) or sound",
+    "/data MODE              normal, saver (only the talker, small), sound or none",
     "/sleep, /wake           give away duties, and take them up again",
     "/stats                  figures for this peer",
     "/leave                  leave, as Ctrl-C does",
@@ -174,7 +174,7 @@ void ChatView::change_watching(std::string_view name, std::string_view argument)
     if (name == "pin") watching.pins.emplace_back(argument);
   } else if (name == "data") {
     const std::optional<DataUse> use = data_use_named(argument);
-    if (!use) return notice("/data takes normal, saver or sound");
+    if (!use) return notice("/data takes normal, saver, sound or none");
     watching.data = *use;
   } else {
     uint32_t& number = name == "tiles" ? watching.tiles : watching.max_kbps;

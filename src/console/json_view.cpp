@@ -127,7 +127,7 @@ bool flag_in(const Line& value, const char* name) {
 DataUse data_use_in(const Line& value, const char* name) {
   if (const auto use = data_use_named(value.is_string() ? value.get<std::string>() : ""))
     return *use;
-  throw std::invalid_argument(fmt::format("'{}' must be normal, saver or sound", name));
+  throw std::invalid_argument(fmt::format("'{}' must be normal, saver, sound or none", name));
 }
 
 Watching watching_of(const Line& line, Watching watching) {

@@ -30,7 +30,7 @@ Result<Watching> checked_watching(Watching watching) {
       std::max(watching.pins.size(), watching.page.size()) > kMaxTiles) {
     return Failure{fmt::format("at most {} tiles can be watched or pinned", kMaxTiles)};
   }
-  if (watching.data > DataUse::kSoundOnly) return Failure{"there is no such data mode"};
+  if (watching.data > DataUse::kNoMedia) return Failure{"there is no such data mode"};
   for (std::string& name : watching.pins) {
     name = std::string(trimmed(name));
     if (name.empty() || name.size() > kMaxNameBytes || !is_utf8(name)) {

@@ -192,7 +192,7 @@ std::vector<CallMember> translated(const std::vector<MemberSummary>& members) {
 }
 
 Watching watching_for(const WatchOptions& options) {
-  static_assert(static_cast<DataUse>(DataMode::kSoundOnly) == DataUse::kSoundOnly);
+  static_assert(static_cast<DataUse>(DataMode::kNoMedia) == DataUse::kNoMedia);
   const auto mode = std::min<unsigned>(static_cast<unsigned>(options.data), UINT8_MAX);
   return {options.tiles,
           options.pins,

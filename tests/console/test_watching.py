@@ -141,7 +141,7 @@ def test_a_wrong_wish_is_refused_with_its_cause(call: Call) -> None:
         ("watch", {"tiles": 50}, "from 0 to 49"),
         ("watch", {"tiles": 1.5}, "whole number"),
         ("watch", {"max_kbps": -1}, "'max_kbps'"),
-        ("watch", {"data": "less"}, "normal, saver or sound"),
+        ("watch", {"data": "less"}, "normal, saver, sound or none"),
         ("watch", {"tile_height": -1}, "'tile_height'"),
         ("watch", {"pin": "bo"}, "list of names"),
         ("watch", {"pin": [" "]}, "a member's name"),

@@ -79,6 +79,36 @@ TEST_F(SavingData, SoundAloneComesBackAfterItsParentDies) {
   EXPECT_LT(call.gap("eve"), 600ms);
 }
 
+TEST_F(SavingData, AMemberCanDeclineSoundTooAndStillReadsTheChat) {
+  const auto audio_received = [&](const std::string& name) {
+    return std::ranges::count_if(call.diary(name).arrivals, [&](const Arrival& one) {
+      return one.time > call.now() - 1s && one.stamp.kind == MediaKind::kAudio;
+    });
+  };
+  const auto bytes_in_a_second = [&] {
+    const uint64_t before = call.stats("eve").counters.bytes_received;
+    call.run_for(1s);
+    return call.stats("eve").counters.bytes_received - before;
+  };
+  watch("eve", {.data = DataUse::kSoundOnly});
+  const uint64_t with_sound = bytes_in_a_second();
+  call.tell("eve", [](Peer& peer, Time now) { peer.watch(now, {.data = DataUse::kNoMedia}); });
+  EXPECT_EQ(call.await(call.chat("ada", "hello")), Answer::kAcked);
+  call.run_for(1s);
+  EXPECT_LT(bytes_in_a_second() + 32'000 / 8, with_sound);
+  EXPECT_EQ(audio_received("eve"), 0);
+  EXPECT_THAT(call.chats("eve"), ElementsAre("hello"));
+  EXPECT_EQ(call.state("eve"), PeerState::kConnected);
+
+  // It passes sound on if it must.
+  call.place("di", "eve");
+  call.run_for(1s);
+  EXPECT_GE(audio_received("di"), 49);
+  EXPECT_EQ(audio_received("eve"), 0);
+  watch("eve", {});
+  EXPECT_GE(audio_received("eve"), 49);
+}
+
 TEST_F(SavingData, ASaverThatMustRelayPassesOnAllThatItsChildWants) {
   watch("eve", {.data = DataUse::kSaver});
   call.place("di", "eve");

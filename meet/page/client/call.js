@@ -104,7 +104,7 @@ export class Call {
   /** @type {"new" | "starting" | "running" | "ended"} */
   #stage = "new";
   #isTakingView = false;
-  /** @type {"normal" | "saver" | "sound"} */
+  /** @type {"normal" | "saver" | "sound" | "none"} */
   #dataUse = "normal";
   #ownVideos = { camera: unseenVideo(), screen: unseenVideo() };
   /** @type {(ending: Ending) => void} */
@@ -306,7 +306,8 @@ export class Call {
    * @param {number} [wishes.tiles] how many, up to 49. 0 is none at all
    * @param {Member[]} [wishes.best] who come at their best size, as the talker does
    * @param {Member[]} [wishes.only] if any are given, only they and `best` come
-   * @param {"normal" | "saver" | "sound"} [wishes.data] `saver` takes one small camera, and `sound` none. It stays until it is given again
+   * @param {"normal" | "saver" | "sound" | "none"} [wishes.data] `saver` takes one small camera, `sound` no camera, and `none` no sound either.
+   *   It stays until it is given again
    * @param {number} [wishes.stageHeight] at which the talker and `best` are drawn, in pixels. No larger size comes
    * @param {number} [wishes.tileHeight] the same for the others
    */

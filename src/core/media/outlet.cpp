@@ -147,7 +147,7 @@ bool Outlet::link_stalled() {
   const bool brisk =
       context_.place.standby != kNobody &&
       std::ranges::any_of(hops_, [](const auto& hop) { return hop->sender.brisk(); });
-  if (context_.data_use == DataUse::kSoundOnly) return false;  // its feed pauses anyway
+  if (context_.data_use >= DataUse::kSoundOnly) return false;  // its feed pauses anyway
   const Duration limit = (brisk ? kBriskStalledAfter : kStalledAfter) + idle_pause();
   if (context_.now - last_heard_ < limit) return false;
   for (const Contact& contact : transport_.contacts()) {
@@ -168,8 +168,10 @@ bool Outlet::take_ended_stall() {
 bool Outlet::carries(const Hop& hop, const Stream& stream, Number number) const {
   if (!stream.is_video()) {
     // A speaker gets only an echo, for which its children wait.
-    return hop.direction == Direction::kUpload || stream.name().speaker == hop.sender.to() ||
-           context_.now - stream.last_talked < kPauseInSpeech ||
+    if (hop.direction == Direction::kUpload || stream.name().speaker == hop.sender.to())
+      return true;
+    if (hop.declines_sound) return false;
+    return context_.now - stream.last_talked < kPauseInSpeech ||
            (context_.now >= hop.short_until && !audio_overdrawn() &&
             (!hop.sparse || context_.now - stream.last_audible < kPauseInSpeech));
   }

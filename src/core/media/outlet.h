@@ -38,6 +38,7 @@ struct Hop {
   uint8_t heartbeats_in_a_row = 0;
   bool packs = false;   // one end is a page, which pays for each datagram, whatever its size
   bool sparse = false;  // see kSparseInterval
+  bool declines_sound = false;
   bool fenced = false;  // the gate refused, so nothing goes before the next heartbeat
 
   bool video_allowed = true;  // always on a feed

@@ -216,6 +216,7 @@ void Switchboard::replan() {
              // The backup must soon notice the root's death.
              .sparing = context_.saves_data() && edges_.empty() && !is_root_ &&
                         context_.place.backup != self()};
+  demand_.declines_sound = demand_.sparing && context_.data_use == DataUse::kNoMedia;
   for (const Source& source : sources_) {
     demand_.wants.push_back({.id = source.id, .as_talker = source.is(Source::kTalking)});
   }
@@ -448,6 +449,7 @@ void Switchboard::serve(Edge& edge, Hop& hop) {
   hop.gate.sweep(context_.now);
   hop.sender.set_sparing(edge.wish.sparing);
   hop.sparse = edge.wish.is_for_sound_only();
+  hop.declines_sound = edge.wish.declines_sound;
   notices_.post(edge.child, Topic::kLineup, hop.sparse ? Lineup{} : lineup);
 }
 

@@ -142,6 +142,7 @@ struct Wish {
   uint8_t tiles = 0;          // the most that anyone below watches
   Level largest = kBest;      // that anyone below wants of a talker
   bool sparing = false;       // its maker saves data and feeds nobody, so it wants no spare sound
+  bool declines_sound = false;
   std::vector<Want> wants;
 
   bool is_for_sound_only() const { return sparing && !open; }
@@ -150,7 +151,7 @@ struct Wish {
   Want of(const Source& source) const;
 
   static void fields(auto& self, auto& codec) {
-    codec.flags(self.open, self.sparing);
+    codec.flags(self.open, self.sparing, self.declines_sound);
     codec(self.max_kbps, self.room, self.tiles, self.largest);
     codec.require(self.largest <= kBest);
     code_list(self.wants, codec);

@@ -39,7 +39,7 @@ Viewer::Tile& Viewer::tile(const SourceId& source) {
 void Viewer::watch(Watching watching) {
   watching_ = std::move(watching);
   if (watching_.data == DataUse::kSaver) watching_.tiles = std::min(watching_.tiles, 1U);
-  if (watching_.data == DataUse::kSoundOnly) watching_.tiles = 0;
+  if (watching_.data >= DataUse::kSoundOnly) watching_.tiles = 0;
   pinned_.clear();
   pinned_among_.clear();
 }
