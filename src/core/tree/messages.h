@@ -202,9 +202,11 @@ struct Reserve {
   MemberId covers = kNobody;  // the asker's parent
   Epoch epoch;
   bool wants_audio = false;
-  bool lossy = false;  // its feed or its pulses are, so it wants one for each beacon
+  bool lossy = false;    // its feed or its pulses are, so it wants one for each beacon
+  bool sparing = false;  // it takes sound alone, and wants a pulse only in answer to this
   static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.ask, self.covers, self.epoch, self.wants_audio, self.lossy);
+    codec(self.generation, self.ask, self.covers, self.epoch, self.wants_audio, self.lossy,
+          self.sparing);
   }
 };
 

@@ -269,10 +269,11 @@ Time Seeker::rollback_at() const {
   return std::max(upstream_.fed_at(), upstream_.attached_at()) + std::max(wait, soonest);
 }
 
+// With sound alone there are too few pulses to show whose fault a silence is.
 bool Seeker::standby_would_help() const {
   return standby_.member() != kNobody &&
-         (upstream_.parent() == kNobody || standby_.heard_alone_at() != kNever ||
-          standby_.is_ahead() || standby_.outpaces_parent());
+         (upstream_.parent() == kNobody || around_.media.is_fed_sparsely() ||
+          standby_.heard_alone_at() != kNever || standby_.is_ahead() || standby_.outpaces_parent());
 }
 
 Urgency Seeker::urgency() const {

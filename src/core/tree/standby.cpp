@@ -111,7 +111,6 @@ MemberId Standby::choose() {
   if (downlink_kbps != 0 && downlink_kbps < 2 * around_.media.audio_kbps() + kControlKbps) {
     return kNobody;
   }
-  if (around_.media.is_fed_sparsely()) return kNobody;
   const TreeMap map = survey_.map();
   // One that the parent feeds would have nothing to send until it had found a seat itself.
   const auto merit = [&](const Candidate& candidate) {
@@ -183,8 +182,9 @@ void Standby::renew() {
   const bool lossy =
       upstream_.lossy() || (standby != nullptr && standby->loss > kLossThatDelaysClaims);
   lease_->next_ask = around_.now() + around_.answer_time(lease_->member);
-  around_.send(lease_->member, Reserve{lease_->generation, lease_->ask, upstream_.parent(),
-                                       upstream_.epoch(), wants_audio, lossy});
+  around_.send(lease_->member,
+               Reserve{lease_->generation, lease_->ask, upstream_.parent(), upstream_.epoch(),
+                       wants_audio, lossy, around_.media.is_fed_sparsely()});
 }
 
 void Standby::tick(bool settled) {
@@ -193,7 +193,7 @@ void Standby::tick(bool settled) {
   if (lease_ && now >= lease_->ends) drop(AbortReason::kLeaseEnded);
   // In an idle call it only answers renewals, and it may hear later than this peer that that is
   // over.
-  if (upstream_.idle()) pulsed_at_ = now + media::kPlayable;
+  if (upstream_.idle() || around_.media.is_fed_sparsely()) pulsed_at_ = now + media::kPlayable;
   // The parent is heard and the standby is not, so the standby is the one that has gone.
   if (lease_ && upstream_.heard_at() - pulsed_at_ >
                     2 * (upstream_.silence_limit() + around_.round_trip(lease_->member))) {

@@ -48,6 +48,7 @@ void StandbyGrants::on(MemberId from, const Reserve& reserve) {
   grant->epoch = reserve.epoch;
   grant->wants_audio = reserve.wants_audio;
   grant->lossy = reserve.lossy;
+  grant->sparing = reserve.sparing;
   grant->expires = around_.now() + kStandbyLease;
   around_.trace({.kind = TraceKind::kStandbyGranted,
                  .other = from,
@@ -55,7 +56,7 @@ void StandbyGrants::on(MemberId from, const Reserve& reserve) {
                  .detail = slots_.room().audio_only,
                  .lease = kStandbyLease,
                  .covers = grant->covers});
-  if (upstream_.beats_slowly()) send_pulse(*grant);
+  if (upstream_.beats_slowly() || reserve.sparing) send_pulse(*grant);
 }
 
 void StandbyGrants::honour(MemberId child, Generation generation) {
@@ -154,6 +155,7 @@ void StandbyGrants::pulse(bool stands_in) {
     Writer audio(storage);
     const bool orphaned = grant.epoch < upstream_.epoch();
     const uint32_t every = grant.covers == upstream_.root() ? kCalmBeaconsBelowRoot : kCalmBeacons;
+    if (!orphaned && grant.sparing) continue;
     if (!orphaned && !grant.wants_audio && !grant.lossy && beacons_ % every != 0) continue;
     if ((orphaned || grant.wants_audio) && bytes > 0) {
       around_.media.write_newest_audio(audio, since, around_.round_trip(grant.child) / 2);

@@ -36,6 +36,7 @@ class StandbyGrants {
     Epoch epoch;
     bool wants_audio = false;
     bool lossy = false;
+    bool sparing = false;
     Time expires;
   };
 
