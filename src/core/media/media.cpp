@@ -234,10 +234,10 @@ void Media::review_if_due() {
   switchboard_.review();
   pictures_.review(context_.place.is_root);
   if (context_.place.parent != kNobody || context_.place.is_root || call_.incarnation != 0) {
-    // Trains cost data too, so a saver measures only what it might need for a child or two.
+    // Trains cost data too, so a saver measures its uplink only once it has a child.
     const bool saves = context_.saves_data() && context_.place.children.empty();
-    transport_.measure_up_to(saves ? 2 * call_rate_.kbps()
-                                   : std::max(kAmpleUplinkKbps, kAmpleFeeds * call_rate_.kbps()));
+    if (!saves)
+      transport_.measure_up_to(std::max(kAmpleUplinkKbps, kAmpleFeeds * call_rate_.kbps()));
   }
 
   if (context_.place.is_root) price_view();
