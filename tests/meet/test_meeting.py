@@ -110,6 +110,7 @@ def test_encoders_send_only_what_the_tiles_on_screen_want(call: Call) -> None:
     wait_until(lambda: "large" in sizes_sent(), "the pinned camera at its best", PATIENCE_S)
     ada.browser.resize(360, 640)
     assert ada.browser.evaluate("document.documentElement.scrollWidth") <= 360
+    wait_until(lambda: sizes_sent() == {"small"}, "the larger sizes to stop", PATIENCE_S)
     ada.browser.evaluate("""Object.defineProperty(document, "hidden", { value: true });
                             document.dispatchEvent(new Event("visibilitychange"))""")
     wait_until(lambda: not sizes_sent(), "an unwatched camera to stop", PATIENCE_S)

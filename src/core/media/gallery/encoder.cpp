@@ -210,7 +210,9 @@ std::optional<std::vector<uint32_t>> Encoder::advise(Time now, const Use& use) {
     const bool missed =
         used != 0 && (own & lanes_above(used)) == own && (use.on_stage || (own & use.wanted) != 0);
     const bool retried = now - size.used >= kRetryAfter && (running(now) & own) == 0;
-    const bool falling = kbps(own) < std::exchange(size.listed_kbps, kbps(own));
+    // Only a new low counts, or a rate that wavers would keep a size that nobody wants on trial.
+    const bool falling = kbps(own) < size.listed_kbps;
+    if (falling || retried || (used & own) != 0) size.listed_kbps = kbps(own);
     const bool on_trial = shrinks || (missed && size.viable && (retried || falling));
     if ((used & own) != 0 || on_trial || size.used == kLongAgo) size.used = now;
     const bool stopped = now - size.used >= kStopAfter || (!size.viable && size.used < now);
