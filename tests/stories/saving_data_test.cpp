@@ -1,4 +1,4 @@
-#include "support/story.h"
+#include "stories/open_microphones.h"
 
 // Members who ask for less: small tiles, the data saver, and sound alone.
 namespace lanternhall::story {
@@ -70,6 +70,27 @@ TEST_F(SavingData, SoundAloneLosesNothingWithin45MegabytesAnHour) {
   EXPECT_THAT(sizes_shown("eve"), ElementsAre(2, 0, 0, 0));
 }
 
+TEST(SoundAloneInACallWithFewLinks, HasAStandbyAndNeedsNoNewConnection) {
+  Story call({.video_kbps = 0, .has_pages = true});
+  call.join("ada", kLaptop);
+  call.join_all(numbered(20), kHandset);
+  call.join("eve", kHandset);
+  call.tell("eve", [](Peer& peer, Time now) { peer.watch(now, {.data = DataUse::kSoundOnly}); });
+  call.run_for(8s);
+  if (call.parent("eve") == "ada") call.place("eve", "m19");
+  call.run_for(4s);
+  const std::optional<std::string> standby = call.stats("eve").standby;
+  ASSERT_TRUE(standby);
+  const uint64_t before = call.stats("eve").counters.datagrams_received;
+  call.run_for(2s);
+  EXPECT_LT((call.stats("eve").counters.datagrams_received - before) / 2, 35U);
+  call.mark();
+  call.kill(call.parent("eve"));
+  call.run_for(2s);
+  EXPECT_EQ(call.parent("eve"), standby);
+  EXPECT_LT(call.gap("eve"), 350ms);
+}
+
 TEST_F(SavingData, SoundAloneComesBackAfterItsParentDies) {
   watch("eve", {.data = DataUse::kSoundOnly});
   call.place("eve", "bo");
@@ -138,6 +159,21 @@ TEST_F(SavingData, ASizeThatNoTileNeedsIsNotEncoded) {
   for (const char* name : {"bo", "cy", "di", "eve"}) watch(name, {.stage_height = 400});
   EXPECT_THAT(sizes_shown("eve"), ElementsAre(1, 0, 0, 0));
   EXPECT_EQ(call.diary("ada").all<SendAdvice>().back().layers_kbps.at(2), 0U);
+}
+
+// At so few frames, the measured rate of each size wavers.
+TEST(APinnedCameraWithFewFrames, StopsItsLargerSizesWhenItsTileShrinks) {
+  Story call({.fps = 5, .layers_kbps = {140, 450, 1400}, .cameras = 2});
+  call.join_all({"ada", "bo"});
+  const auto pin_at = [&](uint32_t height) {
+    call.tell("ada", [&](Peer& peer, Time now) {
+      peer.watch(now, {.pins = {"bo"}, .stage_height = height});
+    });
+    call.run_for(8s);
+    return call.diary("bo").all<SendAdvice>().back().layers_kbps;
+  };
+  EXPECT_GT(pin_at(720).at(2), 0U);
+  EXPECT_THAT(pin_at(150), ElementsAre(testing::Gt(0U), 0U, 0U));
 }
 
 TEST_F(SavingData, ThumbnailsComeAtHalfTheirFrameRate) {

@@ -152,5 +152,21 @@ TEST(ACrowdAtACallOfPhones, TakesTurnsAtTheDoorAndIsSoonHeardInTime) {
   for (const std::string& name : crowd) EXPECT_LT(call.gap(name), 300ms) << name;
 }
 
+TEST(ACrowdOfTabs, CallsFewMembersOnItsWayIn) {
+  Story call({.video_kbps = 0, .has_pages = true});
+  const Person tab{.link = kPhone, .nat = NatKind::kCone, .client = Client::kTab};
+  call.join_all({"ada", "bo", "cy"}, tab);
+  const Names crowd = numbered(60);
+  size_t connections = 0;
+  for (size_t place = 0; place < crowd.size(); ++place) {
+    call.arrive(crowd[place], tab);
+    call.run_for(40ms);
+    // A second after it came.
+    if (place >= 35) connections += call.connections(crowd[place - 25]);
+  }
+  EXPECT_LT(connections / 25, 18U);
+  EXPECT_TRUE(call.settle(4s));
+}
+
 }  // namespace
 }  // namespace lanternhall::story
