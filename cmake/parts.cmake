@@ -39,7 +39,9 @@ endfunction()
 # The linker keeps the first copy that it meets of each inline function. The libraries therefore
 # come before the tests' bodies, or they would call the bodies' unoptimised copies.
 function(link_optimised_code_first name)
-  if(lanternhall_story IN_LIST ARGN OR lanternhall_sim IN_LIST ARGN)
+  if(CMAKE_INTERPROCEDURAL_OPTIMIZATION)
+    return()  # GCC's archives then list symbols that their machine code lacks, and are read twice.
+  elseif(lanternhall_story IN_LIST ARGN OR lanternhall_sim IN_LIST ARGN)
     set(parts core check scenario sim)
   elseif(lanternhall_core IN_LIST ARGN)
     set(parts core)
