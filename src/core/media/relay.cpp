@@ -235,8 +235,9 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
 }
 
 void Relay::deliver(Stream& stream, const Stream::Slot& slot) {
+  if (context_.data_use == DataUse::kNoMedia) return;
   const std::optional<Packet> packet = stream.packet(slot.number);
-  if (stream.silenced || !packet || context_.data_use == DataUse::kNoMedia) return;
+  if (stream.silenced || !packet) return;
   const StreamName& name = stream.name();
   ++context_.counters.packets_delivered;
   context_.driver.deliver(name.speaker, {.kind = name.kind,
