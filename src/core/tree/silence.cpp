@@ -112,7 +112,7 @@ Duration SilenceGauge::patience(Time now) const {
   const double stalls = stalls_ * decay(now - stalled_at_, kStallMemory);
   if (stalls <= kStallsIgnored) return {};
   const Duration borne = std::min(longest_stall_ + 2 * kHeartbeatInterval, kLongestBorne);
-  return borne;
+  return scaled(borne, 1 + std::max(stalls - kConvincingStalls, 0.) / 2);
 }
 
 // The standby already explains this peer's own bursts, so only long ones are taken as a sign of
