@@ -26,7 +26,9 @@ The load average passed 500 in the third run. Pages that relayed at 20% loss too
 
 `soak_hour.py` has two pages that talk and film, and a new guest each minute. It ran for 32 minutes, and failed while the call of sixty had its cores at real-time priority: a picture did not come for 90 s. From minute 4 to minute 32, the whole of Chromium went from 885 to 904 MB, and Firefox stayed between 606 and 653. That does not rule out a leak of 0.7 MB a minute. The driver's ten scripts a second are a possible cause too.
 
-At 2b75eedb it passed the whole hour, on three cores that it shared with builds and other tests. The least of minutes 11 to 20 and of the last ten was 907 and 941 MB for Chromium, and 604 and 625 for Firefox. That is within the test's 10%, but Chromium's 0.8 MB a minute did not level off. Which of its processes grows has not been traced.
+At 2b75eedb it passed the whole hour, on three cores that it shared with builds and other tests. The least of minutes 11 to 20 and of the last ten was 907 and 941 MB for Chromium, and 604 and 625 for Firefox. That is within the test's 10%, but Chromium's 0.8 MB a minute did not level off. It is the renderer alone: in a later call of ten minutes the browser's other processes stayed within 1 MB.
+
+We looked for a leak there and found none. Twenty guests who came and went left no connection, stream or port behind, and the three JavaScript heaps stayed at 1.4, 1.4 and 0.9 MB. In a page that nothing polled, Chromium's own dump every four minutes, after a collection, showed 64.0, 62.8, 61.4, 61.8, 62.1 and 62.9 MB of live allocations, and a resident size between 122 and 136 MB. The member's module grew from 1.97 to 2.10 MB in those 20 minutes. Garbage alone moves the resident size by 15 to 20 MB, so the soak's growth may be garbage or its driver's ten scripts a second. The hour was not run again.
 
 ## The benchmark
 

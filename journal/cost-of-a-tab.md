@@ -104,8 +104,43 @@ These ran on a quiet machine, three times each, with every case on cores of its 
 
 The relay's gain is the cipher's and that of fewer messages to the media Worker. Those two were not timed apart, and neither were `<video>` and the batching in the leaf. An earlier trial of `<video>` alone gave 111 and 80.
 
-Five pages on two cores, at 10% loss, lost their host with a gap of 168 / 483 ms before (six deaths) and 175 / 313 after (nine). With no fault the p99 fell from 273 to 163. The calls of twelve pages ran out of their 95 s on both sides and gave no figure. A run of twenty deaths needs about ten minutes.
+Five pages on two cores, at 10% loss, lost their host with a gap of 168 / 483 ms before (six deaths) and 175 / 313 after (nine). With no fault the p99 fell from 273 to 163. Twelve pages were measured later, as a later section tells.
 
-Firefox ran on a crowded machine. Its mouth to ear was 253 to 323 ms before and 216 to 222 after, in four runs each, taken in turn. Two further runs on each side gave nothing, since they timed out or no sound came, and that is not traced. One run beside other browsers gave 385. Its leaf fell from 214% to 180% in one pair. As a relay of eight it gave each child 34 of 270 frames a second before, and 100 after.
+Firefox ran on a crowded machine. Its mouth to ear was 253 to 323 ms before and 216 to 222 after, in four runs each, taken in turn. Two further runs on each side gave nothing, probably by [a freeze that was later mended](devices-and-browsers.md#firefox-froze-on-pulseaudio). One run beside other browsers gave 385. Its leaf fell from 214% to 180% in one pair. As a relay of eight it gave each child 34 of 270 frames a second before, and 100 after.
 
 Ending the soak on blanks also changes the simulator's pages, which all have blanks. In 44 calls of `real-calls` the medians hardly moved, and neither did the p99 of a host's or a relay's death. The talker went from 551 to 543 kbit/s, and a transfer's p99 rose from 311 to 868 ms. So few calls cannot tell that from chance, and two larger sweeps ran out of time. Two calls of `top-of-the-hour` improved, from 0.89 to 0.97 of audio on time.
+
+## Four more attempts at the relay
+
+A relay of eight sent 3,500 datagrams a second, of 989 bytes on average, and received 580. Of those sent, 72% were full packets of video, and under 1% were control. WebRTC's thread, the network process and the renderer's IPC took 62 of its 88 points. The Worker took 23, of which the browser's calls were 63%, the core 25% and the cipher 10%.
+
+Each trial ran beside the unchanged code on a crowded machine, so only the ratios count.
+
+| change | frames sent a second | CPU, % of a core |
+| --- | --- | --- |
+| Datagrams are packed as one stream into frames of 1,430 bytes (5d52581f) | 3,200 to 2,200 | 83 to 70 |
+| The same with 2,000 bytes, which IP fragments | 3,650 to 1,740 | 93 to 70 |
+| LTO | | no change: 63 µs of the Worker's time for each datagram, against 65 |
+| SIMD for the cipher and the erasure code | | no gain: sealing 1,000 bytes took 3.4 µs, against 3.3 |
+
+Even half the frames save only a quarter, since the bytes and the fragments cost too. That would just reach the target of 52, but only by sending fragments on every path, which many NATs drop. Frames of 1,430 bytes reach about 58, and a browser cannot tell whether a path fragments them. A frame may wait 10 ms to fill, and its loss takes two datagrams with it: at 10% loss the packed relay sent 4.0 to 4.7 MB a second against 2.9 to 3.1, and cost more. So packing was not kept.
+
+At 10% loss the relay sent 4,830 datagrams a second and received 2,030. Spacing the children's reports by 20 ms, from 5, left 1,250 received and cost 113 to 130% against 148. That pair flatters the change. We then counted arrivals by kind, and found up to 2,100 a second that were the new children's padding, which the unchanged side happened to be getting. Fewer reports also delay every repair, so the change was not kept, and the benchmark now measures again once the padding has ended.
+
+The target of 68 at 10% loss cannot be met with packets of this size. With no parity and no reports at all, 3,500 / 0.9 datagrams would go out and 650 come in, which is a ninth more than the clean relay handles for 70%.
+
+Hardware codecs are still not asked for. By default a browser already takes hardware where it has it, and `prefer-hardware` only removes its way back to software. `check.html` now saves which codecs a device has in hardware, which is what a decision on H.264 needs.
+
+## When the host of real pages dies
+
+The first runs of twelve pages gave a p99 of 211 ms without cameras and 144 with them. The rig was partly to blame: each dead host's browser started again on the others' cores, and the stalls taught them patience. It now starts on spare cores. docs/performance.md has the results.
+
+| three runs of 20 deaths, ms at the median / p99 | until an orphan has a new parent | gap in sound |
+| --- | --- | --- |
+| Twelve pages | 71 to 84 / 153 to 169 | 92 to 96 / 173 to 205 |
+| With cameras | 58 to 64 / 104 to 116 | 81 to 90 / 125 to 133 |
+| Five pages on two cores | 61 to 77 / 164 to 219 | 96 to 130 / 195 to 318 |
+
+So four fifths of the gap is the time to decide that the host is dead. We had expected cameras to make it worse. They help, probably because a dense feed shows sooner that its silence is not loss.
+
+A parent that has stalled is waited for up to 3.5 times as long as its longest stall. The commit "Try waiting for a stalling parent no longer than its longest stall" removes that factor. Five pages on two cores of a crowded machine, with ten deaths a run and taken in turn, went from 266 / 722, 604 / 1,171 and 542 / 1,116 to 222 / 548, 186 / 350 and 239 / 395. But the longest gap with no fault went from 769 to 2,978 ms.
