@@ -564,11 +564,12 @@ void Links::need_direct(MemberId member) {
 }
 
 // An anchor passes on what newcomers have for the host. A crowd leaves the hubs alone, and its
-// members then link to them one after another.
+// members then link to them one after another. Each link costs a saver a megabyte an hour.
 bool Links::must_link_to_hub(MemberId hub) const {
   constexpr Duration kBetweenLinks = 50ms;
   const auto turn = static_cast<int>(static_cast<uint64_t>(self().id) % directory_.members());
   const bool waits = directory_.is_sparse() && directory_.is_crowded(kBetweenLinks * turn);
+  if (context_.saves_data() && !finder_.is_anchor()) return false;
   if ((!directory_.routes_along_tree() && !waits) || finder_.is_anchor()) return true;
   const Contact* contact = find(hub);
   return contact != nullptr && !contact->profile.page && !self().profile.page;

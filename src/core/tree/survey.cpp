@@ -513,7 +513,11 @@ void Survey::send_map_to_children(uint64_t since) {
   const uint64_t earlier = std::exchange(sent_since_, since);
   if (earlier < since && since - earlier <= kMostRepeated) since = earlier;
   for (const Slot& slot : slots_.slots()) {
-    if (slot.state == Slot::State::kActive) send_map(slot.child, since);
+    // A leaf that saves data gets the map only when its renewal shows that it is behind.
+    const Contact* child = around_.transport.find(slot.child);
+    const bool waits = child != nullptr && child->profile.saves_data && slot.descendants == 0 &&
+                       slot.child != backup_ && slot.child != successor_;
+    if (slot.state == Slot::State::kActive && !waits) send_map(slot.child, since);
   }
 }
 
