@@ -90,6 +90,23 @@ TEST(PictureGap, AThinSpeakerSendsANewRootAKeyframeInPlaceOfALongReplay) {
 }
 
 // The root is back before anyone has followed the backup, which reigns alone for half a second.
+TEST(PictureGap, ALayeredCameraAnswersABurstOfAsksQuicklyAndALongRunSlowly) {
+  Story call({.layers_kbps = {300}});
+  call.join_all({"ada", "bo"});
+  call.run_for(10s);
+  const auto keyframes_in = [&](Duration span) {
+    const size_t before = call.diary("ada").all<KeyframeWanted>().size();
+    for (const Time end = call.now() + span; call.now() < end; call.run_for(50ms)) {
+      call.tell("ada", [](Peer& peer, Time now) { peer.request_keyframe(now, peer.id_of("ada")); });
+      call.tell("bo", [](Peer& peer, Time now) { peer.request_keyframe(now, peer.id_of("ada")); });
+    }
+    return call.diary("ada").all<KeyframeWanted>().size() - before;
+  };
+  EXPECT_GE(keyframes_in(2s), 4U);
+  keyframes_in(10s);
+  EXPECT_LE(keyframes_in(5s), 11U);
+}
+
 TEST(PictureGap, ATalkerIsSeenThoughItTakesOverFromALivingRoot) {
   for (const std::vector<double>& layers : {std::vector<double>{}, {100, 300, 900}}) {
     int takeovers = 0;

@@ -16,6 +16,8 @@ constexpr Duration kMergeWindow = 300ms;
 // Keyframes are large, so a run of them would deepen the overload that most often causes it.
 constexpr Duration kShortestSpacing = 500ms;
 constexpr Duration kLongestSpacing = 1200ms;
+constexpr Duration kSpacingInABurst = 250ms;
+constexpr Duration kBurst = 4s;  // of the usual spacing, which may be spent at once
 // A stream first seen this early will be repaired back to its start.
 constexpr Number kYoungStream = kMaxGroupSize;
 constexpr float kLossThatRepeatsAsks = 0.02F;
@@ -83,6 +85,7 @@ void KeyframeRequests::on_published(Stream& stream, const Stream::Slot& slot) {
   }
   if (slot.mark.keyframe()) own.keyframe_bytes += slot.symbol.size + kMostEntryBytes;
   own.withheld = false;
+  own.layered = slot.mark.layered() && stream.name().track == VideoTrack::kCamera;
 }
 
 void KeyframeRequests::on_withheld(VideoTrack track) {
@@ -98,7 +101,7 @@ KeyframeCost KeyframeRequests::cost(const StreamName& own) {
 void KeyframeRequests::want_at_once(const StreamName& own) {
   Encoding& encoding = encoder(own.track, size_of(own.lane));
   if (context_.now - encoding.last_wanted < kAnswerTime) return;
-  encoding.last_wanted = kLongAgo;
+  encoding.next_at = kLongAgo;
   want(own.track, size_of(own.lane));
 }
 
@@ -155,22 +158,34 @@ bool KeyframeRequests::take_unanswered_screen() {
   return true;
 }
 
+// A change of the tree or of the talker brings several asks within a second, each from someone
+// whose picture stands still until the answer. A camera's sizes may answer those quickly, since
+// relays thin what does not fit. A longer run is slowed down as for any other video.
+void KeyframeRequests::space_next(Encoding& own) const {
+  const bool is_cheap =
+      own.layered && !transport_.budget().congested && !transport_.is_large_call();
+  own.paid_at =
+      std::max(own.paid_at, context_.now) + (is_cheap ? kShortestSpacing : kLongestSpacing);
+  own.next_at = own.layered
+                    ? std::max(context_.now + kSpacingInABurst, own.paid_at - kBurst)
+                    : std::max(context_.now + kShortestSpacing, own.paid_at - kLongestSpacing);
+}
+
 void KeyframeRequests::on_timer() {
   const Time now = context_.now;
   if (now < deadline_) return;
   deadline_ = kNever;
   for (size_t index = 0; index < encoders_.size(); ++index) {
     Encoding& own = encoders_[index];
-    if (own.wanted && now >= own.last_wanted + own.spacing) {
-      const bool in_a_run = now - own.last_wanted < 2 * own.spacing;
-      own.spacing = in_a_run ? std::min(own.spacing * 3 / 2, kLongestSpacing) : kShortestSpacing;
+    if (own.wanted && now >= own.next_at) {
+      space_next(own);
       own.wanted = false;
       own.last_wanted = now;
       const auto track = static_cast<VideoTrack>(index / kMaxLayers);
       if (track == VideoTrack::kScreen) screen_answer_due_ = now + kAnswerTime;
       context_.driver.notify(KeyframeWanted{track, static_cast<uint8_t>(index % kMaxLayers)});
     }
-    if (own.wanted) deadline_ = std::min(deadline_, own.last_wanted + own.spacing);
+    if (own.wanted) deadline_ = std::min(deadline_, own.next_at);
   }
 }
 

@@ -48,9 +48,12 @@ class KeyframeRequests {
     Time last_frame = kLongAgo;
     Duration frame_interval{};
     size_t keyframe_bytes = 0;
-    Duration spacing{};
+    Time next_at = kLongAgo;
+    Time paid_at = kLongAgo;  // when its keyframes so far would have ended at the usual spacing
+    bool layered = false;
   };
 
+  void space_next(Encoding& own) const;
   Encoding& encoder(VideoTrack track, size_t size) {
     return encoders_[static_cast<size_t>(track) * kMaxLayers + size];
   }
