@@ -27,6 +27,26 @@ TEST(Throttle, AQueueThatIsStillComingToLightIsNotTakenForAnothers) {
   EXPECT_LE(throttle.rate().kbps, kCapKbps);
 }
 
+// A longer route with heavy loss can pass for a crowd, and the uplink may be capped meanwhile.
+TEST(Throttle, ARememberedCrowdDoesNotExplainAQueueOnTheWayOut) {
+  Throttle throttle({14'000, 14'000}, 2);
+  Time now = kStart;
+  throttle.rest(now);
+  const auto review = [&](Duration queue, Duration delay) {
+    throttle.charge(now, size_t{900} * 15, Priority::kAudio);
+    now += Throttle::kReviewInterval;
+    throttle.review(now, {.queue = queue,
+                          .delay = delay,
+                          .round_trip = 200ms,
+                          .delivered_kbps = 500,
+                          .others_crowded = true});
+  };
+  for (const Duration delay : {40ms, 50ms, 60ms, 60ms}) review(0ms, delay);
+  ASSERT_TRUE(throttle.crowded());
+  for (int reviews = 0; reviews < 8 && !throttle.on_trial(); ++reviews) review(100ms, 160ms);
+  EXPECT_TRUE(throttle.on_trial());
+}
+
 struct Review {
   size_t sent_kbps = 0;
   Duration queue{};

@@ -30,11 +30,13 @@ bool QueueWatch::review(Time now, const Evidence& evidence, bool strained) {
     rises_ = 0;
     began_ = kNever;
     both_ways_ = false;
+    one_way_since_ = kNever;
     return false;
   }
   seen_at_ = now;
   began_ = std::min(began_, now);
   both_ways_ = *evidence.queue < std::min(delay / 2, kLongQueue);
+  one_way_since_ = both_ways_ ? kNever : std::min(one_way_since_, now);
   growing_ = delay >= std::max(kStandingQueue, longest_delay_ + kGrowth);
   if (growing_) longest_delay_ = delay;
   rises_ += growing_ ? 1 : 0;

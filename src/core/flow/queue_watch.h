@@ -25,6 +25,8 @@ class QueueWatch {
   bool certain() const;
   // It shows both ways, so the contacts send through it too.
   bool both_ways() const { return both_ways_; }
+  // Since when it has shown only on the way out, or kNever.
+  Time one_way_since() const { return one_way_since_; }
 
  private:
   Duration last_delay_{};
@@ -33,6 +35,7 @@ class QueueWatch {
   uint32_t harm_ = 0;
   bool growing_ = false;
   bool both_ways_ = false;
+  Time one_way_since_ = kNever;
   Time harmed_at_ = kLongAgo;
   Time certain_at_ = kLongAgo;
   Time began_ = kNever;

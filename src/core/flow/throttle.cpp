@@ -150,7 +150,9 @@ bool Throttle::watch(Time now, const Evidence& evidence) {
     apply_pace(now);
   }
   if (in_a_crowd() && evidence.others_crowded) crowd_.on_seen(now);
-  if ((in_a_crowd() || crowded()) && queue_.last_seen() == now && !loss_.flooded(now)) {
+  // A crowd that is only remembered does not explain a queue that stays on the way out.
+  const bool may_be_the_crowds = crowded() && queue_.one_way_since() > now - kReceiptLag;
+  if ((in_a_crowd() || may_be_the_crowds) && queue_.last_seen() == now && !loss_.flooded(now)) {
     yield_to_crowd(now, evidence, harmed);
     return false;
   }
