@@ -47,6 +47,28 @@ TEST(Throttle, ARememberedCrowdDoesNotExplainAQueueOnTheWayOut) {
   EXPECT_TRUE(throttle.on_trial());
 }
 
+TEST(Throttle, ALongSurgeHushesEvenControlUntilItHasDrained) {
+  Throttle throttle({3000, 3000}, 2);
+  Time now = kStart;
+  throttle.rest(now);
+  const auto pace_after = [&](Duration queue) {
+    throttle.charge(now, size_t{throttle.on_trial() ? 50U : 2000U} * 15, Priority::kVideo);
+    now += Throttle::kReviewInterval;
+    throttle.review(now, {.queue = queue,
+                          .delay = queue,
+                          .round_trip = 400ms,
+                          .delivered_kbps = 400,
+                          .surges = queue > 0ms});
+    return throttle.pace_kbps();
+  };
+  pace_after(0ms);
+  EXPECT_GT(pace_after(120ms), 100U);
+  EXPECT_LT(pace_after(300ms), 50U);
+  EXPECT_LT(pace_after(300ms), 50U);
+  for (int reviews = 0; reviews < 2; ++reviews) pace_after(300ms);
+  EXPECT_GT(pace_after(300ms), 100U);
+}
+
 struct Review {
   size_t sent_kbps = 0;
   Duration queue{};

@@ -19,6 +19,9 @@ constexpr double kLeastDrainingShare = 1. / 3;
 constexpr Duration kQueueThatSpoilsAudio = 150ms;
 constexpr double kBeyondCarried = 1.15;
 constexpr double kShareThatDrains = 0.4;
+constexpr Duration kSurgeWorthAHush = 200ms;
+constexpr double kBeyondReportedSurge = 1.5;  // it has gone on growing since the receipt
+constexpr uint32_t kHushedKbps = 30;
 constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
 constexpr Duration kLossCountedFor = 400ms;
 constexpr Duration kOneEpisode = 5s;
@@ -89,6 +92,13 @@ bool Throttle::Trial::needs_audio_held() const {
 // only puts off the first word that will be. On a slower line it would just fill again.
 bool Throttle::Trial::needs_all_held() const {
   return queue >= kLongestDrain && carried_kbps() > kLeastPaceKbps;
+}
+
+// Behind a surge this long all audio is late, and control alone would keep the queue for a second.
+// So the quickest way to be heard again is to send next to nothing until it has drained.
+bool Throttle::Trial::is_hushed(Time now) const {
+  const Duration length = scaled(std::min(queue, kLongestDrain), kBeyondReportedSurge);
+  return hushed_at != kNever && now + kReviewInterval / 2 < hushed_at + length;
 }
 
 bool Throttle::choked() const { return thin_.kbps() != kNoLimit && congested(); }
@@ -270,6 +280,7 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
     pacer_.hold_until(trial.drained());
     apply_pace(now);
   }
+  if (trial.hushed_at != kNever) apply_pace(now);
   trial.overflowed = trial.overflowed || loss_.recent() >= loss_.random() + kOwnOverflow;
   trial.delay = std::max(trial.delay, evidence.delay);
   // A queue on the way back makes this one look shorter, but leaves the delay as it was.
@@ -363,7 +374,11 @@ void Throttle::apply_pace(Time now) {
   uint32_t kbps = std::min(rate_.pace_kbps, crowd_.pace_kbps());
   if (sharing()) kbps = std::min(kbps, bounded(share_kbps_ * kPaceBeyondShare));
   if (trial_) kbps = std::min(kbps, bounded(trial_->pace_kbps()));
-  if (trial_ && trial_->needs_all_held()) {
+  if (trial_ && trial_->surged && trial_->queue >= kSurgeWorthAHush)
+    trial_->hushed_at = std::min(trial_->hushed_at, now);
+  if (trial_ && trial_->is_hushed(now)) {
+    pacer_.set_rate(now, kHushedKbps);
+  } else if (trial_ && trial_->needs_all_held()) {
     pacer_.set_rate(now, bounded(trial_->carried_kbps() * kShareThatDrains / 2));
   } else if (trial_ && trial_->needs_audio_held()) {
     pacer_.set_rate(now, bounded(trial_->carried_kbps() * kShareThatDrains));

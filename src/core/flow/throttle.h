@@ -103,6 +103,7 @@ class Throttle {
     double slowness = 1;              // with which the queue drains, since audio and control go on
     float random_loss = 0;
     bool surged = false;      // as in Evidence
+    Time hushed_at = kNever;  // since when next to nothing has been sent
     bool overflowed = false;  // by more than a flow that backs off on loss would cause
 
     Time drained() const;
@@ -112,6 +113,7 @@ class Throttle {
     bool drowned_audio() const;
     bool needs_audio_held() const;
     bool needs_all_held() const;
+    bool is_hushed(Time now) const;
     double carried_kbps() const { return delivered_kbps / (1 - random_loss); }
   };
 
