@@ -72,6 +72,33 @@ TEST(RootsOnSlowLinks, TheRootsChildrenHearAgainAsSoonAsTheBackupDoes) {
   }
 }
 
+TEST(RootsOnSlowLinks, ABackupThatLeavesAsTheRootDiesCostsNoSeconds) {
+  for (Duration after = -50ms; after <= 150ms; after += 50ms) {
+    Story call({.video_kbps = 0, .rtt_same_region_ms = 60});
+    Names guests = {"bo", "cy", "di", "eli"};
+    call.join("ada");
+    call.join_all(guests);
+    call.run_for(8s);
+    const std::string backup = call.stats("eli").standby.value_or("eli");
+    std::erase(guests, backup);
+    call.give_floor(guests.back());
+    guests.pop_back();
+    call.run_for(2s);
+    call.mark();
+
+    if (after < 0ms) call.leave(backup);
+    call.run_for(std::max(-after, Duration{}));
+    call.kill("ada");
+    call.run_for(std::max(after, Duration{}));
+    if (after >= 0ms) call.leave(backup);
+    call.run_for(4s);
+
+    for (const std::string& guest : guests)
+      EXPECT_LT(call.gap(guest), 800ms) << guest << ", " << to_ms(after);
+    if (HasFailure()) return;
+  }
+}
+
 // A page that changes networks while the servers are down is cut off in this way.
 TEST_F(Roots, OneThatHearsNobodyStepsDownAndComesBackAsAMember) {
   call.partition({"ada"}, 8s);

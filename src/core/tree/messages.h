@@ -184,8 +184,9 @@ struct HailReply {
   bool rooted = false;  // the same, or has them from another root
   bool has_room = false;
   bool has_audio_room = false;
+  bool retiring = false;  // so it will let its turn to be the root pass
   static void fields(auto& self, auto& codec) {
-    codec(self.ahead, self.rooted, self.has_room, self.has_audio_room);
+    codec(self.ahead, self.rooted, self.has_room, self.has_audio_room, self.retiring);
   }
 };
 

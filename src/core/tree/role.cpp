@@ -141,7 +141,7 @@ void Role::step(CallingRoll& calling) {
 void Role::on(MemberId from, const HailReply& reply) {
   if (reply.rooted) root_failure_.reassure();
   if (auto* calling = std::get_if<CallingRoll>(&state_))
-    root_failure_.on_answer(calling->roll, from);
+    root_failure_.on_answer(calling->roll, from, reply.retiring);
   // Only a higher epoch is ahead of a root.
   if (has_lost() && reply.ahead) upstream_.confirm_rival(around_.now());
 }

@@ -62,7 +62,7 @@ class Role {
   // A root that is neither handing over nor yielding.
   bool reigning() const { return std::holds_alternative<Reigning>(state_); }
   bool seeks_parent() const { return !upstream_.is_root() || yielding(); }
-  bool may_soon_take_over() const { return root_failure_.may_soon_take_over(); }
+  bool may_soon_take_over() const { return root_failure_.may_soon_take_over() && eligible(); }
   // A transfer cannot wait for the best moment.
   bool hurried() const { return departing() || around_.host_role.must_hand_over(); }
   // Of a transfer that is under way, or kNobody.

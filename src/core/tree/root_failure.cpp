@@ -165,8 +165,9 @@ bool RootFailure::heard_since(MemberId member, Time since) const {
   return contact != nullptr && contact->last_heard > since;
 }
 
-void RootFailure::on_answer(RollCall& roll, MemberId from) const {
+void RootFailure::on_answer(RollCall& roll, MemberId from, bool retiring) const {
   if (!roll.round) return;
+  if (retiring && std::ranges::count(roll.retiring, from) == 0) roll.retiring.push_back(from);
   if (std::ranges::count(roll.answered, from) == 0) roll.answered.push_back(from);
   if (roll.round->partial) {
     roll.round.reset();
@@ -190,7 +191,8 @@ RollCall::Round RootFailure::begin_round(std::span<const MemberId> ahead, Time t
 bool RootFailure::wins(RollCall& roll) {
   const Time now = around_.now();
   const Duration limit = upstream_.silence_limit();
-  const std::vector<MemberId> line = survey_.line();
+  std::vector<MemberId> line = survey_.line();
+  std::erase_if(line, [&](MemberId id) { return std::ranges::count(roll.retiring, id) > 0; });
   const std::span ahead(line.begin(), std::ranges::find(line, around_.self()));
   const Time turn = starved_at() + std::ssize(ahead) * kHeartbeatInterval / 2;
   if (!around_.has_come(std::max(turn, bursts_sat_out_at()))) return false;

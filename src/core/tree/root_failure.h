@@ -17,6 +17,7 @@ struct RollCall {
   };
   std::optional<Round> round;
   std::vector<MemberId> answered;
+  std::vector<MemberId> retiring;  // of those, and so not waited for
 };
 
 // How a member finds that the root is gone, and that it is its own turn. The backup needs one
@@ -31,7 +32,7 @@ class RootFailure {
   void on(MemberId from, const Accuse& accusation);
   // Somebody has a root.
   void reassure() { reassured_at_ = around_.now(); }
-  void on_answer(RollCall& roll, MemberId from) const;
+  void on_answer(RollCall& roll, MemberId from, bool retiring) const;
   // Tells the backup if the root, as this peer's parent, has fallen silent.
   void tick();
 

@@ -246,8 +246,8 @@ void Slots::on(MemberId from, const Hail& hail) {
   });
   const bool ahead = upstream_.fed() && upstream_.position().leads(hail.position, kRescueLead);
   const bool other_root = upstream_.fed() && upstream_.epoch() != hail.position.label.epoch;
-  around_.send(from,
-               HailReply{ahead, ahead || other_root, firm < room().most, firm < room().audio_only});
+  around_.send(from, HailReply{ahead, ahead || other_root, firm < room().most,
+                               firm < room().audio_only, retiring_});
 }
 
 void Slots::commit(Slot& slot, const Position& position, ByteView cursors, Page page) {
