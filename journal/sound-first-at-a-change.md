@@ -81,3 +81,35 @@ The backup cannot send its audio ahead without taking an epoch either. It would 
 Some single listeners saw nothing for two seconds while their parent saw the talker. The parent had just moved, and got only the middle size until the largest had a keyframe. Its own viewer turned to that size. But its gate to the child still counted the largest as flowing, and let a size stand in only if none did.
 
 A gate now does as the viewer does, when its size has brought nothing for 300 ms. In 109 small and medium calls, the picture's gap at a death went from 365 / 651 / 1,130 to 356 / 577 / 942.
+
+## A faded uplink drained too slowly
+
+After a surge the talker slowed to 40% of what got through. But control may always queue, and with the rationed audio it took two thirds of the 400 kbit/s. So a full queue stood for a second, and all the audio that joined it was late.
+
+A peer now sends only 30 kbit/s while a long surge drains. These are 80 calls of `real-calls` in which the speaker's uplink always fades. The figures are each call's median gap, for the calls in which the speaker was not the root.
+
+| hush | median call | 90% of calls | calls over 900 ms |
+| --- | --- | --- | --- |
+| None | 624 | 1,082 | 11 of 57 |
+| From a surge of 200 ms, for its length | 618 | 955 | 7 of 53 |
+| The same for 1.5 times its length, which was kept | 594 | 896 | 6 of 62 |
+| From 100 ms, for 1.3 times | 625 | 1,059 | 10 of 66 |
+| From 150 ms, for 1.9 times | 615 | 968 | 13 of 73 |
+
+The gain is small, and near the noise. What is left is the queue itself: 300 ms pass before the sender knows, and a queue of 400 ms takes as long to drain. A page's carrier also goes on checking new connections, which the pacer cannot hold. The talker's picture can still vanish, since control and two copies of its audio leave under 100 kbit/s.
+
+## Pictures waited for a keyframe
+
+Three quarters of the picture gaps over 800 ms began after the death's own gap had ended, at a move, a change of size or a change of talker. Each needs a keyframe. They come in bursts, and the sender spaced its answers by 500, 750 and then 1,200 ms. These are 200 calls of `real-calls` that end after the host's death, without the group on mobile networks, whose pictures are late for their depth.
+
+| spacing of a layered camera's keyframes | seed | p90 | p99 | gaps over 800 ms |
+| --- | --- | --- | --- | --- |
+| As it was | 7301 | 651 | 1,168 | 98 |
+| 200 ms for the smallest size alone | 7301 | 643 | 1,639 | 139 |
+| As it was, and asks are repeated after 300 ms instead of 600 | 7301 | 629 | 1,314 | 129 |
+| Always 250 ms | 7301 | 551 | 1,183 | 46 |
+| 500 ms, and 1,200 in a run | 7302 | 653 | 1,334 | 119 |
+| 250 ms in a burst, and 1,200 in a long run | 7302 | 551 | 992 | 51 |
+| 250 ms in a burst, and 500 in a long run | 7302 | 521 | 784 | 19 |
+
+The last was kept, but a long run is still slowed to 1,200 ms on a congested uplink and in a large call, where newcomers ask all the time. Plain video and screens are spaced about as before, since no relay can thin them.
