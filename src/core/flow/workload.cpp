@@ -11,6 +11,9 @@ constexpr Duration kVideoBacklog = 20ms;
 constexpr Duration kLongestBacklog = 200ms;
 // The rest is for keyframes and repair, and for the error of the page's gauge.
 constexpr double kUsableShare = 0.85;
+// A datagram that has arrived counts only once it is handled. If video filled the processor, a
+// burst of those would never drain, and audio would wait behind it.
+constexpr double kBusiestShare = 0.9;
 constexpr Duration kMemory = 1s;
 // Of video, with its share of the reports that come back.
 constexpr double kKbitInADatagram = 6;
@@ -22,7 +25,8 @@ constexpr double kLeastKbps = 1500;
 void Workload::charge(Time now) {
   if (capacity_ == 0) return;
   ++count_;
-  busy_until_ = std::clamp(busy_until_, now, now + kLongestBacklog) + Duration{1s} / capacity_;
+  const Duration work = scaled(Duration{1s} / capacity_, 1 / kBusiestShare);
+  busy_until_ = std::clamp(busy_until_, now, now + kLongestBacklog) + work;
 }
 
 Time Workload::clear_at(Priority priority) const {
