@@ -16,3 +16,7 @@ The controller cannot see this queue. It delays both directions alike, and so pa
 The waiting does nearly all the work, and costs no picture. Thinning was kept at 85%, for a processor that is full for long, where waiting alone would make every frame late. Planning children by the load of the moment cost 7% of the talker's rate and more moves, and was not kept.
 
 **What is left.** Control and audio are not limited. A phone that founds a call of 50 is still swamped by its newcomers' control messages for some seconds. No real tab has been measured with this change.
+
+## A burst of keyframes never drained
+
+A page counts a datagram that arrives only when it handles it. So while nine cameras' keyframes waited, a phone that was the root saw no backlog, and went on sending video at the processor's full rate. In the story of a phone on fibre, audio then had a gap of 63 to 105 ms every 3 s. The modelled queue now drains at nine tenths of the capacity, and the longest gap there is 68 ms.

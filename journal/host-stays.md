@@ -16,3 +16,9 @@ A root gives its role back to a host that has not followed within 6 s, since it 
 **The cost.** A root on a mobile link that is unseated once also stays the host for those 20 s. If it dies then, sound goes on, but nobody is watching it as closely as a root, and a new host takes 1.2 s instead of 0.5. In `real-calls`, whose host dies 19 s into the call, that raised the p99 of the time without a host from about 0.8 s to 1.2 s (`--turn-regions 5 --seed 7301 --scale 0.1 --call small:5`).
 
 A `transfer_host` while the roles are apart is refused as busy, and works a moment later.
+
+## A later election was tried, and gained nothing
+
+On later code, 17 calls with those bursts for 150 s changed their host 21 times an hour, which is still about once for each call. A new root stands as soon as the host has been silent for its silence limit. We let it wait up to a second longer wherever that limit showed bursts. In 60 small calls with 30 s of bursts, the host then changed 45 times instead of 47, so the change was not kept.
+
+In three of six traced calls the first takeover came within about a second of the onset. No gauge has seen a burst by then, so nothing tells that silence from a death. Only a slower election after every death would avoid it.

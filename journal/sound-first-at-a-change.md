@@ -113,3 +113,15 @@ Three quarters of the picture gaps over 800 ms began after the death's own gap h
 | 250 ms in a burst, and 500 in a long run | 7302 | 521 | 784 | 19 |
 
 The last was kept, but a long run is still slowed to 1,200 ms on a congested uplink and in a large call, where newcomers ask all the time. Plain video and screens are spaced about as before, since no relay can thin them.
+
+## What the fall in tiles on mobile networks paid for
+
+Tiles seen in calls of mobile phones had fallen from 0.76 to 0.68, and fell further once the simulator charged tabs for their connections. Each candidate was switched off by itself, in the same 19 such calls with a host's and a relay's death.
+
+| switched off | tiles seen | audio on time | sound's p99 at the two deaths |
+| --- | --- | --- | --- |
+| Nothing | 0.631 | 0.982 | 754, 361 |
+| The standby that is chosen for sound | 0.648 | 0.974 | 1,458, 2,081 |
+| The slot for each 260 kbit/s | 0.664 | 0.983 | 1,008, 369 |
+
+In an earlier run of those calls, leaving no room for repair gained 0.01, and ignoring the processor nothing. So most of the fall is the price of shallow trees, whose full parents thin their tiles. Both rules were kept.

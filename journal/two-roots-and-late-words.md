@@ -28,6 +28,10 @@ The call passed on later code only by chance. With its scenario and 240 other se
 
 In three of the four that were read afterwards, the relay was sending less than its cap for most of the 3 s, because it had given way to the supposed crowd. Nothing on its link then shows that its children would not fit.
 
+## Two roots for 4 s (88003:2448 at 6a65ae84)
+
+This one is only partly traced. The old root was behind a symmetric NAT. Its child changed networks while the lone server was down, lost it, and became a second root. The one member who could reach both was asleep, and woke just then. It heard both roots from that moment, but the introduction that it owes them took 4 s instead of 1.3, and we did not find why. With the same scenario and 600 other seeds, no call has two roots, either at that commit or on today's code. So the cause may remain.
+
 ## Late speech that nobody reported (770302:541 with pages)
 
 A member said `disconnected` only when all speech was a second late. Behind a full queue of 500 ms it is lost just the same. But a member on a long path, such as a satellite's, plays later and loses nothing, so 400 ms cannot be the limit for all.
@@ -39,3 +43,18 @@ A member said `disconnected` only when all speech was a second late. Behind a fu
 | **150 ms on the way from the parent and none on the way back, or a lag of that length at the root** | Chosen |
 
 A queue at a relay further up, or at the speaker, is still reported only at a second.
+
+## What else the search finds
+
+These are all the failures of seeds 770301 (10,000 calls) and 770302 (1,000 with pages) at f78a3af7.
+
+| cause | calls | whose |
+| --- | --- | --- |
+| The keeper stored a kick or a closed door as its author died, and no member applied it | 770301: 3320, 4342, 5994, 6785 | The checker's. The call obeys an order that the checker never sees |
+| A lone server holds ballots for 4 s after its start | 770301: 1527, 2426, 9330 | The election's |
+| A visitor stays out for some seconds after a host is back, or a newcomer is slow to be let in | 770301: 178, 6199. 770302: 51, 753 | Not traced |
+| A thin link is filled by checks of new connections, at 28 kbit/s each way for every open attempt | 770302: 72, 501, 541, 806, 858 | The links' |
+| A thin link is filled by greetings, trains and audio | 770301: 5569, 9309. 770302: 429 | The links' |
+| A page has changed networks while no server can carry its offer | 770302: 403, 870 | The checker's |
+| A member behind a symmetric NAT loses the one relay that it could reach | 770302: 253, 441 | Not traced further |
+| 35% loss and 300 ms more delay, with the host roaming | 770302: 337 | Not traced |
