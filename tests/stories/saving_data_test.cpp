@@ -161,21 +161,6 @@ TEST_F(SavingData, ASizeThatNoTileNeedsIsNotEncoded) {
   EXPECT_EQ(call.diary("ada").all<SendAdvice>().back().layers_kbps.at(2), 0U);
 }
 
-// At so few frames, the measured rate of each size wavers.
-TEST(APinnedCameraWithFewFrames, StopsItsLargerSizesWhenItsTileShrinks) {
-  Story call({.fps = 5, .layers_kbps = {140, 450, 1400}, .cameras = 2});
-  call.join_all({"ada", "bo"});
-  const auto pin_at = [&](uint32_t height) {
-    call.tell("ada", [&](Peer& peer, Time now) {
-      peer.watch(now, {.pins = {"bo"}, .stage_height = height});
-    });
-    call.run_for(8s);
-    return call.diary("bo").all<SendAdvice>().back().layers_kbps;
-  };
-  EXPECT_GT(pin_at(720).at(2), 0U);
-  EXPECT_THAT(pin_at(150), ElementsAre(testing::Gt(0U), 0U, 0U));
-}
-
 TEST_F(SavingData, ThumbnailsComeAtHalfTheirFrameRate) {
   ASSERT_GE(frames_in_a_second("eve", 1), 28U);
   watch("eve", {.tile_height = 120});

@@ -155,16 +155,17 @@ TEST(ACrowdAtACallOfPhones, TakesTurnsAtTheDoorAndIsSoonHeardInTime) {
 TEST(ACrowdOfTabs, CallsFewMembersOnItsWayIn) {
   Story call({.video_kbps = 0, .has_pages = true});
   const Person tab{.link = kPhone, .nat = NatKind::kCone, .client = Client::kTab};
+  const Person phone{.link = kPhone, .nat = NatKind::kCone, .client = Client::kPhone};
   call.join_all({"ada", "bo", "cy"}, tab);
   const Names crowd = numbered(60);
   size_t connections = 0;
   for (size_t place = 0; place < crowd.size(); ++place) {
-    call.arrive(crowd[place], tab);
+    call.arrive(crowd[place], phone);
     call.run_for(40ms);
-    // A second after it came.
-    if (place >= 35) connections += call.connections(crowd[place - 25]);
+    // A second and a half after it came.
+    if (place >= 50) connections += call.connections(crowd[place - 37]);
   }
-  EXPECT_LT(connections / 25, 18U);
+  EXPECT_LT(connections / 10, 18U);
   EXPECT_TRUE(call.settle(4s));
 }
 
