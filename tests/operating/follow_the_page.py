@@ -5,6 +5,7 @@
 
 import re
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,6 +27,7 @@ class Operator:
 
     def follow(self, machine: Machine, *headings: str, link: str = "") -> str:
         self.untried -= set(headings)
+        print(time.strftime("%X"), machine.host_name, *headings, sep=", ", flush=True)
         return "".join(machine.run(STEPS[heading].replace(f"https://{DOMAIN}/#LINK", link))
                        for heading in headings)
 

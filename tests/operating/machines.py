@@ -62,6 +62,7 @@ class Machine:
             "-device", f"virtio-net-pci,netdev=lan,mac=52:54:00:00:00:0{name}",
             "-kernel", IMAGE / "kernel", "-initrd", IMAGE / "initrd", "-append",
             f"root=/dev/vda rw console=ttyS0 net.ifnames=0 systemd.hostname={name} "
+            "systemd.journald.forward_to_console=1 "
             f"ip={self._address}::192.0.2.1:255.255.255.0:{name}:eth0:off"])
 
     def wait_for_boot(self) -> None:
