@@ -90,7 +90,7 @@ On the fourth, about two of eight processes filled their cores during the arriva
 took their hosts for dead. That work kept the core full. Each such tab sent the servers about 13 messages a second, against 0.2.
 
 The loop is the load's own, since 900 tabs share a core there, and real ones do not. But the rate is the product's: a call whose members are all slow
-costs the servers sixty times as much, for as long as that lasts. An urgent attempt at a connection is repeated with no back-off, and its tickets then go through all three servers. **This is not mended.**
+costs the servers sixty times as much, for as long as that lasts. [Slow tabs](slow-tabs.md) has the causes and the mend.
 
 ### A second run, with a load that kept up
 

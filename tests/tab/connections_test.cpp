@@ -192,6 +192,16 @@ TEST_F(TwoPages, ThatHaveARelayTryLessAndLessOften) {
   EXPECT_LE(ada.web_rtc.opened, 12);
 }
 
+TEST_F(TwoPages, SendFewTicketsToOneThatNeverAnswers) {
+  ada.ticket_loss = 1;
+  bo.probes = false;
+  internet.time.run_for(1min);
+  EXPECT_LE(ada.tickets_sent, 45);
+  ada.ticket_loss = 0;
+  bo.probes = true;
+  EXPECT_TRUE(both_hear(3s));
+}
+
 TEST_F(TwoPages, OneWhoseAudioNeverStartsKnowsItAndIsNotDialledOverAndOver) {
   bo.web_rtc.has_audio = false;
   internet.time.run_for(4s);

@@ -50,11 +50,15 @@ void FakeTab::input(const std::function<void(Tab&, Time)>& work) {
 }
 
 void FakeTab::later(Duration wait, std::function<void(Tab&, Time)> work) {
-  site_.internet.time.after(wait + lag, [this, work = std::move(work)] { input(work); });
+  if (runs_every > 0s) {
+    const Duration due = site_.internet.time.now().time_since_epoch() + wait;
+    wait += runs_every - (due + runs_every * (web_rtc.number() % 7) / 7) % runs_every;
+  }
+  site_.internet.time.after(wait, [this, work = std::move(work)] { input(work); });
 }
 
 void FakeTab::soon(std::function<void(Tab&, Time)> work) {
-  lag > 0s ? later(0s, std::move(work)) : input(work);
+  runs_every > 0s ? later(0s, std::move(work)) : input(work);
 }
 
 void FakeTab::crash() {

@@ -51,7 +51,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
   nlohmann::json latest = nlohmann::json::object();  // of each other field that it has posted
   size_t views = 0;
   Duration draws_in{};
-  Duration lag{};  // of every input, as on a starved machine
+  Duration runs_every{};  // as on a starved machine, where every input waits for the next turn
   // As its own clock tells it. Nothing is held up.
   std::function<Duration()> turn_takes = [] { return Duration{}; };
   std::vector<std::string> chat_lines;

@@ -65,6 +65,7 @@ class FakeWebRtc final : public WebRtc {
   // The same, and its page hears nothing more.
   void crash();
   bool reaches(const FakeWebRtc& other) const;
+  size_t number() const { return number_; }
   size_t open_now() const { return ends_.size(); }
   size_t opened = 0;
   size_t blanks_made = 0;

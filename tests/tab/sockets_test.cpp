@@ -131,6 +131,22 @@ TEST_F(ALinkWithAnotherName, ReopensTheMeetingAtItsOwnServer) {
   EXPECT_TRUE(come_back_and_reopen().is_connected());
 }
 
+// They are too slow to let the newcomers in, who keep asking. Without back-off that is 3,500.
+TEST_F(TabsSockets, OfStarvedTabsBringTheServersTwoMessagesASecondEachAtMost) {
+  Tabs tabs = gather_and_settle(4);
+  while (tabs.size() < 10) tabs.push_back(&open("late" + std::to_string(tabs.size())));
+  for (FakeTab* tab : tabs) tab->runs_every = 1s;
+  time.run_for(1min);
+  site.messages = {};
+  time.run_for(1min);
+  EXPECT_LE(site.messages[0] + site.messages[1] + site.messages[2], 2 * 60 * tabs.size());
+
+  for (FakeTab* tab : tabs) tab->runs_every = {};
+  EXPECT_TRUE(
+      time.run_until([&] { return std::ranges::all_of(tabs, &FakeTab::is_connected); }, 6s));
+  EXPECT_TRUE(all_chat(tabs, 6s));
+}
+
 TEST_F(TabsSockets, OpenInTimeWhenEveryoneWhoHadThreeDies) {
   const Tabs all = gather_and_settle(9);
   const Tabs ordinary = with_one_socket(all);

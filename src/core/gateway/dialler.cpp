@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/random.h"
+
 namespace lanternhall::gateway {
 namespace {
 
@@ -22,6 +24,11 @@ constexpr uint32_t kDoubtDoublings = 4;
 constexpr Duration kForgetAfter = 40s;
 
 bool is(const std::unique_ptr<End>& end, ConnectionId id) { return end && end->id() == id; }
+
+// Made-up addresses are random, so pairs that failed together do not try again together.
+Duration jittered(Duration mean, const Address& address, uint32_t draw) {
+  return Random(Reader(ByteView(address.ip).last(8)).fixed<uint64_t>() + draw).jittered(mean);
+}
 
 }  // namespace
 
@@ -84,6 +91,7 @@ void Dialler::begin_attempt(Time now, const Address& address, Other& other) {
 
 void Dialler::begin_attempts_afresh(Time now) {
   for (auto& [address, other] : others_) {
+    other.unanswered = 0;
     if (other.attempt) begin_attempt(now, address, other);
   }
 }
@@ -94,10 +102,10 @@ void Dialler::end_attempt(Other& other) {
   other.paired_at = other.attempt_ends = kNever;
 }
 
-void Dialler::give_up_attempt(Time now, Other& other) {
-  if (other.attempt->paired_with() != 0) ++other.failures;
-  other.next_attempt =
-      now + kFirstBackOff * ((1 << std::min(other.failures, kBackOffDoublings)) - 1);
+void Dialler::give_up_attempt(Time now, const Address& address, Other& other) {
+  ++(other.attempt->paired_with() != 0 ? other.failures : other.unanswered);
+  const Duration wait = kFirstBackOff * ((1 << std::min(other.failures, kBackOffDoublings)) - 1);
+  other.next_attempt = now + jittered(wait, address, other.attempt->id());
   end_attempt(other);
 }
 
@@ -106,8 +114,12 @@ void Dialler::send_ticket(Time now, const Address& address, Other& other, End& e
   if (!ticket) return;
   ticket->number = end.id();
   ticket->answers = end.paired_with();
+  // A fresh attempt does not begin the back-off again.
+  const uint32_t doublings =
+      other.unanswered > 0 ? kTicketDoublings : std::min(other.tickets_sent, kTicketDoublings);
+  const Duration wait = kFirstTicketRepeat * (1 << doublings);
   other.ticket_due =
-      now + kFirstTicketRepeat * (1 << std::min(other.tickets_sent, kTicketDoublings));
+      now + (doublings == 0 ? wait : jittered(wait, address, end.id() + other.tickets_sent));
   listener_.send_ticket(address, encode(*ticket));
 }
 
@@ -122,6 +134,7 @@ void Dialler::on_ticket(Time now, const Address& from, ByteView bytes) {
   const std::optional<Ticket> ticket = decode_ticket(bytes);
   Other* other = ticket ? enter(now, from) : nullptr;
   if (other == nullptr) return;
+  other->unanswered = 0;
   for (End* end : {other->live.get(), other->attempt.get()}) {
     if (end == nullptr || end->paired_with() != ticket->number) continue;
     if (end->pair(now, *ticket)) send_ticket(now, from, *other, *end);
@@ -185,7 +198,7 @@ std::optional<Address> Dialler::on_received(ConnectionId id) {
 
 void Dialler::on_timer(Time now) {
   for (auto& [address, other] : others_) {
-    if (other.attempt_ends <= now) give_up_attempt(now, other);
+    if (other.attempt_ends <= now) give_up_attempt(now, address, other);
     const bool repeats = other.ticket_due <= now;
     if (repeats) {
       ++other.tickets_sent;

@@ -81,6 +81,7 @@ class Dialler {
     std::unique_ptr<End> attempt;
     uint32_t newest_ticket = 0;  // of its own that a connection here has been paired with
     uint32_t failures = 0;       // attempts in a row that were paired and never came up
+    uint32_t unanswered = 0;     // attempts in a row for which no ticket came
     uint32_t unheard = 0;        // connections that have come up since it was last heard
     uint32_t tickets_sent = 0;   // since there was news for one
     bool is_urgent = false;
@@ -108,7 +109,7 @@ class Dialler {
   Other* enter(Time now, const Address& address);
   Others::iterator owner_of(ConnectionId id);
   void begin_attempt(Time now, const Address& address, Other& other);
-  static void give_up_attempt(Time now, Other& other);
+  static void give_up_attempt(Time now, const Address& address, Other& other);
   static void end_attempt(Other& other);
   void send_ticket(Time now, const Address& address, Other& other, End& end);
 

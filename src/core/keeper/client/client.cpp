@@ -14,6 +14,7 @@ constexpr Duration kKeepAliveOfThree = 12s;  // of which it needs only two
 constexpr Duration kKeepAliveOfPage = 38s;   // in place of its socket's ping
 constexpr Duration kAskAgainAfter = 250ms;   // while the servers disagree
 constexpr Duration kLinger = 2s;
+constexpr Duration kBetweenStances = 2ms;  // at first
 // A ballot that has one refusal and one vote waits this long for the third server.
 constexpr Duration kThirdWithin = 300ms;
 // A ballot is usually urgent, since its call has just lost its host. So it is sent several times
@@ -147,6 +148,10 @@ class Client::Parts {
   void on_probe(Connection& server, const Probe& probe) {
     // The other servers may be heard again before the probing ends.
     if (appender && !appender->is_backed()) return;
+    // A slow host finds a dozen copies waiting, and one answer does for them all.
+    if (std::exchange(server.probe, probe.number) != probe.number) server.stance = {};
+    if (context.now < server.stance.due) return;
+    server.stance.due = context.now + kBetweenStances * ++server.stance.tries;
     const bool objects = appender && context.listener.objects_to(probe.candidate, probe.hears);
     server.send(Stance{probe.number, objects});
   }

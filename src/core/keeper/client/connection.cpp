@@ -159,7 +159,7 @@ void Connection::on_welcome(const Welcome& welcome) {
   began_ = context_.now;
   unanswered_since_ = kNever;
   answered_ = serial_;
-  ping = ballot = following.retry = handshake_ = {};
+  ping = ballot = stance = following.retry = handshake_ = {};
   transmit(session.enter);
   back_off(handshake_, false);
 }

@@ -81,6 +81,8 @@ class Connection {
 
   Retry ping;
   Retry ballot;
+  uint64_t probe = 0;  // the last that was answered
+  Retry stance;
   std::optional<Report> verdict;  // the last with a vote or a refusal, in this candidacy
   Following following;
 

@@ -204,7 +204,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     const bool forgot = has_lost_call(view.standing);
     const bool shut_out = view.standing == keeper::Standing::kShutOut;
     client.stay_connected(true);
-    client.refresh();
+    look_again(client);
     const Duration waited = replica_.now() - replica_.started;
     wait(forgot                               ? Obstacle::kKeeperForgot
          : is_at_door(view.standing)          ? Obstacle::kDoor
@@ -215,6 +215,21 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   }
   alarm.no_later_than(next_try_);
   return {};
+}
+
+// Each look has time for its answer, and they grow rarer the longer that takes. If the last one
+// showed a host, nothing can come of another until that may have been silent for long enough.
+void KeeperElection::look_again(keeper::Client& client) {
+  const Time now = replica_.now();
+  const keeper::View& view = client.view();
+  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  if (now < next_look_ || (is_admitted && now - looked_at_ < Turns::kUnableFor - view.host_silence))
+    return;
+  client.refresh();
+  const Duration trip = client.round_trip();
+  const Duration pause = std::clamp((now - replica_.started) / 8, trip, 6 * trip);
+  looked_at_ = now;
+  next_look_ = now + (pause > trip ? replica_.context.random.jittered(pause) : pause);
 }
 
 void KeeperElection::stand_now() {
@@ -330,7 +345,11 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
     // The host gives way to a larger part of the call, so the next ballot says how large this is.
     turns_.ask_for_support();
     const bool may_prevail = refusals == 1 || (turns_.supporters() > 0 && refusals < kQuickBallots);
-    wait(Obstacle::kHostObjects, (may_prevail ? 1 : 2) * kBetweenBallots);
+    // The host must hear of a rival every few seconds, so only a slow member waits much longer.
+    const Duration pause =
+        std::max((may_prevail ? 1 : 2) * kBetweenBallots,
+                 std::min(refusals - 1, may_prevail ? 2 : 8) * client.round_trip());
+    wait(Obstacle::kHostObjects, refusals > 1 ? replica_.context.random.jittered(pause) : pause);
     // This run may have been replaced, which nobody is left to tell it. A newcomer has not been,
     // and must not read at a keeper that has yet to learn of a closed door.
     if (refusals > 2 && replica_.store.last() > 0) catch_up();

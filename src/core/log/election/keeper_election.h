@@ -106,6 +106,7 @@ class KeeperElection {
   Time turn() const { return creates() ? kLongAgo : turns_.own_turn(); }
   Outcome carry_out(MembersCouncil::Move move);
   Outcome look_before_standing(Alarm& alarm);
+  void look_again(keeper::Client& client);
   void stand(keeper::Purpose purpose, Time out_of_turn_until);
   Outcome on_refusal(const Candidacy& candidacy);
   Outcome take_office(const Candidacy& candidacy);
@@ -126,6 +127,8 @@ class KeeperElection {
   Obstacle obstacle_ = Obstacle::kNone;
   keeper::Reign sought_reign_;  // whose host this peer looks for, until it has joined
   Time sought_since_ = replica_.started;
+  Time looked_at_ = kLongAgo;  // at the keeper's view, as a peer that has yet to join
+  Time next_look_ = kLongAgo;
   Time stood_at_ = kLongAgo;
   Time next_try_ = kLongAgo;
   Time woke_at_ = kLongAgo;
