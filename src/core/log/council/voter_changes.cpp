@@ -191,10 +191,16 @@ void VoterChanges::review() {
   }
   const MemberList plan = deputies_ = this->plan(std::move(applicants));
   const bool changing = seats_.step_toward(plan);
+  // Whoever is the root when this host dies stands first, and must be connected to the keeper then.
+  const MemberId first_to_stand = !replica_.store.is_kept() ? kNobody
+                                  : replica_.tree.root() == replica_.id()
+                                      ? replica_.tree.backup_root()
+                                      : replica_.tree.root();
   for (Progress& member : replication_.members()) {
     const MemberId id = member.run.member;
     // A successor that rested when it last answered has to be asked again.
-    const bool close = plan.contains(id) || replica_.has_seat(id) || id == required_;
+    const bool close =
+        plan.contains(id) || replica_.has_seat(id) || id == required_ || id == first_to_stand;
     // Only close members are watched, and silence can cost one its seat before it is seen to lag.
     if (member.close && !close && member.stored > 0 && member.stored < sampled_)
       member.overdue = sampled_;
