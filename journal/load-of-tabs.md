@@ -122,3 +122,13 @@ the top of the hour is the likely limit.
 Both profiles are flat, so the gains came from asking less often: [idle calls](idle-calls.md) and [signals](tabs-sockets.md#signals-take-one-server). The gateway also no longer reads a TLS
 socket again after a message has drained it, which saves one system call of four. That was not timed by itself. The floor of 10 µs would take another way into the kernel, such as io_uring, and a
 keeper that runs on the socket's thread. Neither was built.
+
+## The full size, on many small groups
+
+No machine that we can use gives a process more than 20,000 files, so two groups of large machines cannot be measured. Groups are the product's own way to use more machines, and that leaves this question:
+
+**Do 48 cores, the total of two groups of three eight-core machines, hold 40,000 calls and 600,000 tabs as 32 groups of small servers?** That is, is no machine over 70% busy, is a join's p99 under 1 s at the
+server while half of all tabs arrive in five minutes, and when servers die and return, is nothing lost, is a write's p99 under 1 s, and are 99% of the sockets back in 90 s?
+
+Sixteen groups would have 23,000 sockets at each server, so there are 32, on 48 machines of one core with two servers each. The load needs over a thousand cores, so one machine cannot answer it. A rehearsal on
+three of those machines comes first. It also shows what a call costs if all its tabs stay members, and whether sixteen groups cost more for each call than one.
