@@ -1,20 +1,23 @@
 // A call in which nobody is heard or seen slows its pulse, and must still be repaired.
 
 #include "stories/open_microphones.h"
+#include "support/seeds.h"
 
 namespace lanternhall::story {
 namespace {
 
+void gather_and_rest(Story& call) {
+  call.join("m0", {.link = kFibre});
+  call.join_all({"m1", "m2", "m3"});
+  call.join("leaf", {.max_children = 0});
+  call.place("leaf", "m2");
+  call.run_for(20s);
+  call.mark();
+}
+
 class AnIdleCall : public testing::Test {
  protected:
-  void SetUp() override {
-    call.join("m0", {.link = kFibre});
-    call.join_all({"m1", "m2", "m3"});
-    call.join("leaf", {.max_children = 0});
-    call.place("leaf", "m2");
-    call.run_for(20s);
-    call.mark();
-  }
+  void SetUp() override { gather_and_rest(call); }
 
   Story call{{.floors = 0}};
 };
@@ -51,11 +54,15 @@ TEST_F(AnIdleCall, MovesAMemberWithoutARollback) {
 }
 
 TEST_F(AnIdleCall, TakesNoLossForADeath) {
-  call.impair({"m0", "m1", "m2", "m3", "leaf"}, {.loss = {.share = 0.1}});
-  call.run_for(30s);
+  for_each_seed(4, [](uint64_t seed) {
+    Story lossy({.seed = seed, .floors = 0});
+    gather_and_rest(lossy);
+    lossy.impair({"m0", "m1", "m2", "m3", "leaf"}, {.loss = {.share = 0.1}});
+    lossy.run_for(30s);
 
-  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 0U);
-  EXPECT_EQ(call.count("", TraceKind::kSwapped), 0U);
+    EXPECT_EQ(lossy.count("", TraceKind::kRootBegan), 0U);
+    EXPECT_EQ(lossy.count("", TraceKind::kSwapped), 0U);
+  });
 }
 
 TEST_F(AnIdleCall, ReplaysWhatIsSaidBeforeTheRootsDeathIsKnown) {

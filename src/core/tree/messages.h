@@ -441,11 +441,16 @@ struct TransferRefusal {
 };
 
 // A message's position here is its first byte on Channel::kTree.
+// From a child whose idle feed has missed two beats. A parent that lives sends another at once.
+struct Nudge {
+  static void fields(auto& /*self*/, auto& /*codec*/) {}
+};
+
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
                  MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
                  Pulse, Proclaim, Crown, Stranded, Accuse, Booking, CrownRefusal, MapChanges,
-                 Referral, SeatAsk, Summons, Linked>;
+                 Referral, SeatAsk, Summons, Linked, Nudge>;
 
 ByteView probe_padding();
 

@@ -113,6 +113,9 @@ void Tree::on_message(const Contact& from, Reader& body) {
     around_.run_soon();
   } else if (const auto* ask = std::get_if<TransferAsk>(&*message)) {
     transfer_request_.on_ask({sender, from.boot}, *ask);
+  } else if (std::holds_alternative<Nudge>(*message) &&
+             std::ranges::count(around_.context.place.children, sender) > 0) {
+    around_.media.beat_feeds();
   }
 }
 
@@ -323,6 +326,18 @@ void Tree::keep_pace() {
                                                         : now + kIdleInterval + kIdleGrace);
   const uint64_t pulse = upstream_.position().pulse;
   if (std::exchange(pulse_passed_on_, pulse) != pulse) around_.media.beat_feeds();
+  nudge_parent();
+}
+
+// A few slow beats are often lost in a row before the parent has learnt of any loss.
+void Tree::nudge_parent() {
+  const Time now = around_.now();
+  if (upstream_.parent() == kNobody || now >= upstream_.suspect_at()) return;
+  if (now >= std::max(upstream_.missed_at(), next_nudge_)) {
+    around_.send(upstream_.parent(), Nudge{});
+    next_nudge_ = now + kBriskInterval;
+  }
+  around_.alarm.no_later_than(std::max(upstream_.missed_at(), next_nudge_));
 }
 
 // Whatever a repair needs is connected before it is needed.

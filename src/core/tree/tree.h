@@ -79,6 +79,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   Duration arriving_reach() const;
   bool root_is_in_doubt() const;
   void keep_pace();
+  void nudge_parent();
   void keep_edge();
   void keep_links();
   void announce_parent();
@@ -108,6 +109,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   Time line_read_at_ = kLongAgo;
   Time renew_at_ = kLongAgo;
   uint64_t pulse_passed_on_ = 0;
+  Time next_nudge_ = kLongAgo;
   std::pair<control::Position, MapVersion> last_change_;  // of the log and of the tree
   bool parent_unannounced_ = false;
   bool leaf_ = true;
