@@ -199,7 +199,7 @@ class Client::Parts {
     if (context.now < ballots_held_until_) return alarm.no_later_than(ballots_held_until_);
     const bool can_wait = context.now < ballots_can_wait_until_;
     const Duration patience =
-        std::max(candidacy_.patience, can_wait ? kPatientTrips * quorum.round_trip() : 0s);
+        std::max(candidacy_.patience, can_wait ? kPatientTrips * quorum.path_round_trip() : 0s);
     const bool has_a_vote = std::ranges::any_of(quorum.members(), [](const Connection* server) {
       const Verdict* verdict = verdict_of(*server);
       return verdict && verdict->vote;
@@ -403,6 +403,8 @@ void Client::confirm(Time now) {
 }
 
 Duration Client::round_trip() const { return parts_->quorum.round_trip(); }
+
+Duration Client::path_round_trip() const { return parts_->quorum.path_round_trip(); }
 
 const Bytes& Client::receipt() const { return parts_->context.config.receipt; }
 

@@ -174,7 +174,8 @@ class Client {
   Time confirmed_at() const;
   // Asks them all now, for a host that needs a later time.
   void confirm(Time now);
-  Duration round_trip() const;  // to a quorum
+  Duration round_trip() const;       // to a quorum
+  Duration path_round_trip() const;  // without the wait for its disks
   // Worth storing now and then: it exposes a server's old disk, and lets its holder reopen.
   const Bytes& receipt() const;
 

@@ -179,6 +179,8 @@ void Connection::on_report(const Report& report) {
   const Duration took = context_.now - sent;
   if (took > kBehindFor) return;  // the answer has lain in the socket through a sleep
   round_trip_ = has_timed_ ? (7 * round_trip_ + took) / 8 : took;
+  const Duration held = std::min<Duration>(report.held_ms * 1ms, took);
+  held_ = has_timed_ ? (7 * held_ + held) / 8 : held;
   has_timed_ = true;
 }
 
@@ -213,7 +215,7 @@ std::optional<Reply> Connection::on_datagram(const Header& header, ByteView data
 void Connection::send(decltype(Request::body) body) {
   if (!session_) return;
   const bool is_answer = std::holds_alternative<Stance>(body);
-  Request request{is_answer ? 0 : ++serial_, round_trip_, std::move(body), context_.date()};
+  Request request{is_answer ? 0 : ++serial_, path_round_trip(), std::move(body), context_.date()};
   if (std::holds_alternative<Append>(request.body)) {
     was_undated_ = !report_;
     if (report_) request.sent = context_.now - server_started_;

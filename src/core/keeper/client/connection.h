@@ -47,6 +47,8 @@ class Connection {
   bool shows_present_invite() const;
 
   Duration round_trip() const { return round_trip_; }
+  // Without the wait for the server's disk.
+  Duration path_round_trip() const { return round_trip_ - held_; }
   // Since the first request that has had no answer.
   Duration silence() const { return context_.now - std::min(unanswered_since_, context_.now); }
   bool is_silent() const;
@@ -122,6 +124,7 @@ class Connection {
   Time lossy_until_ = kLongAgo;
   Time behind_until_ = kLongAgo;  // so it is the server that drops requests, and not the path
   Duration round_trip_ = 100ms;
+  Duration held_{};
   bool has_timed_ = false;
   bool was_undated_ = false;
   bool was_excused_ = false;  // since its last report

@@ -266,10 +266,10 @@ bool Quorum::is_silent() const {
   return static_cast<size_t>(heard) < std::min(needed(), connections_.size());
 }
 
-Duration Quorum::round_trip() const {
+Duration Quorum::slowest(Duration (Connection::*time)() const) const {
   std::vector<Duration> times;
   for (const Connection* member : members_) {
-    if (!member->is_silent()) times.push_back(member->round_trip());
+    if (!member->is_silent()) times.push_back((member->*time)());
   }
   std::ranges::sort(times);
   return times.empty() ? 100ms : times[std::min(needed(), times.size()) - 1];

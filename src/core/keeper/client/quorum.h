@@ -24,7 +24,8 @@ class Quorum {
   bool in_touch() const;
   // Too many servers have left a request unanswered for long. A new client is neither.
   bool is_silent() const;
-  Duration round_trip() const;
+  Duration round_trip() const { return slowest(&Connection::round_trip); }
+  Duration path_round_trip() const { return slowest(&Connection::path_round_trip); }
   // Of the host, if no server has heard it since that server's last report.
   Duration longest_possible_silence() const;
 
@@ -49,6 +50,8 @@ class Quorum {
   void forget();
 
  private:
+  // Of the quickest quorum.
+  Duration slowest(Duration (Connection::*time)() const) const;
   void choose_keeper(bool settles, Alarm& alarm);
   void add_unlisted_servers(Alarm& alarm);
   bool is_former(const Connection& connection) const;

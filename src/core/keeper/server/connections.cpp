@@ -199,28 +199,28 @@ void Connections::drop(ConnectionId id) {
   table_.erase(found);
 }
 
-void Connections::send_text(ConnectionId to, ByteView text) {
+void Connections::send(ConnectionId to, const Reply& reply) {
   const auto found = table_.find(to);
   if (found == table_.end()) return;
   ++sealed_;
   context_.send(found->second.visitor.address,
-                found->second.sealer.seal(encode(Header{Type::kReply, to}), text));
+                found->second.sealer.seal(encode(Header{Type::kReply, to}), encode(reply)));
 }
-
-void Connections::send(ConnectionId to, const Reply& reply) { send_text(to, encode(reply)); }
 
 void Connections::send_after(BatchId batch, ConnectionId to, const Reply& reply) {
   batch = std::max(batch, context_.journal.meta_batch());
   const bool overtakes = !held_.empty() && held_.begin()->first <= batch;
   if (batch <= context_.journal.durable_batch() && !overtakes) return send(to, reply);
-  held_.emplace(batch, Held{to, encode(reply), context_.runs});
+  held_.emplace(batch, Held{to, reply, context_.runs, context_.now});
 }
 
 void Connections::poll(Alarm& alarm) {
   while (!held_.empty() && held_.begin()->first <= context_.journal.durable_batch()) {
-    const Held& held = held_.begin()->second;
+    Held& held = held_.begin()->second;
+    if (auto* report = std::get_if<Report>(&held.reply))
+      report->held_ms = static_cast<uint32_t>((context_.now - held.since) / 1ms);
     // Partners have been told of all that is confirmed in the name of a run which counts no more.
-    if (held.runs.of == context_.runs.of) send_text(held.to, held.text);
+    if (held.runs.of == context_.runs.of) send(held.to, held.reply);
     held_.erase(held_.begin());
   }
   for (const Order& order : orders_) {

@@ -70,8 +70,9 @@ class Connections {
   };
   struct Held {
     ConnectionId to{};
-    Bytes text;
+    Reply reply;
     Runs runs;
+    Time since;
   };
 
   uint64_t cookie_for(const Address& from, const PublicKey& exchange, Time at) const;
@@ -82,7 +83,6 @@ class Connections {
   static Kind kind_of(const Connection& connection);
   Order& order_of(const Connection& connection) { return orders_[kind_of(connection)]; }
   static Time end_of(const Connection& connection);
-  void send_text(ConnectionId to, ByteView text);
   void drop(ConnectionId id);
 
   ServerContext& context_;

@@ -177,7 +177,7 @@ struct Stance {
 
 struct Request {
   uint64_t serial = 0;
-  Duration round_trip{};  // as the client measures it
+  Duration round_trip{};  // as the client measures it, without the wait for the disk
   std::variant<Ping, Ballot, Append, Read, Stance> body;
   uint32_t date = 0;  // the client's, in seconds
   // The server's uptime as it was sent, since it may lie long in the socket of one that is frozen.
@@ -264,7 +264,8 @@ struct Report {
   Withheld withheld;
   // For one who is shut out: its link was the call's once, and is not just newer than this log.
   bool link_was_replaced = false;
-  Release finalised;  // see Commons
+  Release finalised;     // see Commons
+  uint32_t held_ms = 0;  // while it waited for the disk
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
@@ -276,7 +277,8 @@ struct Report {
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder, self.withheld);
     if (self.standing == Standing::kBanned) codec(self.kicker);
     if (self.standing == Standing::kShutOut) codec(self.link_was_replaced);
-    codec.trailing_extensions(extension<80>(self.finalised), extension<90>(self.minutes_ahead));
+    codec.trailing_extensions(extension<80>(self.finalised), extension<90>(self.minutes_ahead),
+                              extension<115>(self.held_ms));
   }
 };
 
