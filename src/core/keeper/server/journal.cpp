@@ -8,6 +8,7 @@
 namespace lanternhall::keeper {
 namespace {
 
+constexpr Duration kLongestRest = 500ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr size_t kLatestRows = 100'000;
 
@@ -115,12 +116,14 @@ void Journal::poll(Time now, Alarm& alarm) {
     storage_.write(writing_);
   }
   alarm.no_later_than(retry_at_);
-  if (writing_ || !wanted_) return;
+  if (writing_ || !(wanted_ || wanted_soon_)) return;
+  if (!wanted_ && now < rests_until_) return alarm.no_later_than(rests_until_);
+  write_began_ = now;
   Bytes scratch(2 * sizeof(Meta) + Calendar::kMostBytes + 2 * sizeof(Cursor) * Meta::kMostRuns);
   open_.meta = with_checksum(encode_in(scratch, meta_), {});
   writing_ = std::make_shared<Batch>(std::exchange(open_, {.after = meta_.last}));
   open_bytes_ = 0;
-  wanted_ = false;
+  wanted_ = wanted_soon_ = false;
   storage_.write(writing_);
 }
 
@@ -134,6 +137,7 @@ void Journal::on_write_done(Time now, bool durable) {
     const auto found = rewritten_.find(id);
     if (found != rewritten_.end() && found->second == row) rewritten_.erase(found);
   }
+  rests_until_ = now + std::min(now - write_began_, kLongestRest);
   writing_.reset();
   ++durable_;
 }

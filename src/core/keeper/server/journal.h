@@ -177,6 +177,9 @@ class Journal {
   void save_head(const RecordId& record, ByteView head);
   // Makes sure that there is a next batch.
   void hurry() { wanted_ = true; }
+  // For a batch that nobody waits for. A slow disk first rests a little, since the answer to one
+  // write often brings the next, which would have to wait behind this.
+  void save_soon() { wanted_soon_ = true; }
 
   template <class Row>
   Row row(RowId id) {
@@ -225,6 +228,9 @@ class Journal {
   bool wanted_ = false;
   std::shared_ptr<const Batch> writing_;
   Time retry_at_ = kNever;
+  bool wanted_soon_ = false;
+  Time write_began_;
+  Time rests_until_ = kLongAgo;
   BatchId durable_ = 0;
   BatchId meta_batch_ = 0;
   bool damaged_ = false;

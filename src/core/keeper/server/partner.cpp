@@ -240,7 +240,7 @@ void Partner::poll(Alarm& alarm) {
   }
   if (save_at_ <= now) {
     save_at_ = kNever;
-    journal.hurry();
+    journal.save_soon();
   }
   alarm.no_later_than(save_at_);
 }

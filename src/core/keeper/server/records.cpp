@@ -129,7 +129,7 @@ void Records::review_hosting(Time now, Alarm& alarm) {
   review_hosting_at_ = now + kReviewHostingEvery;
   for (auto& [id, loaded] : loaded_) {
     if (!loaded.record.review_hosting()) continue;
-    journal_.hurry();
+    journal_.save_soon();
     alarm.no_later_than(review_hosting_at_);
   }
 }
