@@ -1,4 +1,5 @@
 #include "leavers.h"
+#include "support/seeds.h"
 
 // Seats change hands one at a time, so a leave waits while those who stay depend on its vote.
 namespace lanternhall::story {
@@ -61,18 +62,20 @@ class SlowLeavers : public testing::TestWithParam<std::tuple<int, double, Durati
 
 TEST_P(SlowLeavers, DoNotTakeTheHostAlong) {
   const auto [size, fsync_ms, apart] = GetParam();
-  Story call({.video_kbps = 0, .fsync_ms = fsync_ms});
-  Names present(kSix.begin(), kSix.begin() + size);
-  for (const std::string& name : present) {
-    call.arrive(name);
-    call.run_for(5s);
-  }
-  call.run_for(10s);
-  leave_host_by_host(call, present, apart);
-  call.run_for(20s);
+  for_each_seed(3, [size = size, fsync_ms = fsync_ms, apart = apart](uint64_t seed) {
+    Story call({.seed = seed, .video_kbps = 0, .fsync_ms = fsync_ms});
+    Names present(kSix.begin(), kSix.begin() + size);
+    for (const std::string& name : present) {
+      call.arrive(name);
+      call.run_for(5s);
+    }
+    call.run_for(10s);
+    leave_host_by_host(call, present, apart);
+    call.run_for(20s);
 
-  EXPECT_EQ(call.await(call.chat(present[0], "still here"), 3s), Answer::kAcked);
-  EXPECT_THAT(call.stats(present[0]).members, testing::SizeIs(1));
+    EXPECT_EQ(call.await(call.chat(present[0], "still here"), 3s), Answer::kAcked);
+    EXPECT_THAT(call.stats(present[0]).members, testing::SizeIs(1));
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(SizeDiskAndPace, SlowLeavers,

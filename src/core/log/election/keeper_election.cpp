@@ -102,7 +102,8 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
     return {};
   }
   const Attendance& attendance = replica_.attendance;
-  if (replica_.transport.budget().deaf || (attendance.is_leaving() && !attendance.has_joined())) {
+  if (replica_.transport.budget().deaf ||
+      (attendance.is_leaving() && (!attendance.has_joined() || turns_.hears_a_new_root()))) {
     alarm.no_later_than(next_try_ = now + Turns::kTurn);
   } else if (creates()) {
     stand(Purpose::kCreate, kNever);
@@ -226,7 +227,7 @@ void KeeperElection::look_again(keeper::Client& client) {
   if (now < next_look_ || (is_admitted && now - looked_at_ < Turns::kUnableFor - view.host_silence))
     return;
   client.refresh();
-  const Duration trip = client.round_trip();
+  const Duration trip = client.path_round_trip();
   const Duration pause = std::clamp((now - replica_.started) / 8, trip, 6 * trip);
   looked_at_ = now;
   next_look_ = now + (pause > trip ? replica_.context.random.jittered(pause) : pause);
@@ -244,6 +245,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   const bool knows = view.standing >= keeper::Standing::kForgotten;
   keeper::Reign reign{knows ? view.history : store.history(),
                       std::max(view.newest.term, store.term()) + 1};
+  if (purpose == Purpose::kElect) reign.term = std::max(reign.term, turns_.first_free_term());
   if (purpose == Purpose::kElect && members_.wanted_term() != 0)
     reign.term = std::max(view.newest.term + 1, members_.wanted_term());
   if (purpose == Purpose::kReopen || (purpose == Purpose::kCreate && store.imported())) {
@@ -348,7 +350,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
     // The host must hear of a rival every few seconds, so only a slow member waits much longer.
     const Duration pause =
         std::max((may_prevail ? 1 : 2) * kBetweenBallots,
-                 std::min(refusals - 1, may_prevail ? 2 : 8) * client.round_trip());
+                 std::min(refusals - 1, may_prevail ? 2 : 8) * client.path_round_trip());
     wait(Obstacle::kHostObjects, refusals > 1 ? replica_.context.random.jittered(pause) : pause);
     // This run may have been replaced, which nobody is left to tell it. A newcomer has not been,
     // and must not read at a keeper that has yet to learn of a closed door.

@@ -35,6 +35,7 @@ Duration Turns::patience_with_host() const {
 bool Turns::review_leader() {
   const std::pair leader(replica_.store.term(), replica_.leader.id());
   if (std::exchange(followed_, leader) != leader) following_since_ = replica_.now();
+  if (replica_.tree.root() == leader.second) roots_then_ = replica_.tree.roots();
   return replica_.now() < missed_since() && replica_.leader.is_heard();
 }
 
@@ -74,6 +75,17 @@ Time Turns::own_turn() const {
   const Time after_others =
       std::clamp(missed + turns * kTurn, able_at + kUnableFor, able_at + kIdlePatience);
   return std::max(missed, after_others) + offset;
+}
+
+bool Turns::hears_a_new_root() const {
+  const MemberId root = replica_.tree.root();
+  const Contact* contact = root != replica_.leader.id() ? replica_.transport.find(root) : nullptr;
+  return contact && root != replica_.id() && replica_.now() - contact->last_heard < kPatience;
+}
+
+Term Turns::first_free_term() const {
+  const bool is_root = replica_.tree.root() == replica_.id();
+  return replica_.store.term() + (is_root ? replica_.tree.roots() - roots_then_ : 0);
 }
 
 void Turns::on_suspicion(const Contact& from, const Suspicion& suspicion) {

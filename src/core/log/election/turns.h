@@ -35,6 +35,10 @@ class Turns {
   void ask_for_support();
 
   Time own_turn() const;
+  // It will stand, or has. One that is leaving would only take votes from it, and take them along.
+  bool hears_a_new_root() const;
+  // Each earlier root since the last host may have had votes. A slow server takes long to say so.
+  Term first_free_term() const;
   Time leader_named_at() const { return leader_named_at_; }
   uint32_t supporters() const;
   // For so long, the call's bursts of loss or a sudden delay may hide a living host.
@@ -47,6 +51,7 @@ class Turns {
   std::map<MemberId, Time> supporters_;
   std::pair<Term, MemberId> followed_;
   Time following_since_ = kLongAgo;
+  uint64_t roots_then_ = 0;  // when the host was last heard as the root
   Time leader_named_at_ = kLongAgo;
   Duration longest_burst_{};
 };
