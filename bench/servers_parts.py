@@ -5,6 +5,7 @@ They exchange no messages. Each starts its clock when the last server's metrics 
 import argparse
 import json
 import math
+import os
 import subprocess
 import sys
 import threading
@@ -44,7 +45,11 @@ def cpu_seconds(pid: int) -> float:
 
 
 def machine_seconds() -> dict[str, float]:
-    ticks = [int(word) / 100 for word in Path("/proc/stat").read_text().split()[1:9]]
+    """Of the cores that this process may use."""
+    cores = {f"cpu{number}" for number in os.sched_getaffinity(0)}
+    lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    ticks = [sum(int(words[column]) for words in lines if words[0] in cores) / 100
+             for column in range(1, 9)]
     return {"idle_s": ticks[3] + ticks[4], "stolen_s": ticks[7]}
 
 

@@ -198,7 +198,8 @@ def play_servers(plan: Plan, machine: int) -> list[Second]:
                 used[f"{name}_s"] += cpu_seconds(process.pid)
                 used[f"{name}_mib"] += memory_mib(process.pid)["VmRSS"]
             seconds.append({"part": f"server {machine // SERVERS + 1:2}{'abc'[position]}",
-                            "phase": phase, "at": time.time(), "cores": os.cpu_count(),
+                            "phase": phase, "at": time.time(),
+                            "cores": len(os.sched_getaffinity(0)),
                             **machine_seconds(), **used, "metrics": metrics()})
 
         running = start()
