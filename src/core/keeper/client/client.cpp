@@ -80,6 +80,7 @@ class Client::Parts {
   void stand(const Candidacy& candidacy) {
     if (appender) appender->drop_unsaved();
     candidacy_ = candidacy;
+    if (candidacy.has_news) ballots_can_wait_until_ = kLongAgo;
     office = Office::kStanding;
     refusal = Refusal::kNone;
     certificate.reset();

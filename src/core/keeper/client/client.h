@@ -143,6 +143,7 @@ class Client {
     Duration patience{};      // likewise
     uint64_t follows = UINT64_MAX;       // likewise
     std::optional<Authority> authority;  // likewise
+    bool has_news = false;  // of the host's death, so its earlier objections count for nothing
   };
 
   Client(ClientConfig config, Listener& listener);

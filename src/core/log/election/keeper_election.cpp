@@ -271,7 +271,8 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                 turns_.patience_with_host(), reopening_.examined_history(),
                 keeper::opens(purpose)
                     ? authority_of(replica_.id(), replica_.whole_ledger(), replica_.context.config)
-                    : std::nullopt});
+                    : std::nullopt,
+                replica_.tree.root() == replica_.id() && replica_.tree.root_since() > stood_at_});
   if (purpose != Purpose::kReopen) reopening_.end();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   stood_at_ = replica_.now();
