@@ -12,8 +12,13 @@ constexpr Duration kSupportHolds = 2s;
 
 void Turns::on_host_lost_root(MemberId new_root, Duration silence_limit) {
   const Contact* host = replica_.transport.find(replica_.leader.id());
-  if (host && (replica_.leader.is_close() || new_root == replica_.id()))
-    replica_.leader.suspect_no_later_than(host->last_heard + silence_limit);
+  const bool is_root = new_root == replica_.id();
+  if (!host || !(replica_.leader.is_close() || is_root)) return;
+  // The tree takes over sooner on the word of several children. But a host that is still heard has
+  // only handed over.
+  const bool has_taken_over = is_root && replica_.now() - host->last_heard > silence_limit / 2;
+  replica_.leader.suspect_no_later_than(has_taken_over ? replica_.now()
+                                                       : host->last_heard + silence_limit);
 }
 
 // A burst that hides the host from this peer may hide it from the keeper's probe too. Events can
