@@ -18,7 +18,7 @@ constexpr Duration kBetweenStances = 2ms;  // at first
 // A ballot that has one refusal and one vote waits this long for the third server.
 constexpr Duration kThirdWithin = 300ms;
 // A ballot is usually urgent, since its call has just lost its host. So it is sent several times
-// within a round trip, and each server probes the host a dozen times within two. But a ballot can
+// within a round trip, and each server probes the host for little more than one. But a ballot can
 // wait if the host has just objected, or if the servers have just been silent, since the host is
 // then likely to be alive. A whole region sends such ballots when a partition ends.
 constexpr Duration kBallotsCanWaitFor = 2s;

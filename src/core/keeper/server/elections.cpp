@@ -5,14 +5,16 @@ namespace {
 
 constexpr Duration kBetweenBallots = 400ms;
 constexpr size_t kMostBids = 256;
-constexpr Duration kShortestProbing = 120ms;
+constexpr Duration kShortestProbing = 90ms;
+constexpr Duration kLeastMargin = 40ms;  // beyond the round trip
 constexpr Duration kLongestProbing = 1500ms;
 // The losers all turn to a new host at once, and its answer may wait behind that.
 constexpr Duration kSettlingIn = 1s;
 constexpr Duration kHostReconnectsWithin = 1500ms;  // it calls about once a second
 constexpr Duration kOpenerIsGoneAfter = 3s;
-// At 20% loss each way, all of those that have time to be answered fail once in 400 times.
 constexpr int kProbes = 12;
+// So many at least have time to be answered. At 20% loss each way, all fail once in 450 times.
+constexpr int kProbesInTime = 6;
 
 // Terms and histories rise in bounded steps, so that nobody can use the numbers up. A call that is
 // brought here may begin at large ones.
@@ -237,7 +239,8 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
                                                                : std::nullopt;
   }
 
-  const Duration trips = 7 * std::min(kLongestProbing, (*found)->round_trip) / 4;
+  const Duration trip = std::min(kLongestProbing, (*found)->round_trip);
+  const Duration trips = trip + std::max(trip / 4, kLeastMargin);
   const Duration window =
       std::clamp(std::max(trips, bid.ballot.patience), kShortestProbing, kLongestProbing);
   if (!contest.probing || contest.probing->host != host.reign) {
@@ -248,7 +251,9 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
   if (probing.until <= now) return std::nullopt;
   if (probing.again <= now) {
     connections_.send((*found)->id, Probe{probing.number, bid.holder, bid.ballot.hears});
-    probing.again = now + window / kProbes;
+    const bool is_in_time = probing.until - now > trip && window > trip;
+    probing.again =
+        now + std::min(window / kProbes, is_in_time ? (window - trip) / kProbesInTime : window);
   }
   return std::min(probing.until, probing.again);
 }
