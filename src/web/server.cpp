@@ -1,6 +1,7 @@
 #include "web/server.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <boost/asio/posix/basic_stream_descriptor.hpp>
@@ -18,6 +19,7 @@ namespace {
 constexpr size_t kSpareDescriptors = 256;
 // With TLS, and with the kernel's share.
 constexpr size_t kBytesOfAConnection = 32 * 1024;
+constexpr size_t kAcceptedInATurn = 32;
 constexpr Duration kAcceptAgainAfter = 100ms;
 constexpr Duration kReadFilesEvery = 2s;
 
@@ -54,12 +56,22 @@ class Acceptor {
     });
   }
 
+  // A busy worker's turns are long, so one connection in each would let the queue grow for good.
   void accept() {
-    SocketAddress peer{};
-    socklen_t length = sizeof peer;
-    const int fd = accept4(listener_.native_handle(), &peer.any, &length, SOCK_CLOEXEC);
-    if (fd >= 0) on_accepted_(Descriptor(fd), peer);
-    if (fd >= 0 || errno == EAGAIN || errno == ECONNABORTED) return wait();
+    for (size_t taken = 0; taken < kAcceptedInATurn; ++taken) {
+      SocketAddress peer{};
+      socklen_t length = sizeof peer;
+      const int fd = accept4(listener_.native_handle(), &peer.any, &length, SOCK_CLOEXEC);
+      if (fd >= 0) {
+        on_accepted_(Descriptor(fd), peer);
+      } else if (errno != ECONNABORTED) {
+        return errno == EAGAIN ? wait() : pause();
+      }
+    }
+    wait();
+  }
+
+  void pause() {
     // It is out of descriptors or memory, which asking again at once would not mend.
     pause_.expires_after(kAcceptAgainAfter);
     pause_.async_wait([this](error_code error) {
@@ -139,6 +151,8 @@ class Server::Parts {
     Worker& worker = workers_[next_worker_++ % workers_.size()];
     worker.offer([this, &worker, owned = std::move(accepted), peer, entrance]() mutable {
       const bool is_secure = entrance == Entrance::kSecure;
+      // Its page gave up while it waited, and a handshake would only keep the next one waiting.
+      if (pollfd closed{owned.get(), POLLRDHUP, 0}; is_secure && poll(&closed, 1, 0) > 0) return;
       TlsSession tls = is_secure ? certificate_->new_session() : nullptr;
       if (is_secure && !tls) return;
       const int fd = owned.release();
