@@ -1,12 +1,17 @@
 #include "runtime/keeper/sqlite_storage.h"
 
 #include <future>
+#include <thread>
 
 #include "core/keeper/wire/channel.h"
 #include "runtime/os/entropy.h"
+#include "runtime/os/event_loop.h"
 
 namespace lanternhall::keeper {
 namespace {
+
+constexpr Duration kBetweenCommits = 15ms;
+constexpr Duration kBurstOfCommits = 100 * kBetweenCommits;
 
 uint64_t free_bytes_in(Database& database) {
   return database.integer("PRAGMA freelist_count") * database.integer("PRAGMA page_size");
@@ -127,6 +132,9 @@ void SqliteWriter::add(size_t shard, const Batch& batch) {
 }
 
 void SqliteWriter::commit_waiting() {
+  // A commit costs far more than a row in it, so a busy server lets a few rows gather.
+  while (!commit_allowance_.take(boot_time(), kBetweenCommits, kBurstOfCommits))
+    std::this_thread::sleep_for(commit_allowance_.ready_at() - boot_time());
   std::vector<Job> jobs;
   {
     const std::lock_guard lock(mutex_);

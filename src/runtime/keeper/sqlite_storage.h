@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 
+#include "core/base/rate_limit.h"
 #include "core/keeper/server/storage.h"
 #include "runtime/keeper/commit_mark.h"
 #include "runtime/keeper/store_file.h"
@@ -95,6 +96,7 @@ class SqliteWriter {
   Commits commits_;
   std::optional<CommitMark> mark_;
   uint64_t custody_ = 0;
+  RateLimit commit_allowance_;
   OnWritten on_change_;
   std::string failure_;
   bool holds_erased_ = true;  // an earlier run may have left some
