@@ -286,10 +286,15 @@ class Handle final : public Transfer {
 
 }  // namespace
 
+// A built page also holds the modules that its bundle is made of, which a visit does not fetch.
 PageCache::PageCache(const std::filesystem::path& folder) {
+  const bool is_bundled = std::filesystem::exists(folder / "bundle");
   for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
     const std::string name = entry.path().lexically_relative(folder).generic_string();
-    if (name.ends_with(".js") || name.ends_with(".css") || name.ends_with(".wasm"))
+    const bool is_fetched = !is_bundled || name.starts_with("bundle/") || name == "database.js" ||
+                            name.ends_with("/messages.js") || name.find("/worker/") != name.npos;
+    if (name.ends_with(".wasm") ||
+        (is_fetched && (name.ends_with(".js") || name.ends_with(".css"))))
       files.push_back(name);
   }
 }
