@@ -1,7 +1,7 @@
 #include "web/server.h"
 
 #include <fcntl.h>
-#include <poll.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <boost/asio/posix/basic_stream_descriptor.hpp>
@@ -20,6 +20,7 @@ constexpr size_t kSpareDescriptors = 256;
 // With TLS, and with the kernel's share.
 constexpr size_t kBytesOfAConnection = 32 * 1024;
 constexpr size_t kAcceptedInATurn = 32;
+constexpr Duration kLongestQueueing = 2s;
 constexpr Duration kAcceptAgainAfter = 100ms;
 constexpr Duration kReadFilesEvery = 2s;
 
@@ -34,6 +35,15 @@ size_t room_for_connections() {
 
 std::string cannot_serve(const std::string& protocol, const Address& local) {
   return "cannot serve " + protocol + " on " + to_string(local);
+}
+
+// A page gives up after 8 s. If a long queue were served in full, every page would reach its end
+// just in time to cost a handshake, and then come again.
+bool has_waited_too_long(const Descriptor& connection) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  return getsockopt(connection.get(), IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
+         info.tcpi_last_data_recv * 1ms > kLongestQueueing;
 }
 
 // One worker's watch on a listening socket.
@@ -151,8 +161,7 @@ class Server::Parts {
     Worker& worker = workers_[next_worker_++ % workers_.size()];
     worker.offer([this, &worker, owned = std::move(accepted), peer, entrance]() mutable {
       const bool is_secure = entrance == Entrance::kSecure;
-      // Its page gave up while it waited, and a handshake would only keep the next one waiting.
-      if (pollfd closed{owned.get(), POLLRDHUP, 0}; is_secure && poll(&closed, 1, 0) > 0) return;
+      if (is_secure && has_waited_too_long(owned)) return;
       TlsSession tls = is_secure ? certificate_->new_session() : nullptr;
       if (is_secure && !tls) return;
       const int fd = owned.release();
