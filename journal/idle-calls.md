@@ -71,7 +71,7 @@ The confirmation's greater age then showed in stories. When every path suddenly 
 | And a server that has just restarted gives the host 1.5 s to reconnect | no election | 0 |
 
 Two other stories pass or fail by their seed, before and after. `AnIdleCall.TakesNoLossForADeath` fails on 3 of 40 and now on 4. `SlowLeavers`, with six members and syncs of a second,
-failed on 23% of 120 seeds and now on about 40%, which is not explained. Both failed on their own seed, and pass since the first keepalive takes its time from another random byte. That mended nothing.
+failed on 23% of 120 seeds and now on about 40%, which is not explained. Both failed on their own seed, and pass since the first keepalive takes its time from another random byte. That mended nothing. [Both are mended now](quicker-elections.md#two-tests-that-passed-by-luck).
 
 ## Failover, before and after
 
