@@ -242,7 +242,9 @@ MemberId Leader::due_successor(Alarm& alarm) {
     const bool planned =
         must || (replica_.tree.root() == prepared_for_ && failed_at_ < replica_.tree.root_since());
     const bool lasts = now >= std::max(replica_.tree.root_since(), failed_at_) + kFollowRootAfter;
-    if (planned || (lasts && !replica_.tree.host_stays())) return replica_.tree.root();
+    // A host that is outnumbered gives way to the larger part, and not to its own.
+    const bool stays = replica_.tree.host_stays() || replica_.host.minority_since() != kNever;
+    if (planned || (lasts && !stays)) return replica_.tree.root();
   }
   if (now >= hand_over_at_)
     return may_host(successor_) ? successor_ : voter_changes_.best_successor();
