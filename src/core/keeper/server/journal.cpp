@@ -8,6 +8,7 @@
 namespace lanternhall::keeper {
 namespace {
 
+constexpr Duration kSlowWrite = 50ms;
 constexpr Duration kLongestRest = 500ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr size_t kLatestRows = 100'000;
@@ -137,7 +138,8 @@ void Journal::on_write_done(Time now, bool durable) {
     const auto found = rewritten_.find(id);
     if (found != rewritten_.end() && found->second == row) rewritten_.erase(found);
   }
-  rests_until_ = now + std::min(now - write_began_, kLongestRest);
+  if (const Duration took = now - write_began_; took >= kSlowWrite)
+    rests_until_ = now + std::min(took, kLongestRest);
   writing_.reset();
   ++durable_;
 }
