@@ -61,7 +61,8 @@ TEST(LongBursts, ThatUnseatTheRootLeaveItTheHostUntilTheyAreOver) {
   EXPECT_NE(call.parent(call.host()), "");
   EXPECT_EQ(call.count("", TraceKind::kHostBegan), 0U);
 
-  EXPECT_TRUE(call.run_until([&] { return call.parent(call.host()).empty(); }, 3min));
+  const auto root_hosts = [&] { return !call.host().empty() && call.parent(call.host()).empty(); };
+  EXPECT_TRUE(call.run_until(root_hosts, 3min));
 }
 
 }  // namespace
