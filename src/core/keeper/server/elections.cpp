@@ -317,7 +317,12 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
       decide(bid, *visitor, refusal);
       if (bid.refusal == Refusal::kNone) {
         has_voted = true;
-        if (contest.bids.size() > 1) contest.settled_at = context_.now + kSettlingIn;
+        // An earlier winner that has handed over since is no rival.
+        const auto is_rival = [&](const Bid& other) {
+          return &other != &bid && (other.waits || other.refusal != Refusal::kNone);
+        };
+        if (std::ranges::any_of(contest.bids, is_rival))
+          contest.settled_at = context_.now + kSettlingIn;
         contest.next_vote =
             context_.now +
             std::max(kBetweenBallots, 2 * std::min(visitor->round_trip, kLongestProbing / 2));
