@@ -168,6 +168,7 @@ TEST_F(WhoIsHeard, NorThoughTheRootHasJoinedSince) {
   }
   call.join("eve");
   ASSERT_EQ(call.await(call.transfer_host("ada", "eve")), Answer::kAcked);
+  call.pause_servers(1s);  // or di may read both orders there, and rightly be heard
   EXPECT_EQ(heard("cy", "di", 1s), 0U);
 }
 
