@@ -352,7 +352,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
     const Duration pause =
         std::max((may_prevail ? 1 : 2) * kBetweenBallots,
                  std::min(refusals - 1, may_prevail ? 2 : 8) * client.path_round_trip());
-    wait(Obstacle::kHostObjects, refusals > 1 ? replica_.context.random.between(pause * 3 / 4, pause) : pause);
+    wait(Obstacle::kHostObjects,
+         refusals > 1 ? replica_.context.random.between(pause * 3 / 4, pause) : pause);
     // This run may have been replaced, which nobody is left to tell it. A newcomer has not been,
     // and must not read at a keeper that has yet to learn of a closed door.
     if (refusals > 2 && replica_.store.last() > 0) catch_up();
