@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "core/boundary/deletion_scope.h"
-#include "core/boundary/fork.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/crypto/members_code.h"
 #include "session/text.h"
@@ -401,7 +400,7 @@ void CallSession::end(const Event& last) {
   const auto* change = std::get_if<StateChanged>(&last);
   profile.kicked = change != nullptr && change->state == PeerState::kKicked;
   const auto* refusal = std::get_if<JoinRefused>(&last);
-  profile.forked = refusal != nullptr && refusal->why == kCallHasForked;
+  profile.forked = refusal != nullptr && refusal->has_forked;
   // Members who are away know only their own invites' servers, so one that answers is kept.
   const auto is_former = [this](const HostPort& server) {
     return std::ranges::count(given_rendezvous_, server) == 0 && platform_.is_gone(server);

@@ -211,7 +211,7 @@ TEST_P(AFolderThatIsLonger, FollowsTheNewKeyAndIsToldOfTheFork) {
     reopen_short_of_bos_log(call);
     call.run_for(10s);
     EXPECT_THAT(call.diary("bo").all<JoinRefused>(),
-                testing::ElementsAre(testing::FieldsAre(testing::HasSubstr("forked"))));
+                testing::ElementsAre(testing::FieldsAre(testing::HasSubstr("forked"), true)));
   });
 }
 

@@ -279,7 +279,7 @@ std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const Names& ho
 TEST(AnOldDiskThatNobodyExposes, IsToldAsAForkToWhoeverKnewMore) {
   for (const Names& hosts : {Names{"bo"}, Names{"newcomer"}, Names{"bo", "newcomer"}}) {
     EXPECT_THAT(return_after_an_old_disk_went_unnoticed(hosts),
-                ElementsAre(testing::FieldsAre(HasSubstr("forked"))))
+                ElementsAre(testing::FieldsAre(HasSubstr("forked"), true)))
         << testing::PrintToString(hosts);
   }
 }

@@ -178,7 +178,7 @@ TEST_P(TheOwnerOfALostKick, AcceptsTheOtherBranchByLeaving) {
     EXPECT_THAT(call.diary("ada").all<JoinRefused>(), IsEmpty());
     leave_in_turn(call, {"ada"});
     EXPECT_THAT(call.diary("ada").all<JoinRefused>(),
-                Contains(testing::FieldsAre(HasSubstr("Join again"))));
+                Contains(testing::FieldsAre(HasSubstr("Join again"), true)));
   });
 }
 
@@ -275,7 +275,7 @@ TEST(AMeetingOfStrangers, IsNotReplacedAtItsHoldersByAReopeningThatNeverSawIt) {
     call.restart("sam");
     ASSERT_TRUE(call.run_until([&] { return !call.is_up("sam"); }, 20s));
     EXPECT_THAT(call.diary("sam").all<JoinRefused>(),
-                ElementsAre(testing::FieldsAre(HasSubstr("forked"))));
+                ElementsAre(testing::FieldsAre(HasSubstr("forked"), true)));
   });
 }
 

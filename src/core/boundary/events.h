@@ -234,6 +234,7 @@ inline constexpr std::string_view kMayHaveBeenObeyed =
 // The call will not take this peer, which has stopped: its name is taken, say, or the call is full.
 struct JoinRefused {
   std::string why;
+  bool has_forked = false;  // so the next run must start without the stored log
 };
 
 struct InviteReplaced {

@@ -53,9 +53,7 @@ void ControlLog::follow_snapshot() {
   if (stopped() || !own || own->boot != replica_.seat().boot) return;
   outbox_.requests().on_passed(own->last_request);
   if (own->presence == Presence::kKicked || own->presence == Presence::kLeft) {
-    const bool kicked = own->presence == Presence::kKicked;
-    stop(kicked ? Standing::kKicked : Standing::kLeft,
-         explain(kicked ? Verdict::kKicked : Verdict::kLeft), true);
+    stop(own->presence == Presence::kKicked ? Verdict::kKicked : Verdict::kLeft, true);
   } else {
     caught_up_ = true;
     replica_.attendance.on_joined(own->incarnation);
@@ -75,7 +73,7 @@ bool ControlLog::lacks_grant() {
   const Verdict verdict = whole.judge_grant(join, replica_.date_for_grants());
   // The other device may be about to be signed off, with a meeting that is over.
   if (verdict == Verdict::kAccepted || verdict == Verdict::kAccountPresent) return false;
-  if (leader()) stop(Standing::kRefused, explain(verdict), false);
+  if (leader()) stop(verdict);
   return true;
 }
 
@@ -85,7 +83,7 @@ void ControlLog::apply_committed() {
     if (store.last() == 0) return;
     store.hurry();
     if (store.failing() && replica_.now() - replica_.started > kFirstWriteWithin) {
-      stop(Standing::kRefused, "the disk of the state folder is full or hung", false);
+      stop(Verdict::kDiskFails);
     }
     return;
   }
@@ -190,12 +188,12 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     replica_.snapshots.on_arrival(outcome.subject, outcome.is_first_join);
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     // A kick from before this run may have been undone. If not, this peer is told so.
-    if (about_self && caught_up_) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
+    if (about_self && caught_up_) return stop(Verdict::kKicked, true);
     guests_.publish(caught_up_);
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);
   } else if (entry.kind == EntryKind::kLeave && this_run) {
-    return stop(Standing::kLeft, explain(Verdict::kLeft), true);
+    return stop(Verdict::kLeft, true);
   } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
     // The member may be back already, in a run that the log has yet to tell of.
     const Contact* contact = replica_.transport.find(outcome.subject);

@@ -44,18 +44,17 @@ void ControlLog::on_rejected(const Rejection& rejection) {
     const bool saw_departure = own && own->boot == replica_.seat().boot &&
                                own->presence == Presence::kExpired &&
                                own->incarnation == rejection.join;
-    stop(Standing::kKicked, explain(Verdict::kKicked), saw_departure);
+    stop(Verdict::kKicked, saw_departure);
   } else if (!replica_.attendance.has_joined() && !leader() &&
              !guests_.was_welcomed_within(kMembersLagBy)) {
-    rejection.why == Rejection::Why::kMustWait
-        ? on_told_to_wait()
-        : stop(Standing::kRefused, explain(verdict_of(rejection.why)), false);
+    rejection.why == Rejection::Why::kMustWait ? on_told_to_wait()
+                                               : stop(verdict_of(rejection.why));
   }
 }
 
 void ControlLog::on_told_to_wait() {
   // Nobody can be admitted by a log that it leads itself, or wait in a run that has been inside.
-  if (leader() || caught_up_) return stop(Standing::kRefused, explain(Verdict::kMustWait), false);
+  if (leader() || caught_up_) return stop(Verdict::kMustWait);
   if (replica_.attendance.has_joined()) return;  // the answer was late
   guests_.on_told_to_wait();
   publish();
@@ -81,7 +80,7 @@ void ControlLog::follow_keepers_door() {
     on_told_to_wait();
   } else if (standing == keeper::Standing::kShutOut && client->view().link_was_replaced &&
              guests().has_waited) {
-    stop(Standing::kRefused, explain(Verdict::kReplacedInvite), false);
+    stop(Verdict::kReplacedInvite);
   } else if (standing == keeper::Standing::kLockedOut) {
     // Only members know whether one who waited was admitted before the lock.
     if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter &&

@@ -122,8 +122,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   const Duration age = append.majority_age + from.round_trip + from.lateness;
   if (append.begun) replica_.freshness.on_host_word(append.commit, replica_.now() - age);
   if (follower_.take_divergence()) {
-    if (!keeper_election_.forks().appeal(Verdict::kForked))
-      stop(Standing::kRefused, explain(Verdict::kForked), false);
+    if (!keeper_election_.forks().appeal(Verdict::kForked)) stop(Verdict::kForked);
   } else if (append.take_over && append.previous == replica_.store.end() &&
              replica_.attendance.fitness() < Fitness::kLeaving) {
     replica_.store.is_kept() ? keeper_election_.stand_now() : election_.stand(append.term + 1);
@@ -211,13 +210,15 @@ void ControlLog::note_term(Term term) {
   alarm_.no_later_than(replica_.now());
 }
 
-void ControlLog::stop(Standing standing, std::string_view why, bool saw_departure) {
+void ControlLog::stop(Verdict cause, bool saw_departure) {
   if (stopped()) return;
+  const bool has_left = cause == Verdict::kLeft || cause == Verdict::kMeetingOver;
   // The ledger has a run as having left unasked only if it was kicked, and unbanned since.
-  if (standing == Standing::kLeft && !replica_.attendance.is_leaving() && caught_up_) {
-    standing = Standing::kKicked;
-    why = explain(Verdict::kKicked);
-  }
+  if (has_left && !replica_.attendance.is_leaving() && caught_up_) cause = Verdict::kKicked;
+  const Standing standing = cause == Verdict::kKicked ? Standing::kKicked
+                            : has_left                ? Standing::kLeft
+                                                      : Standing::kRefused;
+  const std::string_view why = explain(cause);
   role_.become(Role::Stopped{standing});
   replica_.revision.raise();
   // The next meeting may go on from this folder, and must have all that was applied here.
@@ -226,7 +227,8 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   for (const RequestId request : reopen_requests_)
     replica_.context.driver.notify(Refused{request, std::string(why), true});
   outbox_.close(why, saw_departure);
-  if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
+  if (standing == Standing::kRefused)
+    replica_.context.driver.notify(JoinRefused{std::string(why), cause == Verdict::kForked});
   alarm_.clear();
   publish();
 }
@@ -274,8 +276,7 @@ void ControlLog::run_roles() {
   poll_departure();
   Alarm unused;
   replica_.keeper.poll(unused);
-  if (replica_.keeper.has_read_later_rules())
-    return stop(Standing::kRefused, explain(Verdict::kOutdated), false);
+  if (replica_.keeper.has_read_later_rules()) return stop(Verdict::kOutdated);
   if (leader()) leader()->replication().advance_commit();
   apply_committed();
   if (stopped()) return;
@@ -346,9 +347,7 @@ void ControlLog::poll_elections() {
   if (const auto* vote = std::get_if<KeepersVote>(&outcome))
     election_.on_keepers_vote(vote->term, vote->as_of);
   if (const auto* mandate = std::get_if<Mandate>(&outcome)) lead(*mandate);
-  if (const auto* verdict = std::get_if<Verdict>(&outcome))
-    stop(*verdict == Verdict::kKicked ? Standing::kKicked : Standing::kRefused, explain(*verdict),
-         false);
+  if (const auto* verdict = std::get_if<Verdict>(&outcome)) stop(*verdict);
 }
 
 }  // namespace lanternhall

@@ -182,7 +182,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   void write_owed_transfer();
   void adopt_term(Term term);
   void step_down();
-  void stop(Standing standing, std::string_view why, bool saw_departure);
+  // With `saw_departure`, the log has shown that no later request of this run can take effect.
+  void stop(control::Verdict cause, bool saw_departure = false);
 
   // Runs every role after an input, and works out the next deadline.
   void settle();

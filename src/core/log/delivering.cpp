@@ -41,7 +41,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
     if (news.commit.term == replica_.store.term() && news.host_age < kHostIsGoneAfter &&
         replica_.host.age() > news.host_age + kIdlePatience &&
         !keeper_election_.forks().appeal(Verdict::kForked))
-      stop(Standing::kRefused, explain(Verdict::kForked), false);
+      stop(Verdict::kForked);
     return true;
   }
   if (!leader()) {

@@ -40,13 +40,12 @@ bool ControlLog::is_signing_off() const {
 void ControlLog::leave() {
   if (stopped() || is_signing_off()) return;
   // The owner declines to take the call back, so its next run sets this log aside and joins.
-  if (holdup().obstacle == Obstacle::kLostKick)
-    return stop(Standing::kRefused, explain(Verdict::kForked), false);
+  if (holdup().obstacle == Obstacle::kLostKick) return stop(Verdict::kForked);
   // A knock that has gone out may have been admitted, and a leave must follow that join.
   const bool may_have_knocked =
       joiner_.has_knocked_ahead() || !replica_.transport.contacts().empty();
   if (!replica_.attendance.has_joined() && replica_.store.last() == 0 && !may_have_knocked) {
-    return stop(Standing::kLeft, explain(Verdict::kLeft), false);
+    return stop(Verdict::kLeft);
   }
   replica_.context.departure.reach(OwnDeparture::Stage::kSigningOff, replica_.now());
   begin_leaving();
@@ -68,7 +67,7 @@ bool ControlLog::handle(const Contact& from, const Closing& /*closing*/) {
 void ControlLog::leave_now() {
   if (stopped()) return;
   farewells_.say();
-  stop(Standing::kLeft, explain(Verdict::kLeft), false);
+  stop(Verdict::kLeft);
 }
 
 // It does not join the next meeting only to leave it.
@@ -76,7 +75,7 @@ void ControlLog::leave_if_signed_off() {
   const Ledger& ledger = replica_.ledger();
   if (replica_.attendance.is_leaving() && ledger.is_left_over(replica_.seat()) &&
       !ledger.present(replica_.seat()) && !replica_.has_seat(replica_.id())) {
-    stop(Standing::kLeft, explain(Verdict::kMeetingOver), true);
+    stop(Verdict::kMeetingOver, true);
   }
 }
 

@@ -98,10 +98,7 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
     // Its own leave may be among the events that only wait for its disk.
     if (refusal.why == Verdict::kLeft && replica_.ledger().applied() < replica_.commit())
       return true;
-    const Standing standing = refusal.why == Verdict::kKicked ? Standing::kKicked
-                              : refusal.why == Verdict::kLeft ? Standing::kLeft
-                                                              : Standing::kRefused;
-    stop(standing, explain(refusal.why), false);
+    stop(refusal.why);
   }
   return true;
 }
@@ -113,7 +110,7 @@ void ControlLog::on_newer_run(MemberId teller, const TurnedAway& news) {
   }
   const std::string_view why = explain(Verdict::kStaleIncarnation);
   if (news.last_request) outbox_.requests().refuse_after(*news.last_request, why);
-  stop(Standing::kRefused, why, false);
+  stop(Verdict::kStaleIncarnation);
 }
 
 // The ledger does not list a run that came back in an outage.
@@ -179,8 +176,7 @@ void ControlLog::on_join_applied(const Seat& run) {
         compare_with(contact.id);
     }
   } else if (run.member == replica_.id()) {
-    if (caught_up_ && position > joiner_.claim())
-      stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);
+    if (caught_up_ && position > joiner_.claim()) stop(Verdict::kStaleIncarnation, true);
   } else if (const Contact* current = replica_.transport.find(run.member);
              current && replica_.ledger().replaced({current->id, current->boot})) {
     tell_if_replaced(*current);

@@ -24,13 +24,11 @@ void ControlLog::follow_keeper() {
     tell_creator_of(leader()->replication().keeper().view());
   const bool is_kept = replica_.store.is_kept();
   const keeper::Client& client = leader()->replication().keeper();
-  if (client.view().standing == keeper::Standing::kRemoved)
-    return stop(Standing::kRefused, explain(Verdict::kCallRemoved), false);
-  if (client.view().standing == keeper::Standing::kSuspended)
-    return stop(Standing::kRefused, explain(Verdict::kCallSuspended), false);
+  if (client.view().standing == keeper::Standing::kRemoved) return stop(Verdict::kCallRemoved);
+  if (client.view().standing == keeper::Standing::kSuspended) return stop(Verdict::kCallSuspended);
   // A meeting that is under way among members goes on without the servers.
   if (client.refusal() == keeper::Refusal::kNeedsToken && leader()->replication().members().empty())
-    return stop(Standing::kRefused, explain(Verdict::kNeedsToken), false);
+    return stop(Verdict::kNeedsToken);
   const Term newest =
       std::max(leader()->term(), leader()->replication().keeper().view().newest.term);
   switch (leader()->replication().keeper_seat().wish()) {

@@ -1,7 +1,6 @@
 #include "core/membership/ledger.h"
 
 #include "core/boundary/config.h"
-#include "core/boundary/fork.h"
 
 namespace lanternhall::control {
 namespace {
@@ -75,7 +74,10 @@ std::string_view explain_exclusion(Verdict verdict) {
     case Verdict::kLeft:
       return "left the call";
     case Verdict::kForked:
-      return kCallHasForked;
+      return "the call has forked: it has gone on without events that are stored here. Nothing was "
+             "deleted. Join again to set those aside, and take part in the call as it is now";
+    case Verdict::kDiskFails:
+      return "the disk of the state folder is full or hung";
     case Verdict::kReopened:
       return "the call was reopened while you were out of touch. No chat or order was lost, so "
              "just join again";

@@ -75,6 +75,7 @@ enum class Verdict : uint8_t {
   kNoVote,
   kMayNotVote,
   kMalformed,
+  kDiskFails,
 };
 
 std::string_view explain(Verdict verdict);
