@@ -48,6 +48,8 @@ void add_peer_options(CLI::App& command, PeerProgramOptions& options) {
   add_call_options(command, options.call);
   add_rtp_options(command, options.rtp);
   add_address(command, "--metrics", options.metrics, "Serve Prometheus metrics over HTTP here");
+  command.add_flag("--unattended", options.is_unattended,
+                   "For a feed with nobody beside it: send again after an unmute or an absence");
   command.add_flag("--json", options.json, "JSON lines on stdin and stdout, in place of the chat");
 }
 

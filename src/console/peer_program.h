@@ -12,6 +12,7 @@ struct PeerProgramOptions {
   RtpOptions rtp;
   std::string metrics;
   bool json = false;
+  bool is_unattended = false;     // nobody is there to switch its devices on again
   std::optional<uint64_t> after;  // the last index that its reader has
 };
 

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import Call, Peer, now, wait_until
+from harness import Call, Kind, Peer, now, wait_until
 from harness.meeting import Meeting
 
 # Events and media reach the harness by different ways, so their times differ a little.
@@ -26,6 +26,8 @@ def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call
 
     index = moderator.request("mute", target=speaker.name).acked()["index"]
     muted_at = applied_everywhere(call, index)
+    speaker.wait_for("microphone_off")
+    speaker.switch_on()  # so that only the mute holds its media back
     time.sleep(1)
     host.kill()
     call.settle()
@@ -34,7 +36,6 @@ def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call
         assert not peer.arrivals(meeting.floor, since=muted_at + SLACK_S)
 
     moderator.request("unmute", target=speaker.name).acked()
-    speaker.switch_on()
     meeting.assert_whole()
 
 
@@ -66,6 +67,27 @@ def test_a_mute_that_is_lifted_at_once_leaves_a_programs_devices_off_until_it_as
     call.restart(bo)  # nor as the next run applies it again
     bo.chat().acked()
     assert len(bo.events("microphone_off")) == 1
+
+
+def test_an_unattended_feed_is_silent_for_as_long_as_an_order_stands(call: Call) -> None:
+    (ada,) = call.gather(1)
+    (feed,) = call.gather(1, unattended=True)
+    floor = call.speak(feed)
+    call.wait_for_media(floor)
+
+    def assert_silenced_by(order: str, **fields: object) -> None:
+        index = ada.request(order, target=feed.name, **fields).acked()["index"]
+        silent_from = applied_everywhere(call, index) + SLACK_S
+        time.sleep(1.5)
+        assert not [each for each in ada.arrivals(floor, since=silent_from)
+                    if each.packet.kind is Kind.AUDIO]
+
+    assert_silenced_by("mute", tracks=["microphone"])
+    assert_silenced_by("mute")
+    lifted_at = now()
+    ada.request("unmute", target=feed.name).acked()
+    wait_until(lambda: any(each.packet.kind is Kind.AUDIO for each in ada.arrivals(floor, lifted_at)),
+               "sound again")
 
 
 def test_a_kicked_member_gets_and_sends_nothing_even_after_a_restart(call: Call) -> None:

@@ -60,6 +60,7 @@ def test_a_whole_call_comes_back_from_a_power_cut(call: Call) -> None:
     call.rendezvous.launch()
     for peer in meeting.peers:
         call.restart(peer)
+    muted.switch_on()  # so that only the mute holds its media back
     silenced = call.speak(muted)
     meeting.assert_whole()
     for peer in meeting.peers:
