@@ -248,6 +248,24 @@ TEST_P(WithholdingAtThree, AServerWhoseDateStaysAheadNeitherErasesNorHidesChat) 
   EXPECT_EQ(bed.texts_on_disks(), 0);
 }
 
+// It cannot know how long the stop was, and to erase late is the safe side.
+TEST_P(WithholdingAtThree, AServerThatIsFilledJustAfterALongStopErasesLateUnlessItIsFilledAgain) {
+  chat(ada, "old");
+  for (const size_t server : {0, 1, 2}) {
+    bed.server(server).config().wall_clock += 60 * 24h;
+    bed.restart(server, server == 0 ? kLongAgo : kNever);
+  }
+  ASSERT_TRUE(bed.run_until([&] { return bed.serves(0); }));
+  bed.run_for(70s);
+  for (const size_t server : {1, 2}) bed.state_last_stop(server, 60 * 24h);
+  bed.run_for(5min);
+  EXPECT_EQ(bed.texts_on_disks(), 1);
+  bed.restart(0, kLongAgo);
+  ASSERT_TRUE(bed.run_until([&] { return bed.serves(0); }));
+  bed.run_for(5min);
+  EXPECT_EQ(bed.texts_on_disks(), 0);
+}
+
 TEST_P(WithholdingAtThree, AServerThatIsFilledCountsTheStopsThatItsPartnersHadBeenTold) {
   chat(ada, "old");
   for (const size_t server : {0, 1, 2}) {

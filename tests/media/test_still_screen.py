@@ -441,17 +441,28 @@ def test_after_an_outage_only_what_was_missed_comes(call: Call, network: Impaire
     assert_silent(lecture.port, 1)
 
 
+@pytest.mark.parametrize("by", ["partition", "mute"])
 def test_one_that_returns_goes_only_to_a_player_that_opened_meanwhile(
-    call: Call, network: ImpairedNetwork,
+    call: Call, network: ImpairedNetwork, by: str,
 ) -> None:
     lecture = Lecture(call)
-    slide = [packet[12:] for packet in lecture.present(3)]
-    cut = network.partition([lecture.bo])
+    slide = [packet[12:] for packet in lecture.present(3 if by == "partition" else 1)]
+    if by == "partition":
+        cut = network.partition([lecture.bo])
+    else:  # which withdraws the slide, so the presenter shares it again
+        lecture.ada.request("mute", target="bo").acked()
+        lecture.bo.wait_for("microphone_off")
+        lecture.bo.switch_on()
+        lecture.send(frame(1, VP8_KEYFRAME))
     wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
     with lecture.open_player() as player:
         assert_silent(player, 1)
         player.settimeout(PATIENCE_S)
-        network.heal(cut)
+        if by == "partition":
+            network.heal(cut)
+        else:
+            lecture.ada.request("unmute", target="bo").acked()
+            assert lecture.port.recv(1500)[12:] == slide[0]  # once, as it was shared anew
         assert [player.recv(1500)[12:] for _ in slide] == slide
     wait_until(lambda: shows_screen(lecture.ada), "the screen to return")
     with lecture.open_player() as player:

@@ -12,11 +12,11 @@ def leave(*peers: Peer) -> None:
         peer.run.process.wait()
 
 
-def reopen(call: Call, moderator: Peer, *others: Peer, force: bool = False) -> None:
+def reopen(call: Call, moderator: Peer, *others: Peer, without: tuple[Peer, ...] = ()) -> None:
     for peer in *others, moderator:
         call.restart(peer)
         wait_until(lambda: peer.state == "disconnected" or not peer.alive, f"{peer} to wait")
-    moderator.request("reopen", force=force).acked()
+    moderator.reopen_without(*(peer.name for peer in without))
     moderator.chat().acked()
 
 
@@ -36,7 +36,7 @@ def test_a_guest_who_missed_the_reopeners_promotion_gives_her_his_events(call: C
     heir.chat().acked()
     leave(founder, heir)
     lose_logs(call)
-    reopen(call, heir, guest, force=True)  # the founder and one guest stay away
+    reopen(call, heir, guest, without=(founder, absent))
     leave(guest, heir)
 
     call.restart(absent)
@@ -53,7 +53,7 @@ def test_a_call_that_is_taken_back_keeps_a_guests_later_line(call: Call) -> None
     guest.request("chat", text=LINE).acked()
     leave(guest)
     lose_logs(call)
-    reopen(call, kicked, force=True)
+    reopen(call, kicked, without=(chair, guest))
     leave(kicked)
 
     reopen(call, chair, guest)

@@ -113,11 +113,11 @@ def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> No
         peer.stop()
         peer.run.process.wait()
 
-    def reopen(peer: Peer) -> dict[str, object]:
+    def reopen(peer: Peer, *absent: Peer) -> None:
         call.restart(peer)
         wait_until(lambda: peer.state == "disconnected", f"{peer} to miss the call")
         peer.wait_for("state", peer.run.started_at, needs_reopening=True)
-        return peer.request("reopen", force=True).answer()
+        peer.reopen_without(*(each.name for each in absent))
 
     creator = call.add()
     host, other = call.gather(2)
@@ -129,10 +129,10 @@ def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> No
     host.request("kick", target=other.name).acked()
     leave(host)
     lose_logs(call)
-    assert reopen(other)["event"] == "acked"
+    reopen(other, creator, host)
     leave(other)
 
-    assert reopen(host)["event"] == "acked"
+    reopen(host, creator)
     host.chat().acked()
 
 
@@ -146,9 +146,10 @@ def test_a_call_is_taken_back_at_once_though_the_kicked_one_hosts_it(call: Call)
     chair.stop()
     chair.run.process.wait()
     lose_logs(call)
-    for peer in other, chair:
-        call.restart(peer)
-        peer.request("reopen", force=peer is other).acked()
+    call.restart(other)
+    other.reopen_without(chair.name)
+    call.restart(chair)
+    chair.reopen_without()
 
     chair.chat().acked()
 
@@ -167,7 +168,7 @@ def test_a_moderator_needs_no_token_to_reopen_at_a_new_key(call: Call) -> None:
     call.rendezvous.launch()
 
     heir.wait_for("state", needs_reopening=True)
-    heir.request("reopen", force=True).acked()  # without the founder
+    heir.reopen_without(founder.name)
 
 
 def test_a_member_with_later_events_sets_them_aside_and_joins_again(call: Call) -> None:

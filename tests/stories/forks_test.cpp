@@ -63,7 +63,7 @@ TEST(ASnapshotOfAnotherBranch, IsNotTakenForTheRestOfAMembersLog) {
     leave_in_turn(call, {"bo"});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    force_reopening_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo"});
     for (int line = 0; line < 10; ++line) say(call, "ada", "other");
     call.run_for(35s);  // until Bo is dropped
     leave_in_turn(call, {"ada"});
@@ -107,7 +107,7 @@ TEST(AHealthyServer, AsksNoEarlierHostToReopenAgain) {
     for (const char* name : {"ada", "bo"}) call.kill(name);
     suffer(call, Loss::kLogs);
     call.restart("bo");
-    force_reopening_when_told(call, "bo");
+    reopen_without(call, "bo", {"ada", "cy", "di", "ed", "flo", "gus"});
     say(call, "bo", "second week");
     leave_in_turn(call, {"bo"});
 
@@ -154,7 +154,7 @@ TEST(ARestoredServer, TellsNobodyThatTheyAreKicked) {
     call.run_for(8s);
     EXPECT_NE(call.diary("bo").all<StateChanged>().back().state, PeerState::kKicked);
     call.restart("ada");
-    force_reopening_when_told(call, "ada");
+    reopen_without(call, "ada", {"cy", "di", "ed", "flo", "gus"});
     ASSERT_TRUE(call.is_up("bo"));
     EXPECT_TRUE(call.run_until([&] { return call.state("bo") == PeerState::kConnected; }));
   });
@@ -188,6 +188,8 @@ TEST(ALineThatALaterHostReplaced, IsNoForkAfterAReopening) {
   call.heal();
   call.restart("bo");
   call.run_for(5s);
+  call.submit("bo", {.kind = RequestKind::kReopen});
+  EXPECT_TRUE(call.run_until([&] { return awaited_by(call, "bo") == Names{"ada", "cy"}; }));
   EXPECT_EQ(call.await(call.submit("bo", forced_reopening())), Answer::kAcked);
   call.restart("ada");
   say(call, "ada", "hello", 10s);
@@ -223,13 +225,13 @@ TEST_F(ALeafWhoModerates, ReopensABackupFromBeforeItsPromotion) {
   for (const std::string& name : others) call.kill(name);
   suffer(call, Loss::kRestored);
   call.restart("bo");
-  force_reopening_when_told(call, "bo");
+  reopen_without(call, "bo", {"ada", "cy", "di", "ed", "flo", "gus"});
 }
 
 TEST_F(ALeafWhoModerates, IsToldOfAServerWithANewKey) {
   call.kill("gus");
   suffer(call, Loss::kLogsAndKey);
-  force_reopening_when_told(call, "bo");
+  reopen_without(call, "bo", {"gus"});
   EXPECT_TRUE(call.settle());
 }
 

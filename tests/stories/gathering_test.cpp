@@ -174,6 +174,21 @@ TEST_P(ReopeningUnasked, GoesAheadThoughAGuestHasRestarted) {
   say(call, "bo", "still here", 20s);
 }
 
+// Her new run did not hear the server fail, so she must ask, but need leave nobody out.
+TEST_P(ReopeningUnasked, IsLeftToAModeratorWhoHasRestarted) {
+  call.join("cy");
+  call.run_for(12s);
+  call.set_server_up(0, false);
+  call.run_for(3s);
+  call.kill("ada");
+  call.restart("ada");
+  call.run_for(3s);
+  suffer(call, GetParam());
+  const Ticket line = call.chat("ada", "still here");
+  reopen_without(call, "ada", {});
+  EXPECT_EQ(call.await(line), Answer::kAcked);
+}
+
 TEST_P(ReopeningUnasked, IsDoneByTheModeratorThoughAGuestHosts) {
   EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
   say(call, "bo", "carried");
@@ -231,6 +246,19 @@ TEST_P(ReopeningUnasked, IsTriedAgainIfTheServerFailsHalfway) {
   say(call, "bo", "still here", 20s);
 }
 
+// That is too long to go on unasked, but nobody need be left out.
+TEST_P(ReopeningUnasked, IsFinishedOnRequestIfTheServerFailsHalfwayForLong) {
+  call.mark();
+  suffer(call, GetParam());
+  ASSERT_TRUE(call.run_until([&] { return call.count("ada", TraceKind::kStood) > 0; }));
+  call.set_server_up(0, false);
+  call.run_for(15s);
+  call.set_server_up(0, true);
+  const Ticket line = call.chat("bo", "still here");
+  reopen_without(call, "ada", {});
+  EXPECT_EQ(call.await(line), Answer::kAcked);
+}
+
 TEST_P(ReopeningUnasked, IsFinishedOnRequestIfTheReopenerRestartsHalfway) {
   suffer(call, GetParam());
   call.when("ada", TraceKind::kStood, [&] { call.kill("ada"); });
@@ -250,7 +278,7 @@ TEST_P(ReopeningUnasked, IsFinishedByAnotherModeratorIfTheReopenerVanishesHalfwa
   call.when("ada", TraceKind::kElected, [&] { call.kill("ada"); });
   ASSERT_TRUE(call.run_until([&] { return !call.is_up("ada"); }, 30s));
   call.run_for(10s);
-  force_reopening_when_told(call, "cy");
+  reopen_without(call, "cy", {"ada"});
   say(call, "bo", "still here");
   EXPECT_THAT(call.chats("bo"), ElementsAre("carried", "still here"));
 }
@@ -417,7 +445,7 @@ Names kept_of_an_untagged_folder(bool has_branch) {
     leave_in_turn(call, has_branch ? Names{"bo"} : Names{"bo", "ada"});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    force_reopening_when_told(call, "ada");
+    reopen_without(call, "ada", {"absent", "bo"});
     for (int meeting = 0; meeting < 130; ++meeting) {
       say(call, "ada", std::to_string(meeting), 15s);
       leave_in_turn(call, {"ada"});
@@ -523,7 +551,7 @@ bool is_served_after_a_newcomers_reopening(bool had_limit, Duration before) {
     call.set_keeper_limits({.chat_days = 1});
     suffer(call, Loss::kLogs);
     call.restart("cy");
-    force_reopening_when_told(call, "cy");
+    reopen_without(call, "cy", {"ada", "bo"});
     leave_in_turn(call, {"cy"});
     call.restart("bo");
     say(call, "bo", "hello", 15s);
@@ -675,7 +703,7 @@ TEST(AReopeningAfterAllHaveLeft, RevivesNoMeetingWhoseLastLeaveIsLost) {
   leave_in_turn(call, {"ada", "bo"});
   suffer(call, Loss::kLogs);
   call.restart("ada");
-  force_reopening_when_told(call, "ada");
+  reopen_without(call, "ada", {"bo"});
   call.join("stranger");
   EXPECT_THAT(call.chats("stranger"), ElementsAre());
 }
@@ -723,7 +751,7 @@ TEST(AServersNewKey, IsFollowedUnderACouncilOfMembers) {
   leave_in_turn(call, {"bo", "cy", "di", "ada"});
   call.restart("ada");
   call.run_for(10s);
-  EXPECT_EQ(call.await(call.submit("ada", forced_reopening())), Answer::kAcked);
+  reopen_without(call, "ada", {"bo", "cy", "di"});
   for (const char* name : {"bo", "cy", "di"}) {
     call.restart(name);
     say(call, name, "hello", 20s);

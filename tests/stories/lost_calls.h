@@ -52,27 +52,25 @@ inline Names awaited_by(const Story& call, const std::string& who) {
   return call.diary(who).all<StateChanged>().back().reopening_waits_for;
 }
 
+// A story itself sends no more requests for someone who was kicked.
+inline Ticket submit_though_kicked(Story& call, const std::string& who, Request request) {
+  request.id = call.diary(who).events.size() + 1000;
+  call.tell(who, [&](Peer& peer, Time now) { peer.submit(now, request); });
+  return {who, request.id};
+}
+
+inline Answer ask_though_kicked(Story& call, const std::string& who, const Request& request) {
+  return call.await(submit_though_kicked(call, who, request), 20s);
+}
+
 // The reopening must wait for exactly those members, and is then forced.
 inline void reopen_without(Story& call, const std::string& who, const Names& absent) {
   EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, who); }, 20s)) << who;
-  const Ticket asked = call.submit(who, {.kind = RequestKind::kReopen});
+  const Ticket asked = submit_though_kicked(call, who, {.kind = RequestKind::kReopen});
   EXPECT_TRUE(call.run_until([&] { return awaited_by(call, who) == absent; }, 20s))
       << who << " waits for " << testing::PrintToString(awaited_by(call, who));
-  if (!absent.empty()) call.submit(who, forced_reopening());
+  if (!absent.empty()) submit_though_kicked(call, who, forced_reopening());
   EXPECT_EQ(call.await(asked, 15s), Answer::kAcked);
-}
-
-// For a call whose log ends with members in it who are not here.
-inline void force_reopening_when_told(Story& call, const std::string& who) {
-  EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, who); }, 20s)) << who;
-  EXPECT_EQ(call.await(call.submit(who, forced_reopening()), 15s), Answer::kAcked);
-}
-
-// A story itself sends no more requests for someone who was kicked.
-inline Answer ask_though_kicked(Story& call, const std::string& who, Request request) {
-  request.id = call.diary(who).events.size() + 1000;
-  call.tell(who, [&](Peer& peer, Time now) { peer.submit(now, request); });
-  return call.await({who, request.id}, 20s);
 }
 
 // The checker knows one history, so it is right to object when a branch uses indexes again. This

@@ -52,7 +52,7 @@ TEST_P(MembersAndKeeper, AModeratorWhoWaitsForVotersIsToldThatSheCanReopen) {
   call.run_for(6s);
   leave_in_turn(call, {"bo", "cy", "ada"});
   call.restart("ada");
-  force_reopening_when_told(call, "ada");
+  reopen_without(call, "ada", {"bo", "cy"});
 }
 
 TEST_P(MembersAndKeeper, AServerThatMayHaveMissedAnUnbanTellsNobodyThatTheyAreKicked) {

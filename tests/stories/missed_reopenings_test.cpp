@@ -37,7 +37,7 @@ TEST_P(TheLastToLeave, IsToldOfNoForkIfItRanOnOutOfReach) {
     call.partition({"bo"});
     suffer(call, loss);
     call.restart("ada");
-    force_reopening_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo", "cy"});
     say(call, "ada", "good morning");
     // Only a member could tell him of a new key.
     if (!ada_stays && loss != Loss::kLogsAndKey) leave_in_turn(call, {"ada"});
@@ -177,8 +177,7 @@ bool cy_follows_a_new_key(bool saw_bo_kicked) {
     leave_in_turn(call, {"ada", "di", "bo"});
     suffer(call, Loss::kLogsAndKey);
     call.restart("bo");
-    EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "bo"); }, 20s));
-    EXPECT_EQ(ask_though_kicked(call, "bo", forced_reopening()), Answer::kAcked);
+    reopen_without(call, "bo", {"ada", "cy", "di"});
     call.restart("cy");
     follows = call.run_until([&] { return call.state("cy") == PeerState::kConnected; }, 1min);
   });
@@ -235,8 +234,7 @@ Answer founders_reopening_after_a_kicked_ones(CouncilPolicy council, bool he_sta
     leave_in_turn(call, {"ada"});
     suffer(call, Loss::kLogsAndKey);
     call.restart("bo");
-    EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "bo"); }, 20s));
-    EXPECT_EQ(ask_though_kicked(call, "bo", forced_reopening()), Answer::kAcked);
+    reopen_without(call, "bo", {"ada"});
     if (!he_stays) call.kill("bo");
     call.restart("ada");
     call.run_for(10s);
@@ -268,7 +266,7 @@ TEST(AKickedModeratorWhoIsFirstAtANewKey, DoesNotKeepTheCallThoughAGuestHasJoine
     suffer(call, Loss::kLogsAndKey);
     for (const char* name : {"bo", "cy"}) call.restart(name);
     call.run_for(5s);
-    EXPECT_EQ(ask_though_kicked(call, "bo", forced_reopening()), Answer::kAcked);
+    reopen_without(call, "bo", {"ada"});
     say(call, "cy", "hello", 20s);
     call.restart("ada");
     call.run_for(40s);
@@ -291,7 +289,7 @@ bool wins_the_call_back(const std::string& kicker, const std::string& kicked) {
     suffer(call, Loss::kLogsAndKey);
     call.restart(kicked);
     call.run_for(5s);
-    EXPECT_EQ(ask_though_kicked(call, kicked, forced_reopening()), Answer::kAcked);
+    reopen_without(call, kicked, {"ada", kicker});
     EXPECT_EQ(ask_though_kicked(call, kicked, {.kind = RequestKind::kKick, .target = kicker}),
               Answer::kAcked);
     call.restart(kicker);
@@ -322,7 +320,7 @@ TEST(AModeratorWhoWasPromotedAfterTheBackup, ReopensThoughAGuestHostedLast) {
   call.kill("di");
   suffer(call, Loss::kRestored);
   call.run_for(8s);
-  force_reopening_when_told(call, "bo");
+  reopen_without(call, "bo", {"ada", "di"});
   say(call, "cy", "after");
   EXPECT_THAT(call.chats("bo"), testing::ElementsAre("before", "after"));
 }

@@ -19,11 +19,6 @@ void pest_says(Story& call, const std::string& text) {
   EXPECT_EQ(pest_asks(call, {.text = text}), Answer::kAcked) << text;
 }
 
-void pest_reopens(Story& call) {
-  EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "pest"); }, 20s));
-  EXPECT_EQ(pest_asks(call, forced_reopening()), Answer::kAcked);
-}
-
 // An old disk is from before the kick. Bo hosts last, and Cy never does.
 void lose_a_kick(Story& call, Loss loss, bool of_a_moderator, bool has_absentee = false) {
   call.join_all({"ada", "pest", "bo", "cy"});
@@ -42,7 +37,10 @@ void lose_a_kick(Story& call, Loss loss, bool of_a_moderator, bool has_absentee 
   leave_in_turn(call, {"cy", "bo"});
   suffer(call, loss);
   call.restart("pest");
-  if (loss != Loss::kRolledBack) pest_reopens(call);
+  if (loss != Loss::kRolledBack) {
+    reopen_without(call, "pest",
+                   has_absentee ? Names{"ada", "bo", "cy", "di"} : Names{"ada", "bo", "cy"});
+  }
   pest_says(call, "mine now");
 }
 
@@ -104,7 +102,7 @@ TEST(ARolledBackDisk, IsWonBackFromAKickedModeratorWhoKickedTheChair) {
         call.run_for(5s);
         if (call.is_up("bo")) call.kill("bo");
         call.restart("pest");
-        pest_reopens(call);
+        reopen_without(call, "pest", {"bo", "cy"});
       }
       expect_ada_to_win(call, "cy");
     });
@@ -136,7 +134,7 @@ TEST(ARightfulReopening, IsNotCalledInQuestionOnceAnUnbannedGuestHasHosted) {
     leave_in_turn(call, {"bo"});
     suffer(call, Loss::kLogs);
     call.restart("ada");
-    force_reopening_when_told(call, "ada");
+    reopen_without(call, "ada", {"bo"});
     order(call, "ada", RequestKind::kUnban, "pest");
     call.restart("pest");
     pest_says(call, "back");
@@ -208,8 +206,7 @@ TEST_P(AGuestWhomTheUsurperKicked, GivesItsLineToWhoeverWinsTheCallBack) {
     call.run_for(10s);
     ASSERT_TRUE(call.is_up("cy"));
     call.restart("ada");
-    EXPECT_TRUE(call.run_until([&] { return is_told_to_reopen(call, "ada"); }, 20s));
-    EXPECT_EQ(ask_though_kicked(call, "ada", forced_reopening()), Answer::kAcked);
+    reopen_without(call, "ada", has_company ? Names{"bo", "di"} : Names{"bo"});
     EXPECT_EQ(ask_though_kicked(call, "cy", {.text = "ours again"}), Answer::kAcked);
     EXPECT_THAT(call.chats("ada"), ElementsAre("hello", "carried", "ours again"));
   });

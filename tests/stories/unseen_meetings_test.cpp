@@ -149,7 +149,7 @@ class TheOwnerOfALostKick : public testing::TestWithParam<bool> {
  protected:
   static void return_to_a_fork(Story& call) {
     miss_a_meeting(call);
-    force_reopening_when_told(call, "bo");
+    reopen_without(call, "bo", {"ada", "pest"});
     say(call, "bo", "other");
     if (!GetParam()) leave_in_turn(call, {"bo"});
     call.restart("ada");
@@ -187,7 +187,7 @@ INSTANTIATE_TEST_SUITE_P(WhileTheReopenerStaysOrNot, TheOwnerOfALostKick, testin
 TEST(TheOwner, IsOnlyToldOfAForkIfItsKickWasRepeatedThere) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     miss_a_meeting(call);
-    force_reopening_when_told(call, "bo");
+    reopen_without(call, "bo", {"ada", "pest"});
     order(call, "bo", kKick, "pest");
     call.restart("ada");
     EXPECT_TRUE(call.run_until([&] { return !call.is_up("ada"); }, 20s));

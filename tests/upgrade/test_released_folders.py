@@ -150,7 +150,7 @@ def test_a_moderator_reopens_the_call_from_a_branch_that_came_second(
     chat_and_leave(call.add("cy"), 1)
     ada = call.add("ada")
     wait_until(lambda: "forked" in str(ada.events("state")), "ada to hear of the other branch")
-    ada.request("reopen", force=True).acked()
+    ada.reopen_without("bo", "cy")
 
     ada.chat().acked()
     assert applied(ada)[:len(notes["events"])] == notes["events"]
@@ -163,7 +163,7 @@ def test_a_moderator_whose_companion_never_returns_is_told_so_and_reopens(
     notes = unpack(release, "pair", call)
     ada = call.add("ada")
     wait_until(lambda: "waits for bo" in str(ada.events("state")), "ada to name bo")
-    ada.request("reopen", force=True).acked()
+    ada.reopen_without("bo")
     bo = call.add("bo")
     bo.chat().acked()
 
@@ -198,7 +198,7 @@ def test_a_lone_voters_copy_cannot_tell_whether_the_original_has_gone_on(
     chat_and_leave(ada, 0)
     ada = call.add("ada", state_dir=original)
     wait_until(lambda: "forked" in str(ada.events("state")), "ada to be told of the fork")
-    ada.request("reopen", force=True).acked()
+    ada.reopen_without()
     assert applied(ada)[:len(notes["events"])] == notes["events"]
 
 

@@ -123,7 +123,7 @@ def test_a_reopening_takes_in_a_folder_that_missed_one_under_0_5_0(
     lose_logs(call)
     guest, chair = call.add("cy"), call.add("di")
     chair.wait_for("state", needs_reopening=True)
-    chair.request("reopen", force=True).acked()
+    chair.reopen_without("ada", "bo", "clerk")
     for peer in guest, chair:
         peer.chat().acked()
         leave(peer)
@@ -151,9 +151,7 @@ def test_a_moderator_reopens_a_backup_that_lacks_orders_of_0_5_0(
     call.rendezvous.launch()
 
     founder.wait_for("state", needs_reopening=True)
-    founder.request("reopen")
-    founder.wait_for("state", reopening_waits_for=["cy"])  # a moderator, who has left
-    founder.request("reopen", force=True).acked()
+    founder.reopen_without("cy")  # a moderator, who has left
     host.chat().acked()
 
 
@@ -262,7 +260,7 @@ def test_a_reopening_after_the_upgrade_begins_a_meeting_and_lifts_no_mute(
     date_members(60, notes, call, monkeypatch)
     chair = call.add("ada")
     chair.wait_for("state", needs_reopening=True)
-    chair.request("reopen", force=True).acked()
+    chair.reopen_without("bo", "clerk", "cy")
     chair.chat().acked()
 
     assert chair.events("applied", kind="join")[-1]["begins_meeting"]

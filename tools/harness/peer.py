@@ -172,6 +172,15 @@ class Peer:
         """A mute leaves its devices off."""
         self.request("devices", microphone=True, camera=True, screen=True).acked()
 
+    def reopen_without(self, *absent: str) -> None:
+        """The reopening must wait for exactly those members, and is then forced."""
+        since = now()
+        asked = self.request("reopen")
+        if absent:
+            self.wait_for("state", since, reopening_waits_for=sorted(absent))
+            self.request("reopen", force=True).acked()
+        asked.acked()
+
     def stats(self) -> Event:
         earlier = self.run.latest.get("stats")
         self.write(b'{"do":"stats"}\n')
