@@ -48,3 +48,24 @@ This is left as it is. Nobody can name those to wait for, so the only wait would
 A service that hosted took any answer of the last 1.6 s for company. It now needs an answer to a message that it sent after the newcomer's first knock, which costs that join a round trip.
 
 A service also kept the six hours from ever passing, even if it came for a minute an hour. A count at the host would begin again with each of its runs, so the server notes when the log last ended a meeting. It does not track whether one has begun since, because the host's ledger knows that. A stamp from an abandoned branch or a late copy can therefore only delay the end of the orders.
+
+## An address behind a door that has just closed
+
+In call 874 of seed 730102, a host who was alone closed the door, and was cut off just as the servers answered. Its withdrawal from the open room was lost, so the servers showed its address to a stranger.
+
+| option | verdict |
+| --- | --- |
+| Let the keeper empty the room | Not built. The rendezvous and the keeper share no name for a call. |
+| Show an address only after its owner has confirmed | Not built. It adds a round trip to every first join. |
+| **Move to the new room as the closing is written** | Chosen. The move leaves together with the entry, so no cut can separate them. If the entry is never committed, the host moves back. |
+
+Under the council `members`, a door can be closed while nobody reaches the servers. No order can reach them then. Refusing it would leave the door open as well, so that case stays among those that no program can avoid.
+
+## Feeds that nobody attends
+
+A mute switches a program's devices off, so that an unmute makes nothing live by surprise. A feed from ffmpeg has nobody to be surprised, and no program to switch it on again. With `--unattended`, its operator gives that answer in advance. The mute itself still silences it.
+
+## What was left alone
+
+- If both the server's date and the reopener's are far ahead, recent chat is not stored again. A real stop of that length looks the same, and a reopening must not give old chat a new period. Members keep their copies.
+- A visitor whose name is taken learns so only at admission, though the chair sees it at once. An earlier answer would let anyone with the link find out who is inside.

@@ -532,6 +532,12 @@ TEST(ChatThatIsStoredAgain, IsNotErasedByOneWrongDate) {
   EXPECT_FALSE(is_served_after_reopening(25h, 0h, {.writer = 0h}));
 }
 
+// Neither machine has timed the gap, so only their dates can tell a fresh line from an old one.
+TEST(ChatThatIsStoredAgain, CannotTellTwoDatesThatAreAheadFromALongStop) {
+  EXPECT_FALSE(is_served_after_reopening(20h, 0h, {.reopener = 2000h, .second_server = 2000h}));
+  EXPECT_FALSE(is_served_after_reopening(25h, 0h));
+}
+
 // Ada's date is a month behind. She hosts the meeting with which the reopener's log begins.
 bool is_served_after_a_newcomers_reopening(bool had_limit, Duration before) {
   bool is_served = false;

@@ -479,6 +479,24 @@ TEST(ClosedDoor, TheServersShowNoAddressOfAMemberWhoWasOfflineAsItClosed) {
   });
 }
 
+TEST(ClosedDoor, TheServersShowNoAddressOfAHostWhoWasCutOffAsTheyStoredItsClosing) {
+  const Setting setting{.video_kbps = 0, .council = CouncilPolicy::kServers, .first_invite = true};
+  play_unchecked(setting, [&](Story& call) {
+    call.join_all({"ada"});
+    call.run_for(8s);
+    const auto closing = call.order("ada", kDoor, "lobby");
+    call.run_for(2ms);
+    call.partition({"ada"}, 6s);
+    call.run_for(3s);
+    const Rule& datagrams = call.watch(kEverything).from("sam").to("ada");
+    call.arrive("sam");
+    call.run_for(8s);
+    EXPECT_EQ(call.await(closing), Answer::kAcked);
+    EXPECT_EQ(call.state("sam"), PeerState::kWaiting);
+    EXPECT_EQ(datagrams.hits(), 0U);
+  });
+}
+
 TEST(ClosedDoor, AMemberWhoMissedItsClosingShowsNoAddressWhileNoKeeperAnswers) {
   const Setting setting{.video_kbps = 0, .council = CouncilPolicy::kServers, .first_invite = true};
   play_unchecked(setting, [&](Story& call) {

@@ -214,8 +214,8 @@ bool Finder::doubts_door() const {
 
 // A kicked person holds the code that was before.
 void Finder::follow_code() {
-  if (code_ == context_.config.invite_code) return;
-  code_ = context_.config.invite_code;
+  if (code_ == letters_.code_of_room()) return;
+  code_ = letters_.code_of_room();
   move_room();
 }
 

@@ -39,7 +39,7 @@ class Finder {
   bool any_server_answers() const { return client_.any_server_answers(); }
   // Its room, or whether it has a place there, is not what the log now asks for.
   bool is_misplaced() const {
-    return code_ != context_.config.invite_code || only_looks_ != knocker_.is_outside();
+    return code_ != letters_.code_of_room() || only_looks_ != knocker_.is_outside();
   }
   // What the servers hold of this peer is out of date.
   void on_moved() { client_.hurry(); }

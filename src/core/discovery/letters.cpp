@@ -34,8 +34,13 @@ std::optional<Rejection::Why> rejection_in(Kind kind) {
 
 }  // namespace
 
+std::optional<Secret> Letters::code_of_room() const {
+  const std::optional<Secret>& coming = directory_.guests().coming_code;
+  return coming ? coming : context_.config.invite_code;
+}
+
 uint64_t Letters::pass_for(const PublicKey& key) const {
-  const SigningKey listing = identity_.invite().listing_key(context_.config.invite_code);
+  const SigningKey listing = identity_.invite().listing_key(code_of_room());
   return context_.config.suite->short_hash(listing.key, key);
 }
 
@@ -93,7 +98,8 @@ bool Letters::is_welcome(const LetterBody& letter) const {
   const Acquaintance known = directory_.guests().of(sender_of(letter)).acquaintance;
   if (known == Acquaintance::kMember) return true;
   // The door has just been closed, and its code is on its way.
-  if (directory_.guests().door.state != DoorState::kOpen && !context_.config.invite_code)
+  const GuestTable& guests = directory_.guests();
+  if (guests.coming_code || (guests.door.state != DoorState::kOpen && !context_.config.invite_code))
     return false;
   // The host has sent it to the lobby, as it does a former member whom the log has forgotten.
   if (letter.kind == Kind::kKnock && is_members_code(context_.config.invite_code)) return false;

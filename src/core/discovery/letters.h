@@ -38,6 +38,8 @@ class Letters {
   // Tells the strangers who have just called of any new answer, so that none has to ask again.
   void review();
   bool has_callers() const { return !callers_.empty(); }
+  // The code that this peer is listed under.
+  std::optional<Secret> code_of_room() const;
   bool holds_own_code(const LetterBody& letter) const {
     return letter.pass == pass_for(letter.key);
   }

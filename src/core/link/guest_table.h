@@ -78,6 +78,9 @@ struct GuestTable {
   Time kicks_known_at = kLongAgo;
   // The room of this peer's invite was the right one to be listed in, as of then.
   Time door_known_at = kNever;
+  // The code of a door whose closing is in this peer's log, and may be stored already. The peer
+  // moves to that room at once, since it could be cut off before it hears the servers' answer.
+  std::optional<Secret> coming_code;
   // This peer has been away or out of touch, and neither a host nor a keeper has answered since.
   bool is_uninformed = false;
   bool is_behind = false;       // the keeper

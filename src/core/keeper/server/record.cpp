@@ -75,6 +75,10 @@ Branch* Record::branch_to_grow(Draft& draft, const Link& link, const Item& next)
 
 void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped& stamped,
                  const Item& item, bool replaces_any, Duration age) {
+  // A branch grows by one item at a time, and only at its end.
+  LANTERNHALL_REQUIRE(new_tip.link.index == branch.node.tip.link.index + 1);
+  // The fence: once the log has an item of a reign, no host of an earlier one can be elected.
+  LANTERNHALL_REQUIRE(promises().promised >= tip().reign);
   const bool is_newer = new_tip > tip();
   const bool is_log = &branch == &head_.log;
   if (is_log && item.kind == Item::Kind::kSnapshotPart && item.part == 0)

@@ -206,10 +206,15 @@ void GuestList::publish(bool caught_up) {
                 caught_up ? Reception::kInside : reception_};
   if (std::exchange(held_in_, span) != span) {
     inputs.held_joins.clear();
+    bool follows_door = std::exchange(table_.coming_code, {}).has_value();
     replica_.any_uncommitted([&](const Entry& entry) {
       if (entry.kind == EntryKind::kJoin) inputs.held_joins.push_back(entry.author);
+      if (entry.kind == EntryKind::kInviteCode && follows_door && caught_up)
+        table_.coming_code = entry.secret;
+      follows_door = entry.kind == EntryKind::kDoor;
       return false;
     });
+    if (table_.coming_code) replica_.transport.admit(table_);
   }
   if (inputs == table_inputs_) return;
   table_inputs_ = std::move(inputs);
