@@ -304,6 +304,28 @@ TEST_P(PowerCut, LosesNoAcknowledgedEventWhicheverOneDiskIsOldOrEmpty) {
 
 INSTANTIATE_TEST_SUITE_P(Members, PowerCut, testing::Values(2, 3, 7));
 
+TEST(Council, AnEmptyDiskIsFilledByALeaderThatCameLateAndNeedsIt) {
+  Call call;
+  call.gather(1);
+  for (int line = 0; line < 80; ++line)
+    ASSERT_TRUE(says(call, call[0], std::to_string(line) + std::string(800, '.')));
+  call.lose([](const Datagram& sent) {
+    const auto fetch = sent.as<control::Fetch>();
+    return fetch && fetch->purpose == control::Fetch::Purpose::kBackfill;
+  });
+  call.gather(3);
+  call.keeper.stop();
+  for (const auto& node : call.nodes()) node->kill();
+  call[0].restore_folder({});
+  for (const auto& node : call.nodes()) node->start();
+  const auto leads = [&](size_t node) { return !call[node].terms_led.empty(); };
+  ASSERT_TRUE(call.run_until([&] { return leads(1) || leads(2); }, 10s)) << call.describe();
+  call[leads(1) ? 2 : 1].kill();
+
+  // It first asks everyone for 30 s, since another member may have its earlier events.
+  EXPECT_TRUE(call.run_until([&] { return call.host() != nullptr; }, 40s)) << call.describe();
+}
+
 TEST(Council, TwoStaleDisksOfAPairGoOnWithAllThatWasSaidSince) {
   for (const bool empty : {false, true}) {
     SCOPED_TRACE(empty ? "empty" : "old");

@@ -86,7 +86,7 @@ def test_an_unattended_feed_is_silent_for_as_long_as_an_order_stands(call: Call)
     assert_silenced_by("mute")
     lifted_at = now()
     ada.request("unmute", target=feed.name).acked()
-    wait_until(lambda: any(each.packet.kind is Kind.AUDIO for each in ada.arrivals(floor, lifted_at)),
+    wait_until(lambda: Kind.AUDIO in {each.packet.kind for each in ada.arrivals(floor, lifted_at)},
                "sound again")
 
 

@@ -104,6 +104,10 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
     const bool needed =
         !joined && replica_.leader.is_self() && replica_.has_seat(from.id) && !manages_without;
     if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id, is_fresh);
+    // A restarted leader may lack the start of what that voter is owed, and can neither commit
+    // without the voter nor drop it. So one that has asked everyone in vain begins later.
+    if (needed && is_fresh && !job->snapshot)
+      job->snapshot = replica_.snapshots.no_later_than(replica_.commit());
     if (joined && !job->reading && first.after == 0 && fetch.wanted.size() == 1 &&
         is_too_busy_for(job->snapshot)) {
       jobs_.erase(job);

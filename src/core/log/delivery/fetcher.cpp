@@ -187,7 +187,8 @@ bool Fetcher::left_out() const {
 std::optional<Fetch> Fetcher::next_question() const {
   const LogStore& store = replica_.store;
   if (goal_ > replica_.commit() && store.last() == 0) {
-    const bool is_fresh = replica_.context.config.is_linked_device;
+    const bool is_fresh =
+        replica_.context.config.is_linked_device || (hopeless_ && replica_.host.id() == kNobody);
     return Fetch{.purpose = is_fresh ? Fetch::Purpose::kFreshStart : Fetch::Purpose::kStart,
                  .wanted = parts_.holes({0, kMostSnapshotParts + 1})};
   }
