@@ -123,9 +123,9 @@ Each trial ran beside the unchanged code on a crowded machine, so only the ratio
 | LTO | | no change: 63 µs of the Worker's time for each datagram, against 65 |
 | SIMD for the cipher and the erasure code | | no gain: sealing 1,000 bytes took 3.4 µs, against 3.3 |
 
-Even half the frames save only a quarter, since the bytes and the fragments cost too. That would just reach the target of 52, but only by sending fragments on every path, which many NATs drop. Frames of 1,430 bytes reach about 58, and a browser cannot tell whether a path fragments them. A frame may wait 10 ms to fill, and its loss takes two datagrams with it: at 10% loss the packed relay sent 4.0 to 4.7 MB a second against 2.9 to 3.1, and cost more. So packing was not kept.
+Even half the frames save only a quarter, since the bytes and the fragments cost too. That would just reach the target of 52, but only by sending fragments on every path, which many NATs drop. Frames of 1,430 bytes reach about 58, and a browser cannot tell whether a path fragments them. A frame may wait 10 ms to fill, and its loss takes two datagrams with it. One pair at 10% loss showed nothing, since both relays were short of a processor. So packing was not kept.
 
-At 10% loss the relay sent 4,830 datagrams a second and received 2,030. Spacing the children's reports by 20 ms, from 5, left 1,250 received and cost 113 to 130% against 148. That pair flatters the change. We then counted arrivals by kind, and found up to 2,100 a second that were the new children's padding, which the unchanged side happened to be getting. Fewer reports also delay every repair, so the change was not kept, and the benchmark now measures again once the padding has ended.
+At 10% loss the relay sent 4,830 datagrams a second and received 2,030. Spacing the children's reports by 20 ms, from 5, left 1,250 received and cost 113 to 130% against 148. That pair probably flatters the change. Its unchanged side received 4,600 to 6,000, which reports cannot explain, and a later count by kind found up to 2,100 a second of the new children's padding. Fewer reports also delay every repair, so the change was not kept, and the benchmark now measures again once the padding has ended.
 
 The target of 68 at 10% loss cannot be met with packets of this size. With no parity and no reports at all, 3,500 / 0.9 datagrams would go out and 650 come in, which is a ninth more than the clean relay handles for 70%.
 
@@ -133,7 +133,7 @@ Hardware codecs are still not asked for. By default a browser already takes hard
 
 ## When the host of real pages dies
 
-The first runs of twelve pages gave a p99 of 211 ms without cameras and 144 with them. The rig was partly to blame: each dead host's browser started again on the others' cores, and the stalls taught them patience. It now starts on spare cores. docs/performance.md has the results.
+The first runs of twelve pages gave a p99 of 211 ms without cameras and 144 with them. The rig was partly to blame: each dead host's browser started again on the others' cores, and the stalls probably taught them patience. It now starts on spare cores. docs/performance.md has the results.
 
 | three runs of 20 deaths, ms at the median / p99 | until an orphan has a new parent | gap in sound |
 | --- | --- | --- |
@@ -143,4 +143,13 @@ The first runs of twelve pages gave a p99 of 211 ms without cameras and 144 with
 
 So four fifths of the gap is the time to decide that the host is dead. We had expected cameras to make it worse. They help, probably because a dense feed shows sooner that its silence is not loss.
 
-A parent that has stalled is waited for up to 3.5 times as long as its longest stall. The commit "Try waiting for a stalling parent no longer than its longest stall" removes that factor. Five pages on two cores of a crowded machine, with ten deaths a run and taken in turn, went from 266 / 722, 604 / 1,171 and 542 / 1,116 to 222 / 548, 186 / 350 and 239 / 395. But the longest gap with no fault went from 769 to 2,978 ms.
+A parent that has stalled is waited for up to 3.5 times as long as its longest stall. Commit eefabdd0 removes that factor. Five pages on two cores of a crowded machine, with ten deaths a run and taken in turn, went from 266 / 722, 604 / 1,171 and 542 / 1,116 to 222 / 548, 186 / 350 and 239 / 395. But the longest gap with no fault went from 769 to 2,978 ms.
+
+On a quiet machine the two ran side by side, three times with twelve deaths each.
+
+| p99 of the gap, ms | as it is | without the factor |
+| --- | --- | --- |
+| Twelve pages | 173, 186, 178 | 206, 170, 179 |
+| Five pages on two cores | 299, 271, 237 | 268, 192, 175 |
+
+So the factor costs starved pages 30 to 80 ms, and is not why twelve pages miss 135. Their tail is not traced further. In the simulator, 200 calls of `host-loss` and 40 of `real-calls` had the same gaps and changes of root either way, so they hardly reach the factor. It is for links that stall again and again, and stays until those scenarios have been swept without it.
