@@ -88,7 +88,9 @@ void Fetcher::on_news(MemberId from, const News& news) {
     if (through > after && replica_.commit() == through && failures_ == 0)
       due_ = replica_.now() + kAskingInterval;
     // An order may be waiting behind what is missing. Asking is then the reply.
-    if (news.wants_reply && news.commit.position > replica_.commit()) {
+    // One that has no log yet must go on to others, since perhaps only the leader can begin it.
+    const bool seeks_start = store.last() == 0 && failures_ > 0;
+    if (news.wants_reply && news.commit.position > replica_.commit() && !seeks_start) {
       source_ = proven_ = from;
       prompted_ = true;
       failures_ = 0;
