@@ -165,12 +165,13 @@ def test_the_ways_of_an_iphone_work_in_a_chromium_that_poses_as_one(call: TabCal
     call.camera = CAMERA
     ada, bo = call.open_browser("chromium"), call.open_browser("chromium")
     ada.run_in_each_page(POSE_AS_AN_IPHONE)
-    for tab in ada, bo:
-        call.enter(tab)
+    call.enter(ada)
+    # While she is alone, since the way round an echo would add as much.
+    until(lambda: ada.statistics("playout")["playoutDelay"] >= 0.06, "time for a wireless headset")
+    call.enter(bo)
     until(lambda: ada.evaluate("sounds.some((sound) => sound.currentTime > 0)"), "an element")
     assert ada.evaluate("window.askedToPersist")
     bo.wait_to_see("ada")
-    until(lambda: ada.statistics("playout")["playoutDelay"] >= 0.06, "time for a wireless headset")
 
     bo.evaluate(SHARE_A_STILL_SLIDE)
     press(bo, "#screen")
