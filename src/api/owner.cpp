@@ -18,7 +18,7 @@ void give_order_on_account(const std::string& owner, const std::string& invite, 
   if (account.empty()) throw std::runtime_error("the account is empty");
   Request order = request_for(action, "");
   order.account = account;
-  order_as_owner(owner, invite, std::move(order));
+  order_as_owner(owner, invite, order);
 }
 
 std::string device_key(const std::string& identity) { return device_of(load_identity(identity)); }

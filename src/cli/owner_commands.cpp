@@ -26,7 +26,7 @@ void give(const OrderOptions& options) {
     throw CLI::ValidationError(options.verb + " needs an argument");
   Request order = request_for(*verb, 0, options.argument);
   order.account = options.account;
-  order_as_owner(options.owner, options.invite, std::move(order));
+  order_as_owner(options.owner, options.invite, order);
 }
 
 void add_create_command(CLI::App& app) {

@@ -144,7 +144,7 @@ OwnedCall create_as_owner(const NewCall& wishes) {
   return Errand(options, std::move(orders)).run(boot_time() + kPatience);
 }
 
-void order_as_owner(const std::string& owner, const std::string& invite, Request order) {
+void order_as_owner(const std::string& owner, const std::string& invite, const Request& order) {
   if (!fs::exists(owner)) throw std::runtime_error("there is no key file " + owner);
   const Invite call = or_throw(read_invite(invite));
   const Secret identity = load_identity(owner);

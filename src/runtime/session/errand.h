@@ -8,6 +8,6 @@
 namespace lanternhall {
 
 OwnedCall create_as_owner(const NewCall& wishes);
-void order_as_owner(const std::string& owner, const std::string& invite, Request order);
+void order_as_owner(const std::string& owner, const std::string& invite, const Request& order);
 
 }  // namespace lanternhall
