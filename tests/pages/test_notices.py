@@ -3,7 +3,7 @@
 import re
 
 from harness.tabs import Tab, TabCall
-from tests.pages.chaired_meeting import all_list, all_see, named, say, until
+from tests.pages.chaired_meeting import all_list, all_see, named, saved, say, until
 from tests.pages.hand import middle_of, press
 from tests.pages.test_devices import onlooker, talker
 from tests.pages.test_record import minutes
@@ -45,7 +45,11 @@ def test_a_refusal_stays_in_view_and_orders_are_marked_while_lines_wait(call: Ta
     ada.resize(1280, 760)
     call.server.launch()
     ada.visit(call.invite)
-    assert "still there" not in minutes(ada, "#save-kept")
+    all_see([ada], "#save-kept")
+    for old in ada.downloads.glob("minutes-*.txt"):
+        old.unlink()
+    ada.press("#save-kept")  # by keyboard, since the preview's notices still move the button
+    assert "still there" not in saved(ada, "minutes-*.txt").read_text()
 
 
 def test_a_reload_tells_of_the_orders_that_were_waiting(call: TabCall) -> None:
