@@ -47,7 +47,7 @@ A server reported a join about 2 s after storing it. With three servers, a succe
 
 ## A visitor whose name is taken
 
-Telling the visitor at once would let anyone with the link find out who is inside a closed meeting, by knocking under names. So the visitor is still told only when a moderator answers. The moderator's button said Admit, although it could not admit. It now says "Ask for another name".
+Telling the visitor at once would let anyone with the link find out who is inside a closed meeting, by knocking under names. So the visitor is still told only when a moderator answers. The moderator's button said Admit, although it could not admit. It now says "Tell", beside the note that the name is taken. "Ask for another name" left the name no room on a phone.
 
 ## The real picker
 

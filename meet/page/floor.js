@@ -22,7 +22,7 @@ function drawLobby({ meeting, may, clashes }) {
     setText(row, ".name", one.name);
     setText(row, ".note", one.silent ? t`not answering` : clashes.includes(one.name) ? t`name is taken` : "");
     // The call tells a visitor that the name is taken only once admitted, or anyone could knock to learn who is inside.
-    const [text, label] = clashes.includes(one.name) ? [t`Ask for another name`, t`Ask for another name: ${one.name}`]
+    const [text, label] = clashes.includes(one.name) ? [t`Tell`, t`Tell them that the name is taken: ${one.name}`]
       : [t`Admit`, t`Admit ${one.name}`];
     setButton(row, ".admit", { text, label, onPress: () => answer("admit", one) });
     setButton(row, ".refuse", { label: t`Refuse ${one.name}`, onPress: () => answer("turn_away", one) });

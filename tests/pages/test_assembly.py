@@ -91,6 +91,6 @@ def test_a_crowd_can_be_searched_and_its_joins_bury_no_chat(call: TabCall) -> No
     click(ada, "#door [value=lobby]")
     ada.wait_for("applied", kind="door")
     namesake = call.add("BO", True, listen="0.0.0.0:0", **DEAF)
-    shows(ada, "#knocking .admit", "Ask for another name")
+    shows(ada, "#knocking .admit", "Tell")
     click(ada, "#knocking .admit")
     assert "name is taken" in namesake.wait_for("error")["why"]
