@@ -68,3 +68,54 @@ A limit at every anchor took the p99 of joins in `top-of-the-hour` from about 3,
 Putting off the links to hubs made no difference to `real-calls` by itself, and was not measured alone in a crowd.
 
 By itself, the change to standbys took 80 calls of `real-calls` from 0.9918 to 0.9931 of audio on time, from 1.692 to 1.673 in `wire_ratio`, and from 506 to 532 kbit/s for the talker.
+
+## Before and after
+
+These are eleven calls on each of three seeds that had not been used: six of 60, four of 150 and one of 300. The later program is bbaaf8ae, which also has half an hour of other changes.
+
+| seeds 7101, 7102, 7103 | before | after | target |
+| --- | --- | --- | --- |
+| `audio_on_time` | 0.826, 0.868, 0.832 | 0.943, 0.973, 0.897 | |
+| `talker_seen` | 0.62, 0.60, 0.61 | 0.77, 0.77, 0.68 | |
+| `talker_kbps` | 145, 176, 156 | 172, 222, 182 | |
+| `tiles_seen` | 0.53, 0.49, 0.52 | 0.66, 0.58, 0.64 | |
+| The host's death, p99 | 17,302, 10,224, 9,175 | 2,556, 1,769, 1,393 | 400 |
+| A join, p99 | 3,932, 4,522, 4,162 | 3,637, 4,653, 4,194 | 3,000 |
+| `orphaned` | 262, 150, 147 | 26, 11, 76 | 0 |
+
+Every target is still missed, and joins are no faster. We tuned on calls of 60 and 150, since one of 300 takes two minutes of CPU, and those of 300 are what is left:
+
+- In the one that we traced, the call still made 750 connections a second. The root had a 5 Mbit/s uplink, and received up to 2,000 messages a second to pass on for others. Late newcomers sat six and seven hops deep, and heard too late for over 6 s.
+- We took most of those messages for greetings to newcomers, which end at the root. Sending none gave 2 orphans instead of 11 on one seed, and 201 instead of 26 on another, so it was not kept.
+- **The cold start got worse.** With four calls of 60, two of 150 and one of 300, `orphaned` went from 288 to 550 on seed 7102, and from 119 to 317 on 7103. A join's p99 went from 4,325 to 18,612, and from 4,719 to 5,374.
+  On 7101 the call of 300, whose founder is a phone on 3 Mbit/s, collapses in both programs, with 331 orphans before and 410 after. We had tuned the cold start only on calls of 150, where the orphans went.
+
+The call `of-150:1` of the cold start's seed 7101 has a `two_parents`, 100 ms after the root dies. The backup sends a talker's audio ahead of its takeover, and that audio had come to it through the talker's parent.
+
+The next design to try takes admissions off the host's page altogether, or lets the servers pace them. Each of our changes only made the host's work for a newcomer smaller.
+
+## Phones
+
+In 60 calls of `real-calls` in which 30% of the phones save data and 30% take sound alone (seed 502):
+
+| | sound alone, MB an hour | a saver's MB | its `talker_seen` | the others' |
+| --- | --- | --- | --- | --- |
+| Before | 65 | 184 | 0.936 | 0.961 |
+| A standby for sound alone, and no trains until a saver relays | 65 | 178 | 0.947 | 0.961 |
+| No links to the hubs, and maps only on renewal | 60 | 174 | 0.971 | 0.982 |
+
+On three fresh seeds that is 61 to 63 MB, and 0.954 to 0.958 beside the others' 0.970 to 0.977. So most of what a saver misses, everyone misses. We did not trace the rest.
+
+Sound alone costs 27 MB for the feed itself, or 45 at 10% loss, and about 8 for reports, renewals, presence and maps. In a call of 13 or fewer it also keeps a connection to everyone, at 1 MB each. Two members of a larger call
+used 45 and 49. To reach 45 in small calls, savers would have to leave the full mesh. With so many savers, some must also relay.
+
+The standby for sound alone answers each renewal with one pulse, and sends no others. Its worth is the open connection.
+
+**A pinned camera kept its largest size** after its viewer's window had shrunk. The page asked for less as it should. But a talker's unwanted sizes are tried now and then, in case they have become cheaper, and a trial went on for as long as
+the rate kept falling. At five frames a second the measured rate wavers, and so fell every second. Only a new low now counts. The simulator's frames are all alike, so no story could show it.
+
+## The hall's pictures
+
+The p99 of the video gap at a death in `bench/swarm/hall.toml` had gone from 549 to 1,147 ms. We traced one death. The floor passes from the dead host to a camera that nobody was watching, so its encoder starts while the tree is changing.
+A listener that misses the first keyframe asks again, and the encoder answered only every 500 ms. Every long gap ended at one of those answers, so the two figures are one wait and two. Those who waited twice were below a relay that had itself waited once.
+We did not find out why that relay's keyframe failed to reach them, nor which commit made it common.
