@@ -15,6 +15,8 @@ In the chosen design nothing is decided early. The backup's pulses carry the spe
 
 **No loop.** The backup and its siblings have equal labels, and a swap needs a better one. So standing in counts as half a hop. A member that has stood in under its present label accepts no tie, which keeps the order strict even if two members each believe that they are the backup. A child that got one more beacon than the backup must wait for the takeover, as before.
 
+**A mistake.** The first form also sent ahead what a relay had passed up for its child. The backup then forwarded media from a member that was neither its parent nor the speaker, and a search of 1,000 calls with pages counted `two_parents` twice. It now sends only what comes straight from a speaker.
+
 **The gain.** These are simulated, as the median and p99 in ms, on the same calls before and after.
 
 | calls | before | after |

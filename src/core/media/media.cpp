@@ -108,6 +108,10 @@ void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
     const bool video = entry.stream.kind == MediaKind::kVideo;
     const bool passes_on = onward == Onward::kAll || (video && onward == Onward::kVideo);
     if (body.ok()) relay_.on_entry(entry, Stage::kHeld, passes_on);
+    if (body.ok() && entry.stream.speaker != from) {
+      if (media::Stream* stream = streams_.find_live(entry.stream))
+        stream->relayed_up_at = context_.now;
+    }
     if (body.ok() && context_.place.is_root && !video) {
       note_audio_age(entry, context_.now);
     }

@@ -26,6 +26,8 @@ void Media::write_newest_audio(Writer& out, Time since, Duration trip) const {
 void Media::write_uploaded_audio(Writer& out, Duration trip) const {
   for (const media::Stream* stream : streams_.live()) {
     if (stream->is_video() || stream->silenced || !choice_.admits(stream->name())) continue;
+    // Only a root may pass down what a member other than its parent has forwarded.
+    if (context_.now - stream->relayed_up_at < media::kKept) continue;
     const media::Stream::Slot* newest = stream->find(stream->end() - 1, media::Stage::kHeld);
     if (newest == nullptr || newest->stage != media::Stage::kHeld ||
         context_.now - newest->born >= media::kPlayable ||

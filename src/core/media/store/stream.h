@@ -91,11 +91,12 @@ class Stream {
 
   bool silenced = false;
   Succession succession = Succession::kUnknown;
-  uint64_t last_mute = 0;    // of this run, by its position in the log
-  Pledge pledge;             // the latest
-  Number withdrawn_end = 0;  // no newcomer is started on anything before it
-  bool passed_up = false;    // this peer takes it to the root: its own, or a child's
-  Duration time_to_root{};   // of its newest audio
+  uint64_t last_mute = 0;         // of this run, by its position in the log
+  Pledge pledge;                  // the latest
+  Number withdrawn_end = 0;       // no newcomer is started on anything before it
+  bool passed_up = false;         // this peer takes it to the root: its own, or a child's
+  Time relayed_up_at = kLongAgo;  // when a member other than its speaker last uploaded it here
+  Duration time_to_root{};        // of its newest audio
   Time last_audible = kLongAgo;
   Time last_talked = kLongAgo;
   Number played_end = 0;  // of a layered base lane: nothing before it is delivered again
