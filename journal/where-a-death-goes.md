@@ -75,3 +75,19 @@ These are the same 200 calls, after [putting sound first](sound-first-at-a-chang
 
 - The median is the backup's wait of 125 ms and one trip, so only an earlier takeover can reach 150.
 - A fade's p99 is 1.1 to 1.4 s. In its last 2%, two thirds of the gap is sound that waits in the talker's own modem. The talker's picture can then be gone for 10 s, because none reaches the root.
+
+## Once connections cost a tab its processor
+
+The simulator now charges a tab for each connection that it opens. On three fresh seeds, [standing in](standing-in.md) brought the median gap at a host's death to 129 to 135 ms. The tails are longer than before, and nearly all of the longest gaps are in calls of phones on mobile networks.
+
+The p99 of a transfer rose from under 320 ms to between 803 and 1,294. In 29 mobile calls, four fifths of the long gaps were audio that waited in the talker's or the new root's hop, and not in a modem. Every camera dials the successor at once, and a phone prepares one connection at a time.
+
+| trial, on those calls | transfer, median / p99 | audio on time | tiles seen |
+| --- | --- | --- | --- |
+| None | 126 / 1,556 | 0.969 | 0.551 |
+| The old root drains for 1.9 s instead of 1.2 | 120 / 1,671 | 0.973 | 0.572 |
+| For 2.4 s | 127 / 1,671 | 0.971 | 0.565 |
+| Members who do not talk take turns to dial a hub, over 4 s | 105 / 520 | 0.982 | 0.605 |
+| Over 8 s | 114 / 623 | 0.981 | 0.596 |
+
+Our first guess, that the old root left its subtree too early, was wrong. Taking turns is the next thing to build. In these trials the p99 of a host's death rose from 770 ms to about 1,200, which may be chance, so it needs a sweep first.
