@@ -90,4 +90,4 @@ The p99 of a transfer rose from under 320 ms to between 803 and 1,294. In 29 mob
 | Members who do not talk take turns to dial a hub, over 4 s | 105 / 520 | 0.982 | 0.605 |
 | Over 8 s | 114 / 623 | 0.981 | 0.596 |
 
-Our first guess, that the old root left its subtree too early, was wrong. Taking turns is the next thing to build. In these trials the p99 of a host's death rose from 770 ms to about 1,200, which may be chance, so it needs a sweep first.
+Our first guess, that the old root left its subtree too early, was wrong. Taking turns, for hubs that are phones, was then run on the three fresh seeds. The p99 of a transfer fell to between 256 and 279 ms, that of a fade to between 795 and 1,245, and nobody was orphaned. But the p99 of a host's death went from 369, 344 and 426 ms to 770, 324 and 713. That has not been traced, so the change is not in the product yet.
