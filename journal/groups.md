@@ -46,6 +46,8 @@ together, from the first arrival until 75 s after the last, for each call and se
 While tabs arrived, sixteen cost 7%, 9% and 17% more. So the target of a tenth was met on one seed of three. The CPU follows the number of messages, and six calls are too few to give a
 mean of those: they had no turnover at all in two of the calm phases. No group does any work for another, but the first serves every page. Most of this cost is fixed: an idle group takes about 10 ms a second.
 
+[A larger run](load-of-tabs.md#sixteen-groups-and-whole-calls), on machines of its own, found that sixteen cost no more than one.
+
 ## A test of the manual
 
 `tests/operating/test_growing.py` runs the manual's steps for both on machines that are namespaces, while 40 calls begin and talk. It then wakes the old machine, and

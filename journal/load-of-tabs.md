@@ -130,5 +130,62 @@ No machine that we can use gives a process more than 20,000 files, so two groups
 **Do 48 cores, the total of two groups of three eight-core machines, hold 40,000 calls and 600,000 tabs as 32 groups of small servers?** That is, is no machine over 70% busy, is a join's p99 under 1 s at the
 server while half of all tabs arrive in five minutes, and when servers die and return, is nothing lost, is a write's p99 under 1 s, and are 99% of the sockets back in 90 s?
 
-Sixteen groups would have 23,000 sockets at each server, so there are 32, on 48 machines of one core with two servers each. The load needs over a thousand cores, so one machine cannot answer it. A rehearsal on
+Sixteen groups would have 23,000 sockets at each server, so there are 32, on 48 machines with two servers each. The load needs over a thousand cores, so one machine cannot answer it. A rehearsal on
 three of those machines comes first. It also shows what a call costs if all its tabs stay members, and whether sixteen groups cost more for each call than one.
+
+### The rehearsals
+
+Each had a sixteenth of the load: 2,500 calls at two groups, on three machines. The page was served by every server, since a first group as small as the others could not serve it alone.
+
+| a server machine | result |
+| --- | --- |
+| One core | It was full at 500 calls. The servers had 35% of it. The virtual network's own programs took as much, and the machine's host took a quarter. |
+| Two cores, with the servers held to one | One server stopped taking connections for good, with 1,600 in its queue. The first half of the tabs came 1.7 times as fast as the target asks, which was a mistake in the plan. |
+| The same, after the first three mends below | Every server's queue filled, at that same speed. |
+| The same, after all four, and at the right speed | It held the first half, and collapsed during the second. So did a copy whose page came from other machines. |
+| Four cores, with the servers held to two | **It held.** A join's p99 was 414 ms beside the servers, and a write's at most 156. None of 201,461 events was lost, and the sockets were back in 51 s. The servers used 0.46 of a core when calm, and 0.66 while tabs arrived. |
+
+A profile during the arrivals gave the gateway's thread 61%, of which more than half was TLS and its allocations. The keeper's thread had 22% and the writer's 17%. The kernel had 42% in all, a third of it for switching threads.
+Four things were changed, and none was timed by itself:
+
+- A worker accepted one connection in each turn of its loop. A busy worker's turn is long, so it took about 100 a second whatever was waiting. It now takes up to 32.
+- A small server made a commit for nearly every row. Beyond 65 a second, rows now gather.
+- A first visit made about 90 requests. The page was bundled meanwhile, and the load follows that.
+- Once the queue was longer than a page's patience, every page cost a handshake and then gave up. A connection that has waited 2 s is now closed at once.
+
+**A server whose core is full still does not recover while the tabs keep coming back.** That is the bottleneck: each failed attempt is followed by two handshakes, at about 1.2 ms each, and a joining tab tries again within 4 s.
+
+### Sixteen groups, and whole calls
+
+These ran on three machines of eight cores, with 50 calls for each group, one run each. The figures are of all servers together.
+
+| | CPU for each call, ms a second: arriving; calm | messages for each call and second: arriving; calm |
+| --- | --- | --- |
+| One group, 840 tabs | 5.2; 2.0 | 15.0; 3.7 |
+| Sixteen groups, 12,346 tabs | 4.4; 1.7 | 14.1; 3.1 |
+| One group, with every tab a member | 4.6; 2.0 | 13.1; 3.9 |
+
+So sixteen groups cost no more for each call than one. The one group's calls happened to be 9% larger, and for each tab sixteen cost 7% and 12% less. Calls in which only six tabs stay cost the servers about what whole calls do.
+
+### The full size
+
+**This is not two groups of large machines, and it had 96 cores where the target has 48.** It had 32 groups on 48 machines. Each machine had two servers, held to two of its four cores. The other two carried the virtual network, and with it some of the kernel's
+work of receiving. The load took 116 machines of eight cores. The first server of every group was killed at once, for 20 s. No server had more than 13,273 sockets.
+
+| 40,000 calls | tabs | a join beside the servers: median; p99, ms | a join at the tab | a write | the servers' CPU, cores | the busiest machine's two cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| The first half arrives in 300 s | 305,156 | 134; 376 | 562; 949 | 98; 171 | 22 | 51% |
+| The second half in 300 s | 597,185 | 142; 593 | 574; 1,362 | 106; 289 | 29 | 62% |
+| Calm | 597,243 | 149; 386 | 584; 1,475 | 108; 279 | 25 | 64% |
+| 32 servers are dead | 597,244 | 185; 4,837 | 620; 19,750 | 117; 1,753 | 22 | 65% |
+| They return | 597,245 | 182; 20,003 | 625; 23,759 | 113; 4,354 | 33 | 95% |
+
+A join "beside the servers" is that of tabs to which the load adds no round trip, so it bounds the time at the server from above. The killed servers had 99% of their share of the sockets again after 64 s. In all, 713 joins failed, nearly all after the death.
+
+**Of 3,177,265 acknowledged events, 41 were not read back, and that is not explained.** None differed. All 41 belonged to one of the load's 1,856 processes, which had 70 s to read. That is about half of one call's log. One set of three machines was still overloaded
+then, so a reader may only have been late, but nothing shows that. The disks were gone before anyone looked.
+
+**The write's p99 missed its second.** The machines' hosts took 10 to 17 of the servers' 96 cores. One machine lost 1.25 of its two while a partner was dead, so its groups had no prompt quorum, and the two others then filled their cores with
+handshakes. A fifth of the load's machines lagged too. Without those, a write's p99 was 524 ms while the servers were dead, and 1,919 as they returned.
+
+The servers' own 25 to 33 cores would fit into 48. But the rehearsals with 48 did not hold on these machines, and nothing here says what machines without a virtual network would do.

@@ -70,7 +70,7 @@ If the backup is told to leave just as the root dies, events wait up to 1.9 s. N
 | A leaver does not stand against a new root, and a root skips the terms that earlier roots may have taken | 15 of 80 |
 | The probe leaves out the server's wait for its disk | 8 of 80 |
 | A slow disk rests before a batch that nobody waits for | 1 of 200 |
-| A patient ballot leaves out that wait too | RESULT |
+| A patient ballot leaves out that wait too | 0 of 120 |
 
 The second explains why the test had got worse when [heartbeats slowed](idle-calls.md). A host's round trip was then measured mostly on writes, so it included the sync, and the probe of a dead host grew from 120 ms to 1.5 s.
 A report now says how long it was held. The third was a surprise: each server saved its cursors or its calendar as soon as the disk was free, which was 25 ms before the new host's first write came.
@@ -78,4 +78,11 @@ A report now says how long it was held. The third was a surprise: each server sa
 **`AnIdleCall.TakesNoLossForADeath`** failed on 4 seeds of 60. A parent beats quickly once it knows of loss, but with eight beats a second it learns slowly, and three or four were lost in a row first. A longer limit would have
 delayed every death in a quiet call. Instead a child that has missed two beats asks for another, and none of 120 seeds fails.
 
-Both tests now play several seeds, and `SEEDS=200` plays more.
+## What the quicker elections uncovered
+
+- A host that was outnumbered in a split followed a new root in its own part, just before it would have given way. It now stays.
+- A server took a winner of the last 400 ms for a rival, and then let the next host settle in for a second.
+- A member with no log was prompted by one member after another, and so never asked the leader, which alone could give it the start.
+- `Fleet.SendsLittleMoreWhenAServerDies` passes by luck. It failed when every disk rested, and of six seeds tried then, one more collapsed. Only slow disks rest now, which leaves its draws as they were and mends nothing.
+
+`SlowLeavers` and `AnIdleCall` now play several seeds, and `SEEDS=200` plays more.
