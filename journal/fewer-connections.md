@@ -89,6 +89,8 @@ Every target is still missed, and joins are no faster. We tuned on calls of 60 a
 - We took most of those messages for greetings to newcomers, which end at the root. Sending none gave 2 orphans instead of 11 on one seed, and 201 instead of 26 on another, so it was not kept.
 - **The cold start got worse.** With four calls of 60, two of 150 and one of 300, `orphaned` went from 288 to 550 on seed 7102, and from 119 to 317 on 7103. A join's p99 went from 4,325 to 18,612, and from 4,719 to 5,374.
   On 7101 the call of 300, whose founder is a phone on 3 Mbit/s, collapses in both programs, with 331 orphans before and 410 after. We had tuned the cold start only on calls of 150, where the orphans went.
+  We then took one change away at a time, in the first 17 s of seed 7102's call of 300. With all of them, 25 members had heard timely sound. Without the queue at the rendezvous 231 had, and without the wait for links to hubs 241,
+  though half of those only after 7 s. Without the root's limit on dials 17 had, and with the log from the host 38. Without the queue the slowest join took 4.5 s, so **the queue is the first thing to take out again**. That is one call.
 
 The call `of-150:1` of the cold start's seed 7101 has a `two_parents`, 100 ms after the root dies. The backup sends a talker's audio ahead of its takeover, and that audio had come to it through the talker's parent.
 
