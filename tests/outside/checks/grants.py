@@ -48,17 +48,21 @@ def accounts_are_true(history: History, tally: Tally) -> None:
 
 
 def roles_hold(history: History, tally: Tally) -> None:
-    """A granted moderator may set the title and a guest may not. Neither may change the door."""
+    """A granted moderator may set the title, and the door if grants are demanded. No guest may."""
     moderators = {each["name"] for each in history.entries["grant"] if each["role"] == "moderator"}
+    rights = ("title", "door") if history.call["demands_grants"] else ("title",)
     titles = {(each["from"], each["text"]) for each in history.logged("title")}
     for run in history.runs:
-        for request in run.asked("title", "door"):
-            may = run.name in moderators and request.line["do"] == "title"
-            stored = (run.name, request.line.get("text")) in titles
-            tally.expect(request.fate == ("acked" if may else "refused") and stored == may,
+        for request in run.asked("title", "door", "replace_invite"):
+            may = run.name in moderators and request.line["do"] in rights
+            is_lost = may and "text" in request.line and (
+                run.name, request.line["text"]) not in titles
+            tally.expect(request.fate == ("acked" if may else "refused") and not is_lost,
                          request.sent[0], f"{run} got {request.answers} for {request.line}")
-    for event in history.logged("door"):
-        tally.expect(event["from"] == OWNER, event["t"], f"{event['from']} changed the door")
+    for event in history.logged("title") + history.logged("door"):
+        may = event["from"] in moderators and event["kind"] in rights
+        tally.expect(may or event["from"] == OWNER, event["t"],
+                     f"{event['from']} set the {event['kind']}")
 
 
 def owners_orders_are_stored(history: History, tally: Tally) -> None:

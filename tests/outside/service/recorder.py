@@ -172,7 +172,8 @@ class OwnedMeeting(Meeting):
     async def _try_rights(self, number: int) -> None:
         await asyncio.gather(
             *(each.process.ask("title", text=f"{each.name} #{number}") for each in self._members),
-            self._draw.choice(self._chairs).process.ask("door", to="locked"))
+            *(each.process.ask("door", to="open") for each in self._members),
+            self._draw.choice(self._chairs).process.ask("replace_invite"))
 
     async def _recount(self) -> None:
         process = self._pages[0].process
