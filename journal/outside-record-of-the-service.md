@@ -20,3 +20,9 @@ The first run used the same release as its "next" one, by mistake. The three che
 The second run found a fault that no test had met. A Chromium tab that had stored an entry of over 64 kB could never join that call again, and said that its program could not be loaded. The page committed a read-only transaction, and Chromium then reports its completion before a large value has been read. Release 0.5.1 fails in the same way. It took a tab that lived through three minutes of load and was then restarted. Our first guess was the made-up release, since the tab had just been upgraded. The recorder now keeps the browser's console, which named the line.
 
 It also found that a program which answers a mute with `devices` before the mute is stored was switched off again at its next start.
+
+## What misled us
+
+Two of these calls on three cores starved the tab that needs TURN, which then stayed behind for minutes. The same plan passed alone. A call needs the two cores that the manual names.
+
+One call had an `unmute` acknowledged at an index from minutes before, and its target stayed muted. The recorder had numbered each run's requests from `r1`, and a restarted member had repeated both the id and the content of an earlier run's request. The manual calls that a retry, so the answer was right. Ids now name their run.

@@ -49,7 +49,8 @@ class Process:
 
     def request(self, do: str, **fields: object) -> Json:
         self._requests += 1
-        line: Json = {"do": do, "request": f"r{self._requests}", **fields}
+        # An id and content that an earlier run has used would be a retry.
+        line: Json = {"do": do, "request": f"r{self.run}.{self._requests}", **fields}
         self.unanswered.add(line["request"])
         self.write(line)
         return line
