@@ -231,6 +231,16 @@ TEST_F(TwoPages, HaveRoomAgainAsSoonAsAConnectionIsClosed) {
   EXPECT_EQ(ada.web_rtc.open_now(), Connections::kMostPages);
 }
 
+// Bo has used Ada's ticket for an attempt that he has since given up. Ada has heard nothing, so her
+// answer to his next attempt has the same number.
+TEST_F(TwoPages, ConnectAtOnceThoughOneHasGivenUpAnAttemptThatTheOtherNeverSaw) {
+  bo.ticket_loss = 1;
+  ASSERT_TRUE(internet.time.run_until([&] { return bo.tickets_sent > 0; }, 1s));
+  internet.time.run_for(8500ms);
+  bo.ticket_loss = 0;
+  EXPECT_TRUE(both_hear(3s));
+}
+
 TEST(Tickets, ThatAreLostLateOrOvertakenStillPairUpAndSettle) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     SCOPED_TRACE(seed);

@@ -140,12 +140,16 @@ void Dialler::on_ticket(Time now, const Address& from, ByteView bytes) {
     if (end->pair(now, *ticket)) send_ticket(now, from, *other, *end);
     return;
   }
-  if (ticket->number <= other->newest_ticket) return;
-  other->newest_ticket = ticket->number;
   const bool is_free = other->attempt && other->attempt->paired_with() == 0;
+  const bool answers_attempt = is_free && ticket->answers == other->attempt->id();
+  // A number can come again as an answer, if the attempt that first took it ended unseen. If that
+  // were ignored, the two ends would take turns at waiting for each other.
+  if (ticket->number < other->newest_ticket) return;
+  if (ticket->number == other->newest_ticket && !answers_attempt) return;
+  other->newest_ticket = ticket->number;
   // Its sender has paired it with a connection that is gone or taken here. A fresh ticket from this
   // end will have the sender start again too.
-  if (ticket->answers != 0 && !(is_free && ticket->answers == other->attempt->id())) {
+  if (ticket->answers != 0 && !answers_attempt) {
     if (!is_free) begin_attempt(now, from, *other);
     return;
   }

@@ -176,7 +176,13 @@ void ModelCarrier::send_ticket(const Pair& pair, Connection& attempt) {
 void ModelCarrier::on_ticket(link::Link& link, ByteView bytes) {
   const auto ticket = Reader(bytes).fixed<Ticket>();
   uint32_t& newest = newest_tickets_[link.boot()];
-  if (ticket.number <= newest || !has_room_for(link)) return;
+  const auto known = pairs_.find(link.boot());
+  const bool answers_attempt = known != pairs_.end() && known->second.attempt &&
+                               known->second.attempt->theirs == 0 &&
+                               known->second.attempt->number == ticket.answers;
+  // As in gateway::Dialler.
+  if (ticket.number < newest || (ticket.number == newest && !answers_attempt)) return;
+  if (!has_room_for(link)) return;
   newest = ticket.number;
   Pair& pair = enter(link);
   Connection& attempt =
