@@ -11,7 +11,8 @@ using namespace control;
 
 namespace {
 
-// Until then the whole log gathers in memory.
+// If the first write has not succeeded by then, the peer stops, since it holds the whole log in
+// memory until it does.
 constexpr Duration kFirstWriteWithin = 30s;
 
 Forgotten skipped_by(const Entry& reopening, const Ledger& ledger) {
@@ -28,7 +29,8 @@ bool ControlLog::restore(const StoredSnapshot& snapshot) {
   return true;
 }
 
-// What a newcomer or a restarted peer goes through on its way is not the call as it is now.
+// A newcomer or a restarted peer passes through old rosters while it catches up, and must not show
+// them.
 bool ControlLog::shows_roster() const {
   return is_current() || (role_.has_led() && replica_.ledger().account(replica_.id()));
 }
@@ -71,14 +73,16 @@ bool ControlLog::lacks_grant() {
   Entry join{.author = replica_.seat(), .name = config.name, .key = replica_.transport.self().key};
   join.grant = config.grant;
   const Verdict verdict = whole.judge_grant(join, replica_.date_for_grants());
-  // The other device may be about to be signed off, with a meeting that is over.
+  // The same account may be present on another device only because an old meeting has yet to be
+  // ended, so that verdict is not final.
   if (verdict == Verdict::kAccepted || verdict == Verdict::kAccountPresent) return false;
   if (leader()) stop(verdict);
   return true;
 }
 
 void ControlLog::apply_committed() {
-  // A folder that holds nothing would pass for a newcomer's, and its next run would skip events.
+  // Nothing is applied before the first write. If this run crashed with an empty folder, the next
+  // would look like a newcomer and skip events.
   if (LogStore& store = replica_.store; store.durable() == 0 && !leader()) {
     if (store.last() == 0) return;
     store.hurry();
@@ -90,13 +94,15 @@ void ControlLog::apply_committed() {
   follow_snapshot();
   if (!stopped() && lacks_grant()) return;
   const Ledger& ledger = replica_.ledger();
-  // Only its join shows a newcomer which events are of an earlier meeting.
+  // A newcomer waits for its own join, since only that shows which events belong to an earlier
+  // meeting.
   if (!caught_up_ && ledger.applied() < replica_.commit() && !leader() &&
       replica_.host.age() < kHostIsGoneAfter && !replica_.whole_ledger().account(replica_.id())) {
     return;
   }
-  // What is committed comes again at its index whatever this disk does, so a bad one holds up
-  // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
+  // A committed event comes again at the same index even if this disk loses it, so a failing disk
+  // delays nothing. A working disk is waited for, so that this folder can later expose a voter that
+  // was restored from an old copy.
   const Position through = replica_.store.secure(replica_.applicable(), alarm_);
   if (ledger.applied() < through) reporter_.report_history();
   const Position hidden = ledger.applied() < through ? hidden_through() : 0;
@@ -157,7 +163,8 @@ void ControlLog::apply_committed() {
   }
 }
 
-// An entry's effects beyond the ledger. A newcomer replays history, and must not act that out.
+// Carries out an entry's effects beyond the ledger. A newcomer that replays old entries must not
+// act on them.
 void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   const bool about_self = outcome.subject == replica_.id();
   const bool this_run = entry.author == replica_.seat();
@@ -167,7 +174,7 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
                 : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
     event_push_.send_farewell(outcome.subject);
   }
-  // The keeper's next receipt shows it.
+  // Ask the keeper for a fresh receipt, which will cover this entry.
   if (keeper::Client* client = replica_.keeper.client();
       client && caught_up_ && !leader() &&
       (entry.kind == EntryKind::kKick || (entry.kind == EntryKind::kPromote && about_self)))
@@ -187,7 +194,8 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   if (outcome.event && outcome.event->kind == EventKind::kJoin)
     replica_.snapshots.on_arrival(outcome.subject, outcome.is_first_join);
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
-    // A kick from before this run may have been undone. If not, this peer is told so.
+    // A kick from before this run may have been lifted since. If it has not, the host will reject
+    // this peer.
     if (about_self && caught_up_) return stop(Verdict::kKicked, true);
     guests_.publish(caught_up_);
   } else if (entry.kind == EntryKind::kJoin) {
@@ -195,7 +203,7 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   } else if (entry.kind == EntryKind::kLeave && this_run) {
     return stop(Verdict::kLeft, true);
   } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
-    // The member may be back already, in a run that the log has yet to tell of.
+    // The member may already be back, in a run whose join is not in the log yet.
     const Contact* contact = replica_.transport.find(outcome.subject);
     const bool same_run = contact && contact->boot == entry.author.boot;
     const bool heard_lately = contact && replica_.now() - contact->last_heard < kIdlePatience;
@@ -205,7 +213,8 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   }
 }
 
-// Newcomers start from here on, unless they would then miss lines that the deletion has spared.
+// Newcomers start from a snapshot taken here, unless they would then miss lines that were not
+// deleted.
 void ControlLog::follow_deletion(const Entry& order) {
   const Ledger& ledger = replica_.ledger();
   bool spares_text = ledger.deleted_through() < replica_.store.base();

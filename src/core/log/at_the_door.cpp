@@ -8,11 +8,13 @@ using namespace control;
 
 namespace {
 
-// Under a council of members the keeper may be behind, and they have answered by then.
+// Under a council of members the keeper's copy of the door may be out of date, so members get this
+// long to answer first.
 constexpr Duration kBelieveKeepersLockAfter = 3s;
 // After one member's offer, another whose log is behind may still tell this peer to wait.
 constexpr Duration kMembersLagBy = 2s;
-// The keeper does so until the join, and a tab's first connection can take many seconds.
+// The keeper goes on telling an admitted visitor to wait until its join is stored, and a tab's
+// first connection can take many seconds.
 constexpr Duration kJoinTakesUpTo = 20s;
 
 Verdict verdict_of(Rejection::Why why) {
@@ -35,11 +37,13 @@ void ControlLog::on_rejected(const Rejection& rejection) {
     const Position last_join =
         std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
     if (last_join > rejection.join) return;
-    // It has just won the newest log, which will judge its join. That member may be of a fork.
+    // This peer has just won an election with the newest log, which will decide on its join. The
+    // member that rejects it may be on a fork.
     if (leader() && !replica_.attendance.has_joined()) return;
     if (!stopped() && keeper_election_.forks().appeal(Verdict::kKicked))
       return alarm_.no_later_than(replica_.now());
-    // If the kick ends a join that this peer has seen dropped, no request of it was stored since.
+    // If this peer had already seen itself dropped from the join that the kick ends, none of its
+    // later requests can have been stored.
     const Account* own = replica_.ledger().account(replica_.id());
     const bool saw_departure = own && own->boot == replica_.seat().boot &&
                                own->presence == Presence::kExpired &&
@@ -53,7 +57,8 @@ void ControlLog::on_rejected(const Rejection& rejection) {
 }
 
 void ControlLog::on_told_to_wait() {
-  // Nobody can be admitted by a log that it leads itself, or wait in a run that has been inside.
+  // A peer cannot wait in the lobby if it leads the log itself, or if this run has already been in
+  // the call.
   if (leader() || caught_up_) return stop(Verdict::kMustWait);
   if (replica_.attendance.has_joined()) return;  // the answer was late
   guests_.on_told_to_wait();
@@ -65,7 +70,7 @@ void ControlLog::on_welcomed() {
   publish();
 }
 
-// With nobody in the call, only the keeper can say how the door stands.
+// When nobody is in the call, only the keeper can say whether the door is open.
 void ControlLog::follow_keepers_door() {
   const keeper::Client* client = replica_.keeper.client();
   guests_.on_keepers_door(client && client->in_touch() &&

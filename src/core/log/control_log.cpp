@@ -88,7 +88,8 @@ void ControlLog::receive(const Contact& from, Reader& in) {
   settle();
 }
 
-// Votes pass only within a history, and entries never come from an earlier one.
+// Whether to act on a message from the given history. Votes count only within one history, and
+// entries are never taken from an earlier one.
 bool ControlLog::heeds(HistoryId history, MessageType type) {
   using enum MessageType;
   LogStore& store = replica_.store;
@@ -96,8 +97,8 @@ bool ControlLog::heeds(HistoryId history, MessageType type) {
   if (start_of(history) == start_of(store.history())) return true;
   if (type != kAppend && type != kNews)
     return type != kSuspicion && type != kBallot && type != kVote;
-  // A folder does not say how much of it members have acknowledged. The keeper's log shows first
-  // whether the later history has all of it.
+  // A folder does not record how much of its log the members have acknowledged. So this peer first
+  // reads the keeper's log, to see whether the later history has all of it.
   const bool may_hold_more = !store.is_kept() && !replica_.attendance.has_joined();
   if (history < store.history() || may_hold_more) return false;
   store.follow_history(history);
@@ -106,7 +107,8 @@ bool ControlLog::heeds(HistoryId history, MessageType type) {
 
 bool ControlLog::handle(const Contact& from, const Append& append) {
   if (!well_formed(append.entries, append.previous.term, append.term)) return false;
-  // The host of another term compares their logs only as it lets this run in.
+  // A host of another term compares the two logs only when it admits this run, so its entries must
+  // wait until then.
   if (const auto end = keeper_election_.forks().unchecked_end();
       end && append.incarnation == 0 && end->tag != tag_of(append.term, from.boot)) {
     return handle(from, Directions{append.term, from.id});
@@ -157,23 +159,25 @@ std::string_view ControlLog::objection_to(const Request& request) const {
   if (stopped() || replica_.attendance.is_leaving()) return "this peer is no longer in the call";
   if (replica_.context.config.relay_only) return explain(Verdict::kOnlyRelays);
   if (request.kind == RequestKind::kReopen) return {};
-  // It could not tell for whom the request is meant. One that has just woken has had no chance to
-  // hear anybody, so its request waits, and is refused if its meeting turns out to have ended.
+  // A peer that is cut off cannot tell which meeting the request is meant for. One that has just
+  // woken has had no chance to hear anybody, so its request waits, and is refused if its meeting
+  // turns out to have ended.
   if (replica_.isolation.is_isolated() && replica_.attendance.has_attended() &&
       replica_.now() - kHostIsGoneAfter >= replica_.isolation.woke_at())
     return "you have been out of touch with the meeting for 30 seconds, so try again once you are "
            "back";
-  // Whoever lacks a deleted line needs the keeper to get past it.
+  // A member that lacks a deleted line can get past it only by reading from the keeper.
   if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers)
     return "chat can be deleted only after joining a call with `--council servers`";
   return outbox_.objection_to(request);
 }
 
 void ControlLog::submit(Request request) {
-  // That needs no moderator.
+  // Lowering one's own hand needs no moderator.
   if (request.kind == RequestKind::kLowerHand && request.target == replica_.context.config.name)
     request.target.clear();
-  // No earlier run's try can have taken effect either.
+  // A malformed request can be refused outright, since no earlier run's try of it can have taken
+  // effect either.
   if (const std::string fault = fault_in(request);
       !fault.empty() && request.kind != RequestKind::kReopen)
     return outbox_.answers().refuse(request.id, fault);
@@ -213,7 +217,8 @@ void ControlLog::note_term(Term term) {
 void ControlLog::stop(Verdict cause, bool saw_departure) {
   if (stopped()) return;
   const bool has_left = cause == Verdict::kLeft || cause == Verdict::kMeetingOver;
-  // The ledger has a run as having left unasked only if it was kicked, and unbanned since.
+  // If the ledger says that this run has left although it never asked to, it was kicked and has
+  // been unbanned since.
   if (has_left && !replica_.attendance.is_leaving() && caught_up_) cause = Verdict::kKicked;
   const Standing standing = cause == Verdict::kKicked ? Standing::kKicked
                             : has_left                ? Standing::kLeft
@@ -254,8 +259,8 @@ void ControlLog::review_isolation() {
     replica_.context.driver.notify(MicrophoneMuted{});
   const bool has_led = leader() != nullptr;
   if (has_led) step_down();
-  // What the keeper has said is out of date. But a peer that has only been busy with a long read
-  // must not lose it.
+  // After a break, what the keeper last said is out of date, so the connection is closed. But a
+  // peer that was only busy with a long read keeps it.
   const keeper::Client* client = replica_.keeper.client();
   const bool was_away = finding == kSlept || (client && !client->in_touch());
   if (has_led || (had_company && was_away)) replica_.keeper.close();
@@ -271,7 +276,8 @@ void ControlLog::run_roles() {
     boundary_.on_woken();
   }
   alarm_.clear();
-  // Before any heartbeat or ballot, which would make the keeper take the last meeting to go on.
+  // This must come before any heartbeat or ballot, which would make the keeper believe that the
+  // last meeting is still going on.
   review_isolation();
   poll_departure();
   Alarm unused;

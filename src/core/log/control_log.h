@@ -51,44 +51,48 @@ class ControlLog final : public HostRole, public HostTrouble {
   void on_timer();
   Time deadline() const { return alarm_.due(); }
 
-  // Whichever of the two has applied less catches up from the other. It needs no host.
+  // Makes whichever of this peer and the neighbour has applied less catch up from the other. This
+  // works without a host.
   void compare_with(MemberId neighbour);
 
-  // Chat and moderators' orders.
+  // Takes a request of the application, such as a line of chat or a moderator's order.
   void submit(Request request);
-  // Meanwhile those that are submitted wait at this peer.
+  // While `holds` is set, submitted requests wait at this peer and are not offered to the host.
   void hold_requests(bool holds);
 
-  // A member that is not staying gives up its seat, and a host hands over.
+  // A member that is resting (about to sleep) or leaving gives up its seat, and a host hands over.
   void set_resting(bool resting);
   void begin_leaving();
   // The last step of leaving. Ends in Standing::kLeft.
   void leave();
-  // See Peer.
+  // See Peer::announce_closing().
   void announce_closing();
-  // This peer rests, and no other member's events depend on it.
+  // This peer is resting, and no other member's events depend on it any more, so it may sleep.
   bool released() const;
 
   const CallView& view() const { return view_; }
-  // What view() is after each input.
+  // Computes what view() returns. It is called after each input.
   void write_view(CallView& view) const;
-  // Rises when the standing or the view changes, but for its times and positions.
+  // Rises when the membership state or the view changes, apart from the view's times and positions.
   uint64_t revision() const { return replica_.revision.number(); }
 
   Standing standing() const { return role_.standing(); }
-  // As in the view, but also right while the application is being notified.
+  // The same roster as in view(), but it is also up to date while the application is being
+  // notified.
   const Roster& roster() const;
   MemberId host() const { return replica_.host.id(); }
   Term term() const { return replica_.host.term(); }
-  // As last reported.
+  // The meeting's state as it was last reported to the application.
   const MeetingState& meeting() const { return reporter_.meeting(); }
   bool is_voter() const;
   // Nothing while this peer has no log.
   std::optional<CouncilPolicy> council_policy() const;
-  // The invite has changed, and this may be whom that was to keep out: no join of it has been
-  // applied. Or it could feed someone whose kick waits.
+  // Whether this peer must give that member nothing. That is so for a stranger who may be the very
+  // person whom a closed door or a new invite should keep out, for a member who could pass media on
+  // to someone whose kick is waiting, and for a member of a later meeting than this peer's.
   bool shuts_out(MemberId member) const;
-  // A member that is shut out has called. It may be one whose join this peer has missed.
+  // A member that is shut out has contacted this peer. Checks whether this peer has merely missed
+  // its join.
   void check_on(MemberId stranger);
   void on_unban(MemberId member, Reader& proof);
   Trust trust_in(MemberId member) const { return guests_.trust_in(member, caught_up_); }
@@ -185,19 +189,19 @@ class ControlLog final : public HostRole, public HostTrouble {
   // With `saw_departure`, the log has shown that no later request of this run can take effect.
   void stop(control::Verdict cause, bool saw_departure = false);
 
-  // Runs every role after an input, and works out the next deadline.
+  // Polls every role after an input, and works out the next deadline.
   void settle();
   void review_isolation();
   bool comes_after_own_meeting(MemberId member) const;
   void run_roles();
-  // Follows each input, and whatever else changes what the view shows.
+  // Must be called after each input, and after anything else that changes what the view shows.
   void publish() {
     write_view(view_);
     guests_.publish(caught_up_);
   }
   void poll_roles();
   void poll_departure();
-  // Ends a leave whose time is up. The others log it without this peer.
+  // Ends a leave that has run out of time. The others then log it without this peer.
   void leave_now();
   void leave_if_signed_off();
   bool is_signing_off() const;
@@ -219,7 +223,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::FetchServer fetch_server_{replica_};
   control::TransferRecord transfers_{replica_};
   control::Follower follower_;
-  Time switched_off_at_ = kLongAgo;  // by the end of its meeting
+  Time switched_off_at_ = kLongAgo;  // when the end of its meeting switched this peer's devices off
   control::MeetingBoundary boundary_{replica_};
   control::Election election_{replica_};
   control::KeeperElection keeper_election_{replica_, boundary_};
@@ -240,14 +244,14 @@ class ControlLog final : public HostRole, public HostTrouble {
   std::vector<RequestId> reopen_requests_;
   Alarm alarm_;
   Intent seen_intent_ = Intent::kStaying;
-  bool caught_up_ = false;  // has applied its own join, so what it applies is news
+  bool caught_up_ = false;  // it has applied its own join, so further events are live
   bool has_shown_events_ = false;
   bool told_of_expiry_ = false;
   bool told_of_lone_servers_ = false;
   bool was_prepared_ = false;
-  uint64_t index_before_history_ = 0;  // that this peer has begun
+  uint64_t index_before_history_ = 0;  // the last index before a history that this peer began
   Time asked_parent_ = kLongAgo;
-  std::optional<Time> may_stand_at_;  // while its own kick waits
+  std::optional<Time> may_stand_at_;  // set while a kick of this peer is waiting
   std::map<MemberId, Time> checked_on_;
 };
 

@@ -9,7 +9,8 @@ using namespace control;
 
 namespace {
 
-// The host's own word comes within 1.9 s, and tells of a time that may be as long ago.
+// News from the host comes at least every 1.9 s, and may itself be as old as the keeper's last
+// confirmation.
 constexpr Duration kAskParentAfter = keeper::kConfirmedWithin + 2s;
 constexpr Duration kAskParentEvery = 500ms;
 constexpr Duration kCheckOnEvery = 200ms;
@@ -37,7 +38,8 @@ bool ControlLog::handle(const Contact& from, const News& news) {
   if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
   adopt_term(news.commit.term);
   if (replica_.contradicts(news)) {
-    // Whichever of the two has the host, the call has gone on without the other's events.
+    // The two logs have forked. Whichever peer still hears the host is in the call that went on,
+    // and the other one's events are not part of it.
     if (news.commit.term == replica_.store.term() && news.host_age < kHostIsGoneAfter &&
         replica_.host.age() > news.host_age + kIdlePatience &&
         !keeper_election_.forks().appeal(Verdict::kForked))
@@ -56,7 +58,8 @@ bool ControlLog::handle(const Contact& from, const News& news) {
   const bool level = replica_.commit() > before || replica_.commit() >= news.commit.position;
   if (!leader() && level && news.host != replica_.id() && news.host_term >= replica_.host.term()) {
     replica_.host.on_begun(news.host, news.host_run, news.host_term);
-    // Word that went round in circles would keep a dead host alive.
+    // News of the host counts only from the host or the parent. If it went round in circles, a dead
+    // host would seem alive.
     if (from.id == news.host || from.id == replica_.tree.parent() ||
         !replica_.attendance.has_joined()) {
       replica_.host.on_able(replica_.now() - news.host_age - from.round_trip - from.lateness,
@@ -100,7 +103,7 @@ bool ControlLog::handle(const Contact& from, const Submit& submit) {
   farewells_.on_submit(from, submit);
   if (!leader()) return true;
   event_push_.note_commit(from.id, submit.commit);
-  // It is still offering what has been applied, so the news of that was lost.
+  // If the sender still offers a request that has been applied, it has missed the news of that.
   const Account* author = replica_.ledger().present({from.id, from.boot});
   const std::optional<Entry> oldest = decode(Reader(submit.requests).blob());
   if (author && oldest &&
@@ -125,7 +128,7 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
   Knock* knock = std::get_if<Knock>(&onward.body);
   if (onward.hops++ == 0 && knock) knock->via = replica_.id();
   const MemberId parent = replica_.tree.parent();
-  // Once, since the copies of each hop would multiply.
+  // Only one copy is sent on, since the copies of each hop would multiply.
   replica_.post.send(parent != kNobody ? parent : replica_.leader.id(), onward);
   return true;
 }
@@ -148,13 +151,15 @@ bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
   return true;
 }
 
-// Those who hold this peer's kick may be shunning it, and then only another host can store that.
+// Members that hold an unsaved kick of this peer may be ignoring it, and then only another host can
+// store that kick.
 bool ControlLog::is_being_kicked() const {
   return outbox_.waiting_orders().kicks(replica_.id()) && !outbox_.unsaved_orders().all().empty();
 }
 
-// As the host, a member whom the others shun would drop them all, and their kick with them. So it
-// stands only once the keeper has been answering for long enough to elect any of them.
+// If a member whom the others ignore became the host, it would drop them all, and their kick of it
+// would be lost. So it stands only once the keeper has been answering for long enough to elect any
+// of them.
 bool ControlLog::leaves_hosting_to_others() {
   if (!guests().shuns(replica_.id())) {
     may_stand_at_.reset();
@@ -175,12 +180,13 @@ bool ControlLog::leaves_hosting_to_others() {
 void ControlLog::deliver() {
   replica_.post.review_uplink();
   fetcher_.poll(alarm_);
-  // They take turns at what the pacer has room for.
+  // Fetches and pushes take turns at the room that the pacer has.
   if (fetch_server_.last_sent() < event_push_.last_sent()) fetch_server_.poll(alarm_);
   event_push_.poll(alarm_);
   fetch_server_.poll(alarm_);
   if (leader()) return;
-  // A word that puts the host in another tree is most often from before a change of root.
+  // News that puts the host in another tree is most often from before a change of root, so it is
+  // refreshed sooner.
   const bool apart = replica_.host.root() != replica_.context.place.source;
   const Duration wait = apart ? 2 * kAskParentEvery : kAskParentAfter;
   const Time due = std::max(replica_.host.able_at() + wait, asked_parent_ + kAskParentEvery);

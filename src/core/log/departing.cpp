@@ -1,4 +1,5 @@
-// The part of ControlLog that sees this member off: as it leaves, is kicked or goes to sleep.
+// The part of ControlLog that ends this member's participation, when it leaves, is kicked or goes
+// to sleep.
 
 #include <utility>
 
@@ -10,7 +11,7 @@ using namespace control;
 
 namespace {
 
-// A host that was seating this member as it began to rest has sent that entry by then.
+// If a host was giving this member a seat as it began to rest, that entry has arrived by then.
 constexpr Duration kReleasedUnheardAfter = 2s;
 
 }  // namespace
@@ -39,7 +40,8 @@ bool ControlLog::is_signing_off() const {
 
 void ControlLog::leave() {
   if (stopped() || is_signing_off()) return;
-  // The owner declines to take the call back, so its next run sets this log aside and joins.
+  // By leaving, the owner declines to take the call back, so its next run sets this log aside and
+  // joins.
   if (holdup().obstacle == Obstacle::kLostKick) return stop(Verdict::kForked);
   // A knock that has gone out may have been admitted, and a leave must follow that join.
   const bool may_have_knocked =
@@ -70,7 +72,8 @@ void ControlLog::leave_now() {
   stop(Verdict::kLeft);
 }
 
-// It does not join the next meeting only to leave it.
+// A leaving member whose meeting is over stops at once, and does not join the next meeting only to
+// leave it.
 void ControlLog::leave_if_signed_off() {
   const Ledger& ledger = replica_.ledger();
   if (replica_.attendance.is_leaving() && ledger.is_left_over(replica_.seat()) &&
@@ -88,8 +91,8 @@ bool ControlLog::released() const {
   if (attendance.unreleased_rest() == 0) return true;
   const Time now = replica_.now();
   if (now - attendance.resting_since() < kReleasedUnheardAfter) return false;
-  // Only a member that answers is given a seat, and each answer now says that it rests. A seat is
-  // of no use to anyone while its holder hears nobody.
+  // A member that has no seat will not be given one, since each of its answers now says that it
+  // rests. A member that hears nobody may rest even with a seat, which is then of no use.
   return !replica_.has_seat(replica_.id()) ||
          std::ranges::none_of(replica_.transport.contacts(), [&](const Contact& contact) {
            return now - contact.last_heard < kIdlePatience;

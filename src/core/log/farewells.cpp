@@ -12,7 +12,7 @@ Bytes packed_leave(const Seat& run, uint64_t number) {
 
 }  // namespace
 
-// A closing tab may be able to send only the first few.
+// The host comes first, since a closing tab may be able to send only a few messages.
 void Farewells::send_to_all(const auto& message) {
   const MemberId host = replica_.leader.id();
   if (host != kNobody && host != replica_.id()) replica_.post.send_urgently(host, message);
@@ -22,7 +22,8 @@ void Farewells::send_to_all(const auto& message) {
   }
 }
 
-// It has no number, since this peer does not know which of its requests the log will have taken.
+// The leave has no number, since this peer does not know which of its requests the log will have
+// taken.
 void Farewells::say() {
   const Bytes leave = packed_leave(replica_.seat(), 0);
   send_to_all(Submit{replica_.commit(), leave, true});

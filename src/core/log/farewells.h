@@ -6,9 +6,10 @@
 
 namespace lanternhall::control {
 
-// The leaves of members who could not wait to see them logged. Everyone keeps them, and whoever
-// leads admits them, also where the run's join is committed only after it has gone. A closing tab
-// may only be reloading, so its word is logged as a goodbye, which leaves it on the roster a while.
+// Remembers the leaves of members who could not wait until those were logged. Every member keeps
+// them, and whoever leads puts them into the log, even if that run's join is committed only after
+// it has gone. A tab that says that it is closing may only be reloading, so that is logged as a
+// goodbye, which leaves the member on the roster for a short while.
 class Farewells {
  public:
   explicit Farewells(Replica& replica) : replica_(replica) {}
@@ -18,7 +19,7 @@ class Farewells {
   void say_closing();
   void on_closing(const Seat& run) { keep(run, true); }
   void on_submit(const Contact& from, const Submit& submit);
-  // It has left for good.
+  // The member has left for good, and is not just reloading.
   bool has(MemberId member) const {
     const auto kept = kept_.find(member);
     return kept != kept_.end() && !kept->second.may_reload;

@@ -45,7 +45,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   if (!fits) fetcher_.note_ahead(from, append.commit, on_its_way ? kWayDownTheTree : Duration{});
   const bool advanced =
       replica_.commit() > std::exchange(commit_at_last_append_, replica_.commit());
-  // It may have waited out a stall, or in the socket of a busy machine.
+  // The message may have been delayed by a stall, or have waited in the socket of a busy machine.
   const Contact* sender = replica_.transport.find(from);
   const Time said_at = replica_.now() - (sender ? sender->lateness : Duration{});
   // A newcomer would otherwise wait for the next heartbeat when it has caught up.
@@ -124,7 +124,8 @@ bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
   return true;
 }
 
-// After a power cut, a folder that does not name the seated run would pass for an old one.
+// Nothing counts as stored until the folder names this run. After a power cut, a folder that did
+// not would look like an old copy.
 Position Follower::stored() const {
   const LogStore& store = replica_.store;
   if (!store.durable_tenants().include(replica_.seat().boot)) return 0;

@@ -7,8 +7,8 @@
 
 namespace lanternhall::control {
 
-// Copies the leader's log. Voters and other members do the same; the leader
-// asks more of voters, and counts only them.
+// The follower's half of Raft, which copies the leader's log. Voters and other members behave alike
+// here, but the leader asks voters more often, and counts only their answers.
 class Follower {
  public:
   Follower(Replica& replica, Fetcher& fetcher, const TransferRecord& transfers)
@@ -17,12 +17,13 @@ class Follower {
   // The message's term must be the current one, and its entries well formed.
   void on_append(const Seat& leader, const Append& append);
   void on_write_done();
-  // Tells the leader at once if this member's fitness changes, and asks until a rest is released.
+  // Tells the leader at once if this member's fitness changes. A resting member keeps asking until
+  // the leader releases it.
   void poll(Alarm& alarm);
-  // Tells the leader of an older term that it is over.
+  // Tells the leader of an older term that its term is over.
   void rebuff(MemberId stale_leader);
 
-  // By the last leader's word.
+  // Whether the keeper has room for chat, as the last leader reported.
   bool takes_chat() const { return takes_chat_; }
   // The leader's log contradicts an event that this peer knows to be committed.
   bool take_divergence() { return std::exchange(diverged_, false); }
@@ -37,9 +38,9 @@ class Follower {
   Replica& replica_;
   Fetcher& fetcher_;
   const TransferRecord& transfers_;
-  Term term_ = 0;  // what follows holds for the leader of this term
+  Term term_ = 0;  // the fields below apply to the leader of this term
   Position matched_ = 0;
-  Position announced_ = 0;  // as committed
+  Position announced_ = 0;  // the commit position that the leader has announced
   Position reported_stored_ = 0;
   Position commit_at_last_append_ = 0;
   uint64_t notice_ = 0;

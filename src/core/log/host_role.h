@@ -9,10 +9,11 @@
 #include "core/base/log_ids.h"
 #include "core/link/transport.h"
 
-// All that the tree and the status may ask of the log. What they only read is in CallView.
+// These two interfaces are all that the tree and the status may ask of the log. Whatever they only
+// read is in CallView.
 namespace lanternhall {
 
-// How the tree keeps the host's role beside its root.
+// The commands with which the tree keeps the host's role at the same member as the root.
 class HostRole {
  public:
   // Whether a kick of the member may go into the log yet.
@@ -23,12 +24,14 @@ class HostRole {
   virtual ~HostRole() = default;
 
   // ---- What the tree has seen.
-  // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
-  // `silence_limit` is how long the last one could be quiet before loss no longer explained it.
+  // Names the root that this peer's media comes from. Elections prefer it, and a host hands over to
+  // it. `silence_limit` is how long the previous root could be silent before loss no longer
+  // explained that.
   virtual void follow_root(MemberId root, Duration silence_limit) = 0;
   // While this is set, a host hands over to the root only if it must.
   virtual void stay_apart(bool stays) = 0;
-  // Who would be the root next. A host seats it unless that costs the council its spread.
+  // Names the member that would become the root next. A host gives it a seat, unless the council
+  // would then span fewer failure domains.
   virtual void expect_root(MemberId backup) = 0;
   // A feed showed a term newer than the host's.
   virtual void note_term(Term term) = 0;
@@ -36,34 +39,36 @@ class HostRole {
   // ---- Kicks.
   // The host asks this before it lets a kick in, and again with each repeat of the request.
   virtual void gate_kicks(KickGate may_kick) = 0;
-  // A kick of this member waits. If that is not said again in time, the member stays after all.
+  // A kick of this member is waiting, so it should give up its roles. Unless this is called again
+  // within `time`, the member stays after all.
   virtual void dismiss_for(Duration time) = 0;
 
   // ---- For the host: who should follow it.
   virtual MemberId best_successor(const Preference& preference) const = 0;
-  // The gain alone is worth a transfer.
+  // That member would host so much better that a transfer is worthwhile for that reason alone.
   virtual bool outclassed_by(MemberId member) const = 0;
   // The host is resting, being kicked or unable to write. If no transfer has been committed a
   // second later, the log makes one by itself.
   virtual bool must_hand_over() const = 0;
-  // Another member is the root, has said that it cannot host, and was not crowned for a request
-  // that it might yet carry out.
+  // Another member is the root and has said that it cannot host, and it was not crowned for a
+  // transfer request that it might still carry out.
   virtual bool root_declines_to_host() const = 0;
   // Numbers the members' failure domains in order of appearance. Empty unless this peer is a host
   // that has had some seconds to learn them.
   virtual std::vector<size_t> label_domains(std::span<const Contact* const> members) const = 0;
 
   // ---- Transfers.
-  // Ahead of a planned move of the root: makes the member a voter and catches it up, so that the
-  // host's role follows at once. kNobody calls that off.
+  // Prepares for a planned change of root: makes the member a voter and brings its log up to date,
+  // so that the host's role can follow at once. kNobody cancels that.
   virtual void prepare_transfer(MemberId to) = 0;
   virtual bool transfer_prepared() const = 0;
-  // For the host, as it sends the crown for that request.
+  // The host calls this when it sends the successor the crown for that request.
   virtual void record_crown(const control::TransferTicket& ticket, MemberId successor) = 0;
-  // This peer hosts for that request, or will if it stays the root.
+  // Records that this peer hosts because of that request, or will do so if it stays the root.
   virtual void record_transfer(const control::TransferTicket& ticket) = 0;
-  // For the host. Once the entry at that position is committed, the successor owes no record, and
-  // no earlier order to stand can elect it. Nothing while such an order is in force.
+  // Makes the host log that the transfer is cancelled, and returns that entry's position. Once the
+  // entry is committed, the successor need not record the transfer, and no earlier order to stand
+  // can elect it. Returns nothing while such an order is still in force.
   virtual std::optional<control::Position> call_off_transfer(
       const control::TransferTicket& ticket) = 0;
 };
@@ -73,11 +78,11 @@ class HostTrouble {
  public:
   virtual ~HostTrouble() = default;
 
-  // For when CallView::hosted_at is long ago.
+  // Meaningful only when CallView::hosted_at is long ago.
   virtual std::string why_no_host() const = 0;
   // Empty unless this peer can tell whom or what the call waits for.
   virtual std::string awaited() const = 0;
-  // That is a keeper which has lost events, or has another key.
+  // The call is waiting because its keeper has lost events, or has another key.
   virtual bool needs_reopening() const = 0;
   // The absent members whom this peer's `reopen` waits for.
   virtual std::vector<std::string> reopening_waits_for() const = 0;

@@ -22,7 +22,8 @@ std::string ControlLog::awaited() const {
            "for a member who has. To join without them, leave, delete state.db* from it, keep the "
            "identity, and wait 30 s";
   }
-  // The keeper learns of an admission only with the join.
+  // The keeper learns that a visitor was admitted only when its join is stored, so its refusal
+  // until then is not reported.
   if (guests().reception == Reception::kAdmitted && keeper_election_.is_kept_at_door()) return {};
   const Holdup found = holdup();
   if (found.obstacle == Obstacle::kKeeperIsSilent && replica_.attendance.is_vouched_for() &&
@@ -72,8 +73,8 @@ bool ControlLog::handle(const Contact& from, const Distances& distances) {
 
 bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
   if (leader()) return true;
-  // One that names no term only asks for support. Any other may be of a later council than this
-  // log's.
+  // A suspicion without a term only asks for support at the keeper. One with a term may come from a
+  // later council than the one in this log.
   suspicion.term == 0 ? keeper_election_.turns().on_suspicion(from, suspicion)
                       : election_.on_suspicion(from, suspicion);
   return true;

@@ -17,7 +17,8 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
   if (!leader()) joiner_.direct(from);
   answer_knock(from, knock);
   if (!leader() && trust_in(from.id) == Trust::kStranger) check_on(from.id);
-  // It is let in only once the log has told it so.
+  // A run that is left over from an earlier meeting is admitted only once it has read in the log
+  // that the meeting ended.
   if (replica_.ledger().is_left_over({from.id, from.boot}) ||
       (knock.rejoin && knock.rejoin->ended < replica_.ledger().meeting_ended()))
     check_on(from.id);
@@ -30,7 +31,8 @@ bool ControlLog::handle(const Contact& from, const Witness& witness) {
   return true;
 }
 
-// Any member can end a replaced run, and see that a new one's first knock at the host is right.
+// Any member can tell a replaced run to stop, and can tell a new run which one it replaces, so that
+// its first knock at the host succeeds.
 void ControlLog::answer_knock(const Contact& from, const Knock& knock) {
   const Seat run{from.id, from.boot};
   std::optional<TurnedAway> answer =
@@ -46,7 +48,7 @@ void ControlLog::answer_knock(const Contact& from, const Knock& knock) {
 void ControlLog::knock_at_own_door() {
   const Attendance& attendance = replica_.attendance;
   if (replica_.ledger().present(replica_.seat()) && replica_.ledger().in_session()) return;
-  // A run that has joined must first learn whether it was sent home.
+  // A run that has already joined must first learn whether its meeting was ended.
   if (!attendance.is_leaving() &&
       (!attendance.has_joined() || leader()->replication().established()))
     leader()->begin_meeting();
@@ -62,7 +64,8 @@ void ControlLog::on_other_run(const Contact& from, Reader& body) {
   const auto knock = read_as<Knock>(body);
   if (!body.ok()) return;
   answer_knock(from, knock);
-  // It may have no link to the host, which is so whenever its other run hosts.
+  // The knock is passed on, since its sender may have no link to the host. That is always so if
+  // another run of the same member is the host.
   if (!leader()) handle(from, Errand{{from.id, from.boot}, from.key, 0, knock});
   settle();
 }
@@ -95,7 +98,7 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
     keeper_election_.forks().appeal({});  // that host may only have been replaced
   } else if (refusal.why != Verdict::kKicked ||
              !keeper_election_.forks().appeal(Verdict::kKicked)) {
-    // Its own leave may be among the events that only wait for its disk.
+    // This peer's own leave may be among the committed events that only wait for its disk.
     if (refusal.why == Verdict::kLeft && replica_.ledger().applied() < replica_.commit())
       return true;
     stop(refusal.why);
@@ -129,9 +132,10 @@ void ControlLog::follow_end_of_meeting() {
   }
 }
 
-// No line of this run's goes into another meeting. If the run was awake and on the roster until its
-// meeting merely lapsed, its waiting orders stand like the stored ones. If it also kept company,
-// the meeting has only been split by an outsider, and its devices stay on.
+// Called when this run's meeting is over. None of its lines may go into the next meeting. If it was
+// awake and on the roster until the meeting timed out, its waiting orders still count, as stored
+// ones do. If it also kept hearing others, an outsider has only split the meeting in two, and its
+// devices stay on.
 void ControlLog::on_left_over() {
   const Ledger& ledger = replica_.ledger();
   if (stopped() || replica_.attendance.is_leaving() || !is_left_over()) return;
@@ -149,7 +153,8 @@ void ControlLog::on_left_over() {
   joiner_.set_rejoin(rejoin);
 }
 
-// Sleepers who woke together may have talked on, and a new child is sent the last moment of that.
+// Whether the member joined a later meeting than this peer's. Members who slept and woke together
+// may have gone on talking, and a new child would be sent the last moment of that.
 bool ControlLog::comes_after_own_meeting(MemberId member) const {
   constexpr Duration kMediaLingersFor = 600ms;  // sound stays playable for 400 ms of that
   const Account* account = replica_.ledger().account(member);
@@ -170,7 +175,8 @@ void ControlLog::on_join_applied(const Seat& run) {
     if ((replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term()) ||
         switched_off_at_ > replica_.isolation.found_at())
       replica_.isolation.on_joined();
-    // A host writes only to its roster, and those whom it has signed off may knock but seldom.
+    // A host writes only to members on its roster, and those whose meeting it has ended may knock
+    // only seldom. So it tells them here.
     for (const Contact& contact : replica_.transport.contacts()) {
       if (leader() && replica_.ledger().is_left_over({contact.id, contact.boot}))
         compare_with(contact.id);

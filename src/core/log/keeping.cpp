@@ -1,4 +1,5 @@
-// The part of ControlLog that follows the keeper's word, and reopens a call that it has lost.
+// The part of ControlLog that acts on what the keeper says, and reopens a call that the keeper has
+// lost.
 
 #include "core/log/control_log.h"
 #include "core/log/replica/access_list.h"
@@ -37,7 +38,8 @@ void ControlLog::follow_keeper() {
     case KeeperSeat::Wish::kStepDown:
       return step_down();
     case KeeperSeat::Wish::kStandAgain:
-      // Members may have replaced it, and a needless ballot would unseat their host.
+      // The members may already have replaced this host, and a needless ballot would unseat their
+      // new one.
       if (!is_kept && !leader()->is_confirmed_by_council()) return;
       step_down();
       if (!is_kept) return election_.stand(newest + 1);
@@ -102,7 +104,7 @@ void ControlLog::reopen(const Request& request) {
   // Without a log, only the keeper's can show who moderates.
   if (replica_.store.last() > 0 && !moderates(replica_.id(), replica_.whole_ledger()))
     return refuse(explain(Verdict::kNotModerator));
-  // One request that forces it may join one that waits.
+  // A forced reopening may be asked for while an ordinary one waits, but no more than that.
   if (reopen_requests_.size() > (is_forced ? 1 : 0))
     return refuse("the call is being reopened already");
   if (replica_.host.age() < kIdlePatience)

@@ -9,13 +9,15 @@ namespace {
 
 // Longer than any timer of a leader, and than the voters' patience on a path that has just grown.
 constexpr Duration kOutOfTouchAfter = 2 * kPatience;
-// A root that only stood in for a stalled one may soon give the role back.
+// The host's role follows the root only after this long, since a root that replaced a stalled one
+// may soon give the role back.
 constexpr Duration kFollowRootAfter = 2s;
-// A host that must go first gives the tree this long to move its root.
+// A host that must go waits this long for the tree to move its root, and then chooses a successor
+// itself.
 constexpr Duration kHandOverUnaskedAfter = 1s;
 constexpr Duration kOutnumberedFor = 1500ms;
 constexpr Duration kCandidateGoneAfter = 2s;
-// Those who miss a host stand again sooner than this.
+// Members that miss their host stand for election again at shorter intervals than this.
 constexpr Duration kMissedFor = 3500ms;
 
 }  // namespace
@@ -40,7 +42,8 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
 }
 
-// Most members never talk to the keeper, and none may hand on what that has let expire.
+// Writes the keeper's limit on the age of chat into the log. Most members never talk to the keeper,
+// and none may pass on a line that has expired.
 void Leader::log_chat_days() {
   const keeper::View& view = replication_.keeper().view();
   if (view.standing != keeper::Standing::kAdmitted) return;
@@ -82,7 +85,8 @@ void Leader::on_restart(MemberId member) {
 void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
   const Position position = replica_.ledger().applied();
   if (outcome.verdict != Verdict::kAccepted || has_text(entry.kind)) return;
-  // That run may have given way to yet another while its join waited, and was not silent so far.
+  // The admitted run may have been replaced by yet another while its join waited. Its silence
+  // counts only from now.
   if (Progress* member =
           entry.kind == EntryKind::kJoin ? replication_.find(outcome.subject) : nullptr)
     member->admitted_run_missed_since = std::max(member->admitted_run_missed_since, replica_.now());
@@ -98,7 +102,8 @@ void Leader::record_transfer(const Entry& record) {
   recorded_through_ = replica_.store.last();
 }
 
-// After a sleep, everyone seems silent. That says nothing about them.
+// After this host has slept, every member seems silent, which says nothing about them. So their
+// silence is counted afresh.
 void Leader::forgive_own_absence() {
   const Time now = replica_.now();
   if (now - last_poll_ > kOutOfTouchAfter) {
@@ -125,8 +130,8 @@ bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
   return !is_successor && outranks(candidate, supporters);
 }
 
-// Parts of a call that cannot reach each other may all reach the keeper. The largest has the host,
-// and of equal ones that of a moderator.
+// Whether this host stays in office against a candidate. Parts of a call that cannot reach each
+// other may all reach the keeper. The largest part gets the host, and a moderator breaks a tie.
 bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
   if (!replica_.store.is_kept()) return true;
   const auto moderates = [this](MemberId member) {
@@ -136,9 +141,11 @@ bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
   if (moderates(candidate.member) && !moderates(replica_.id())) ++supporters;
   if (!replica_.host.is_self()) return true;
   const size_t followers = this->followers();
-  // It has nobody left to see off, and the candidate would begin the next meeting.
+  // The meeting is over and nobody follows this host, so it gives way to a candidate that would
+  // begin the next one.
   if (!replica_.ledger().in_session() && followers == 0) return false;
-  // No link joins two runs of one member, so with nobody to pass its knock on, it comes this way.
+  // Two runs of one member have no link to each other. With nobody else to pass on its knock, the
+  // new run can get in only by being elected.
   if (candidate.member == replica_.id() && followers == 0 && !replica_.ledger().replaced(candidate))
     return false;
   if (supporters <= followers) return true;
@@ -158,8 +165,8 @@ size_t Leader::followers() const {
                                [this](const Progress& member) { return follows(member); });
 }
 
-// The split dates from the last word of those who are silent. Until now they might have been dead.
-// With no such word, the ballot may only be a late one from the last election.
+// The split is dated from when the silent members were last heard. Until this ballot they might
+// have been dead. If none was ever heard, the ballot may only be a late one from the last election.
 void Leader::enter_minority() {
   Time since = kLongAgo;
   for (const Progress& member : replication_.members()) {
@@ -233,8 +240,8 @@ MemberId Leader::due_successor(Alarm& alarm) {
   };
   const bool must = must_hand_over();
   hand_over_at_ = must ? std::min(hand_over_at_, now + kHandOverUnaskedAfter) : kNever;
-  // A host of two that is going moves both roles at once, which saves a round trip. In a larger
-  // call it makes better use of that time by unseating others who leave.
+  // In a call of two, a host that is leaving moves both roles at once, which saves a round trip. In
+  // a larger call it uses that time to take the seats of others who leave.
   if (replica_.attendance.intent() == Intent::kGoing && replication_.members().size() == 1 &&
       may_host(prepared_for_))
     return prepared_for_;
@@ -252,7 +259,8 @@ MemberId Leader::due_successor(Alarm& alarm) {
   return kNobody;
 }
 
-// An order to take over that arrives late only costs an election, so one that fails is not undone.
+// If the order to take over arrives late, it only costs an election. So a transfer that fails is
+// not cancelled.
 void Leader::see_to_hand_over(Alarm& alarm) {
   const Time now = replica_.now();
   // A successor that says in this term that it is going has not stood, and never will.

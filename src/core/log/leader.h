@@ -6,7 +6,10 @@
 
 namespace lanternhall::control {
 
-// One term of leadership: commits a first entry, hosts, and hands over or gives up.
+// One term in which this peer leads. The leader first commits an entry of its own term, and only
+// then becomes the host. From then on it admits requests through Admission, copies them through
+// Replication and plans its successors through VoterChanges. The term ends when it hands over to a
+// successor or loses touch with its council.
 class Leader {
  public:
   Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kick);
@@ -29,22 +32,23 @@ class Leader {
   void begin_meeting() { admission_.begin_meeting(); }
   void on_restart(MemberId member);
   void on_applied(const Entry& entry, const Outcome& outcome);
-  // False once it has lost touch with its council, and should step down.
+  // Returns false once the leader has lost touch with its council, and should step down.
   bool poll(Alarm& alarm);
   void on_stepping_down();
-  // The keeper asks this before it votes for another.
+  // Whether this leader objects to being replaced. The keeper asks before it votes for a candidate.
   bool objects_to(const Seat& candidate, uint32_t supporters);
-  // The same of a quorum of its council.
+  // Whether a quorum of the council has confirmed this leader since it was first asked.
   bool is_confirmed_by_council();
 
   void prepare_transfer(MemberId to) { prepared_for_ = to; }
-  // A leader that does not host yet begins only once this is committed.
+  // If this leader is not the host yet, it becomes the host only once this record is committed.
   void record_transfer(const Entry& record);
   bool transfer_prepared() const { return is_ready(prepared_for_); }
   // The host is leaving, about to sleep, being kicked, unable to write, or allowed no children.
   bool must_hand_over() const;
   void hand_over_now() { hand_over_at_ = std::min(hand_over_at_, replica_.now()); }
-  // It has told a successor to stand, and lets nothing into the log that would put that behind.
+  // The leader has told a successor to stand. It adds nothing to the log meanwhile, since the
+  // successor would then be behind.
   bool handing_over() const { return resume_at_ != kNever; }
 
  private:
@@ -58,7 +62,7 @@ class Leader {
   void forgive_own_absence();
   Time last_in_touch();
   MemberId due_successor(Alarm& alarm);
-  // Has a seat, nearly the whole log, and a disk that can store its vote as far as anyone knows.
+  // The member has a seat and nearly the whole log, and is not known to be unable to store a vote.
   bool is_ready(MemberId id) const;
   void see_to_hand_over(Alarm& alarm);
 
@@ -69,14 +73,14 @@ class Leader {
   Position recorded_through_ = 0;
   Time last_poll_;
   Time in_touch_at_;                 // when it last had reason to think that it has a majority
-  MemberId prepared_for_ = kNobody;  // at the tree's wish
+  MemberId prepared_for_ = kNobody;  // the successor that the tree has asked for
   MemberId successor_ = kNobody;
   Time resume_at_ = kNever;
-  Time failed_at_;  // the last hand-over, or the election, which may follow one that failed
+  Time failed_at_;  // when the last handover failed, or when this leader was elected
   Time hand_over_at_ = kNever;
   Time outnumbered_since_ = kNever;
   Time outnumbered_at_ = kLongAgo;
-  uint32_t rivals_support_ = 0;  // at that time
+  uint32_t rivals_support_ = 0;  // the support for a rival at `outnumbered_at_`
   Time doubted_since_ = kNever;
 };
 

@@ -34,7 +34,8 @@ bool Outbox::has_room_for_chat() const {
                         : follower_.takes_chat();
 }
 
-// Those that are signed or numbered may be on their way, and keep waiting.
+// Requests that are already signed or numbered may be on their way to the host, so they keep
+// waiting.
 void Outbox::refuse_queued(std::string_view why) {
   orders_.refuse_unsigned(why);
   requests_.refuse_unnumbered(why);
@@ -54,8 +55,9 @@ void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
   orders_.on_applied(entry, outcome);
 }
 
-// The host first stores two kinds of order that it holds. One is from an earlier run of that
-// member, and would lapse at this run's first request. The other is that member's own kick.
+// A member's requests wait while the host holds an unsaved order that must be stored first. That is
+// an order from an earlier run of the member, which would lapse at this run's first request, or a
+// kick of the member itself.
 bool Outbox::must_wait(const Seat& run, const Submit& submit) const {
   if (unsaved_orders_.all().empty()) return false;
   const std::optional<Entry> first = decode(Reader(submit.requests).blob());
@@ -73,20 +75,20 @@ void Outbox::spread_unsaved(bool is_current, Alarm& alarm) {
   unsaved_orders_.review();
   if (is_current) waiting_orders_.review();
   unsaved_orders_.hand_on(waiting_orders_.kicked(), alarm);
-  // A line names the kicks that went before it, so that nobody hands it to their targets.
+  // A line names the kicks that came before it, so that nobody hands it to a member who was kicked.
   if (is_current && replica_.store.is_kept())
     unsaved_lines_.poll(requests_, !orders_.has_unspread_kick(), alarm);
 }
 
-// An `end` or a limit on chat would have these lines refused. In an outage more may come, and a
-// waiting kick holds lines up.
+// Whether lines are waiting that an `end` or a limit on chat would cause to be refused. In an
+// outage more may still come, and an unsaved kick delays lines.
 bool Outbox::lines_wait() const {
   return is_in_outage(replica_) || unsaved_lines_.any_of_members() ||
          !waiting_orders_.kicked().empty();
 }
 
 void Outbox::poll(bool is_current, Alarm& alarm) {
-  // Or the lines that wait would use up the room that is kept for joins and orders.
+  // Further lines are refused, or they would use up the room that is kept for joins and orders.
   if (!has_room_for_chat()) requests_.refuse_for_want_of_room(unsaved_lines_.own_lines());
   spread_unsaved(is_current, alarm);
   const bool kick_waits = replica_.store.is_kept() && !waiting_orders_.kicked().empty();
@@ -108,9 +110,10 @@ void Outbox::poll(bool is_current, Alarm& alarm) {
   if (!orders.empty()) offer({replica_.commit(), orders, true}, orders_.timer());
 }
 
-// The host stores the orders that it holds, a batch at a time and in the order in which it got
-// them. Members hand them on in that order too, so none passes one that its author knew of. An
-// `end` is left to its author while that is there, who knows of its own lines.
+// The host stores the unsaved orders that it holds, a batch at a time and in the order in which it
+// got them. Members pass them on in that order too, so none overtakes one that its author knew of.
+// An `end` is left to its author while the author is present, since only it knows of its own
+// unsaved lines.
 void Outbox::store_carried_orders(Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   if (unsaved_orders_.all().empty() || !replica_.host.is_self() || !ledger.in_session() ||
@@ -142,7 +145,7 @@ void Outbox::offer(const Submit& submit, const OfferTimer& timer) {
                                                 !ledger.account(replica_.leader.id()))
     return;
   const MemberId parent = replica_.tree.parent();
-  // A new root is most likely being elected, and need not first say so.
+  // A new root is most likely being elected host, so it gets the requests before it has said so.
   const MemberId root = replica_.tree.root();
   if (root != replica_.leader.id() && root != replica_.id() &&
       replica_.now() - replica_.tree.root_since() < kElectedWithin) {

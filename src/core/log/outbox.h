@@ -25,7 +25,7 @@ class Outbox {
   Outbox(Replica& replica, const Role& role, const Follower& follower)
       : replica_(replica), role_(role), follower_(follower) {}
 
-  // Why the request cannot wait here, or empty.
+  // Why the request cannot be queued, or an empty string if it can.
   std::string_view objection_to(const Request& request) const;
   // `serial` is from Answers::open().
   void submit(const Request& request, uint64_t serial);
@@ -33,12 +33,12 @@ class Outbox {
   void refuse_queued(std::string_view why);
   // Answers every request, since this peer has stopped.
   void close(std::string_view why, bool saw_departure);
-  // After the application has been told of the entry.
+  // Must be called after the application has been told of the entry.
   void on_applied(const Entry& entry, const Outcome& outcome);
   // `is_current`: the ledger shows the call as it is now.
   void poll(bool is_current, Alarm& alarm);
 
-  // These two are for the host.
+  // Only the host calls these two.
   void store_carried_orders(Alarm& alarm);
   bool must_wait(const Seat& run, const Submit& submit) const;
 

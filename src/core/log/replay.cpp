@@ -7,7 +7,7 @@
 namespace lanternhall::control {
 namespace {
 
-// A ledger and a store need these, and only read here.
+// A ledger and a store need a verifier and a driver, although a replay only reads.
 struct Offline final : Verifier, Driver {
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
     return real_suite().verify(key, bytes, signature);

@@ -6,28 +6,31 @@
 
 namespace lanternhall::control {
 
-// For a deletion that the ledger has just applied.
+// The last index that a deletion covers. The ledger must just have applied that deletion.
 uint64_t last_index_deleted_by(const Entry& order, const Ledger& ledger);
 
-// What an entry that has just been applied has ordered, if that has no event with an index.
+// Describes an order that has just been applied, if it is of a kind that has no indexed event.
 std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& entry,
                                             const Outcome& outcome, DoorState door_before);
 
-// Tells of a stored log's events again, with no call.
+// Replays the events of a stored log, without joining its call.
 struct Replay {
   std::function<void(const Event&)> on_event;
-  // Someone is there of whose coming no event may tell: the log begins later, or they restarted.
+  // Names a member who is present although no event may say so, because the log begins after its
+  // join or because it has restarted.
   std::function<void(const std::string& name)> on_present;
-  // All so far was of meetings before the holder's first, which it is not to be shown.
+  // All events so far belong to meetings before the folder's owner first came, and must not be
+  // shown.
   std::function<void()> on_foreign;
-  // The log's holder never learned whether the call stored the events that follow.
+  // The folder's owner never learned whether the call stored the events that follow.
   std::function<void()> on_doubt;
-  // These two may be left out. The first is told of each grant with which the holder has joined.
+  // These two are optional. The first is given each grant with which the folder's owner has joined.
   std::function<void(std::string_view grant)> on_grant;
   std::function<void(const Ledger&)> on_end;
 
-  // `starts` are the snapshots that followed the log's gaps, oldest first. A stretch that has none,
-  // or is damaged, is passed over. Gives that member's account, as it stands at the end.
+  // `starts` are the snapshots that follow the log's gaps, oldest first. A stretch of the log is
+  // skipped if it has no such snapshot, or is damaged. Returns that member's account as it is at
+  // the end.
   std::optional<Account> run(const StoredState& stored, std::vector<StoredSnapshot> starts,
                              Position through, MemberId member) const;
 };

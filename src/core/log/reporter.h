@@ -4,18 +4,20 @@
 
 namespace lanternhall::control {
 
-// Tells the application of what is no event: the history, the host, the invite, the moderators and
-// the meeting's state. It remembers what it last said, so each is told once for each change.
+// Tells the application about changes that are not ordered events: the history, the host, the
+// invite, the moderators and the meeting's state. It remembers what it last reported, so each
+// change is reported once.
 class Reporter {
  public:
   explicit Reporter(Replica& replica) : replica_(replica) {}
 
-  // `caught_up`: this run has applied its own join. Before that the ledger is of the past.
+  // `caught_up` says that this run has applied its own join. Before that, the ledger shows the
+  // past.
   void report_changes(bool caught_up, bool shows_roster);
-  // Says which history the next events belong to, unless that has been said.
+  // Reports which history the next events belong to, unless that has already been reported.
   void report_history();
   bool has_reported_history() const { return history_of_next_event() == reported_history_; }
-  // The host that wrote this record may have failed before it could tell anyone that it hosts.
+  // Reports the host that wrote this record, which may have failed before it could announce itself.
   void on_transfer_applied(const Entry& record);
 
   // As last reported.

@@ -16,9 +16,9 @@ namespace control {
 //   Starting -> Following <-> Leading, and from any of them to Stopped
 class Role {
  public:
-  // It has taken no input yet.
+  // The peer has had no input yet.
   struct Starting {};
-  // Also while it has no leader, or stands for election.
+  // This also covers having no leader, and standing for election.
   struct Following {};
   struct Leading {
     std::unique_ptr<Leader> leader;
@@ -31,7 +31,8 @@ class Role {
   explicit Role(Replica& replica) : replica_(replica) {}
 
   void become(State next);
-  // Aborts unless the replica is as this role needs it between two inputs.
+  // Aborts unless the replica satisfies this role's invariants. They must hold between any two
+  // inputs.
   void check() const;
 
   bool is_starting() const { return std::holds_alternative<Starting>(state_); }

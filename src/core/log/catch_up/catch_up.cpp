@@ -12,12 +12,13 @@ bool is_of_another_branch(const keeper::Snapshot& snapshot, const Replica& repli
   return replica.store.differs(shared, Summary::of(snapshot.bytes).lineage.tag_at(shared));
 }
 
-// Where members vote, a folder need not have noted how much of its log is committed.
+// Under a council of members, a folder may hold committed events without having recorded that they
+// are committed.
 bool holds_no_events(const Replica& replica) {
   return replica.settled() == 0 && (replica.store.last() == 0 || replica.store.is_kept());
 }
 
-// Besides the leaves themselves, these are what hosts write as a meeting runs out.
+// These are the leaves, and the entries that a host writes by itself while a meeting runs out.
 bool tells_only_of_leaving(EntryKind kind) {
   using enum EntryKind;
   return kind == kLeave || kind == kExpire || kind == kCouncil || kind == kStandIn ||
@@ -43,7 +44,7 @@ bool CatchUp::seek_fork(Position after) {
   return true;
 }
 
-// The call was reopened, and nobody who was there had all of its events.
+// Skips the events that were lost when the call was reopened, because nobody present had them.
 bool CatchUp::skip_what_the_keeper_lacks() {
   for (auto& earlier = replica_.keeper.before_gaps(); !earlier.empty(); earlier.pop_front()) {
     const KeeperLink::Reading& stretch = earlier.front();
@@ -140,8 +141,9 @@ bool CatchUp::is_trusted() {
          (vouched_keeper_ && vouched_keeper_ == replica_.keeper.open().view().keeper);
 }
 
-// The signature follows the reopener's log, which may be shorter than this one. It is then sought
-// in a read from the start, after which the first read is repeated. True if either has begun.
+// A moderator's approval of a new keeper comes right after the reopener's log, which may be shorter
+// than this peer's. In that case the log is read from the start to find it, and then the first read
+// is repeated. Returns true if either read has begun.
 bool CatchUp::seeks_earlier_vouch() {
   keeper::Client& client = replica_.keeper.open();
   if (is_vouched_for()) vouched_keeper_ = client.view().keeper;
@@ -161,7 +163,7 @@ bool CatchUp::is_vouched_for() {
       vouched_part(replica_.keeper.open().view().keeper.value_or(kAnyKeeper), config);
   const KeeperLink::Reading& reading = replica_.keeper.reading();
   const Ledger& known = replica_.whole_ledger();
-  // Only its warrants are of use, and those are checked.
+  // This ledger is not trusted. It only supplies promotions, whose signatures are checked.
   Ledger later = reading.snapshot || reading.after == 0 ? replica_.ledger_of_reading() : known;
   Position position = reading.after;
   bool is_vouched = false;
@@ -180,8 +182,9 @@ bool CatchUp::is_vouched_for() {
 bool CatchUp::drop_late_snapshot() {
   const std::optional<keeper::Snapshot>& snapshot = replica_.keeper.reading().snapshot;
   Ledger ledger(replica_.transport);
-  // The read may have begun before members gave it its first events. The keeper then sends a
-  // snapshot though it has the entries, and only a second read can show that it lacks them.
+  // The read may have begun before other members gave this peer its first events. The keeper then
+  // sends a snapshot even if it has the entries, and only a second read can show that it lacks
+  // them.
   if (reads_whole_log_ || !snapshot || snapshot->covers.position <= replica_.settled() ||
       (replica_.settled() > 0 && snapshot->follows_gap) ||
       !ledger.restore({snapshot->covers.position, snapshot->bytes}) ||
@@ -300,7 +303,7 @@ void CatchUp::note_other_branch(const KeeperLink::Reading& reading) {
       if (entry->kind == EntryKind::kUnban) kicked_there_->erase(entry->targets[0]);
     }
     if (is_shared || !entry || entry->kind == EntryKind::kLeave) continue;
-    // A moderator who has only knocked there has accepted nothing.
+    // A moderator who has only joined the other branch has not accepted it.
     if (is_request(entry->kind) || (entry->kind == EntryKind::kJoin &&
                                     !moderates(entry->author.member, replica_.whole_ledger())))
       other_branch_.members.try_emplace(entry->author.member,

@@ -4,31 +4,34 @@
 
 namespace lanternhall::control {
 
-// A server with another key may just answer sooner than the call's own.
+// How long to wait for the call's own keeper, since a server with another key may answer sooner.
 inline constexpr Duration kOwnKeeperWithin = 2s;
 // How often to look again while events wait for the disk.
 inline constexpr Duration kDiskTurn = 20ms;
 
-// Reads the keeper's log, and takes it into this peer's. What is read gathers in KeeperLink,
-// whether a read of this class or a ballot asked for it. A keeper with another key than the log
-// names is believed only if its log has the signature of a moderator whom this peer knows.
+// Reads the keeper's log, and copies what this peer lacks into its own log.
+//
+// The entries that arrive are collected in KeeperLink as a "reading", whether this class asked for
+// them or a ballot did. When the read has ended, the owner checks the reading with the drop_...()
+// functions, and then calls take_reading(). If the keeper has another key than this peer's log
+// names, its log is believed only if a moderator whom this peer knows has approved that key.
 class CatchUp {
  public:
-  // What the last reading showed of a log that contradicts this one.
+  // What the last reading showed about a log at the keeper that contradicts this peer's.
   struct OtherBranch {
-    // Who have joined it, or made a request there, with the names under which they joined.
+    // The members who joined or made a request in that log, with the names under which they joined.
     std::map<MemberId, std::string> members;
-    bool is_whole = false;  // it was read from where the two logs part
+    bool is_whole = false;  // it was read from the point where the two logs diverge
   };
 
   explicit CatchUp(Replica& replica) : replica_(replica) {}
 
-  // With `may_skip`, this peer will go on without whatever the keeper lacks too.
+  // Starts a read. With `may_skip`, this peer will skip any entries that the keeper lacks too.
   void begin(bool may_skip);
   void begin_at_other_keeper();
-  // False once the read has ended. One that the keeper does not answer ends at `give_up_at`.
+  // Returns false once the read has ended. If the keeper does not answer, it ends at `give_up_at`.
   bool poll(Time give_up_at, Alarm& alarm);
-  // These three are about the read that has ended.
+  // These three describe the read that has just ended.
   bool may_skip() const { return read_.may_skip; }
   bool is_at_other_keeper() const { return read_.is_at_other_keeper; }
   bool is_trusted();
@@ -37,34 +40,40 @@ class CatchUp {
   Time next_read() const { return next_read_; }
   void read_again_after(Duration pause) { next_read_ = replica_.now() + pause; }
 
-  // One short of what is committed, so that a fork shows.
+  // The position after which to read. It is one before the last committed entry, so that the
+  // reading overlaps this log and reveals a fork.
   Position read_after() const;
-  // The same, but it goes on from the last reading.
+  // Like read_after(), but continues from the end of the last reading.
   Position resume_after() const;
-  // Before each read or ballot.
+  // Must be called before each read or ballot.
   void prepare_client();
-  // From now on the log is read from there, where it may have forked. False if that is so already.
+  // Makes all later reads start after that position, where the log may have forked. Returns false
+  // if they already do.
   bool seek_fork(Position after);
-  // Where the entries begin that end this log, and say only that members have gone. A later history
-  // may replace them without a fork. Nothing if there are none.
+  // If this log ends in entries that only say that members have left, returns the position of the
+  // first of them. A later history may replace such entries without that counting as a fork.
   std::optional<Position> first_of_last_leaves() const;
-  // The keeper's log lacks only those. But this run has applied them, so only the next can join.
+  // The keeper's log lacks only those last leaves. This run has already applied them, so it cannot
+  // join, but the member's next run can.
   bool has_applied_lost_leaves() const { return has_applied_lost_leaves_; }
   bool seeks_fork() const { return shared_through_ != 0; }
   const OtherBranch& other_branch() const { return other_branch_; }
-  // Whom that log has kicked. Nothing until it has been read from its beginning.
+  // The members that the keeper's log has kicked. Empty until it has been read from its start.
   const std::optional<std::set<MemberId>>& kicked_there() const { return kicked_there_; }
 
-  // True if the reading is dropped, and the log must be read again from its first entry.
+  // Drops the reading if it starts from a snapshot that would hide events which this member is
+  // owed. Returns true if it did, and the log must then be read again from its first entry.
   bool drop_late_snapshot();
-  // True if the reading is dropped, since it lacks text that this member is owed and may yet get.
+  // Drops the reading if the keeper withheld chat that this member is owed and may still get.
+  // Returns true if it did.
   bool drop_withheld_reading();
-  // False if this peer must first apply the events that it has.
+  // Returns false if this peer must first apply the events that it already has.
   bool skip_what_the_keeper_lacks();
-  // False if the keeper's log contradicts what this peer knows to be committed.
+  // Copies the reading into this peer's log. Returns false if it contradicts entries that this peer
+  // knows to be committed.
   bool take_reading();
 
-  // The keeper's log is not read again until it has changed.
+  // After this, the keeper's log is not read again until it has changed.
   void note_keepers_log_examined() { examined_ = keepers_end(); }
   void examine_keepers_log_again() { examined_ = decltype(examined_)(); }
   bool has_examined_keepers_log() const { return examined_ == keepers_end(); }
@@ -97,8 +106,9 @@ class CatchUp {
   bool has_met_other_keeper_ = false;
   bool reads_whole_log_ = false;
   bool has_applied_lost_leaves_ = false;
-  Position taken_through_ = 0;   // by the last reading
-  Position shared_through_ = 0;  // with the keeper's log, at the least. 0 until a fork is sought
+  Position taken_through_ = 0;  // the last position that the last reading gave
+  // This log and the keeper's agree at least this far. It is 0 until seek_fork() is called.
+  Position shared_through_ = 0;
   OtherBranch other_branch_;
   std::optional<std::set<MemberId>> kicked_there_;
 };

@@ -16,7 +16,7 @@ struct Normal {
 constexpr Normal kAccess{18, 11};
 constexpr Normal kWithinDomain{17, 10};
 constexpr Normal kBetweenDomains{50, 20};
-// How many members' company is as likely as a domain of one's own.
+// The prior weight of a new domain, in units of the pull of one member of an existing domain.
 constexpr double kPullOfANewDomain = 3;
 constexpr double kLogOddsOfASharedPrefix = 3;
 
@@ -30,7 +30,7 @@ constexpr size_t kPairsInOneStep = 20'000;
 struct Evidence {
   double weight = 0;
   double sum = 0;
-  double log_likelihood = 0;  // were the delay 0
+  double log_likelihood = 0;  // if the delay were 0
 
   void add(double delay_ms, double deviation_ms, double sign = 1) {
     const double precision = sign / (deviation_ms * deviation_ms);
@@ -42,7 +42,7 @@ struct Evidence {
     return {weight + other.weight, sum + other.sum, log_likelihood + other.log_likelihood};
   }
   double mean() const { return sum / weight; }
-  // Over all delays above 0.
+  // The log-likelihood, integrated over all positive delays.
   double log_marginal() const {
     const double positive = std::erfc(-mean() * std::sqrt(weight / 2)) + 1e-300;
     return log_likelihood + sum * mean() / 2 + std::log(positive / std::sqrt(weight));
@@ -70,7 +70,8 @@ DomainSampler::DomainSampler(std::vector<Site> sites, uint64_t seed)
       group_(sites_.size()),
       access_ms_(sites_.size(), kAccess.mean_ms),
       domains_(sites_.size()) {
-  // All begin in one group, but for each further region that is stated.
+  // All sites begin in one group, except that each further region that members have stated gets its
+  // own.
   const auto first_stated = std::ranges::find_if(sites_, &Site::stated);
   for (size_t site = 0; site < sites_.size(); ++site) {
     if (!sites_[site].stated || sites_[site].region == first_stated->region) continue;

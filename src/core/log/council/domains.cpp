@@ -50,7 +50,8 @@ void DistanceReporter::poll(Alarm& alarm) {
 Domains::Domains(Replica& replica)
     : replica_(replica), next_guess_(replica.now() + kQuickestReports) {}
 
-// Each guess differs a little by chance, so small changes are no reason for another.
+// Each estimate of the domains differs a little by chance, so a small change in the distances does
+// not cause a new one.
 void Domains::on_distances(MemberId from, const Distances& distances) {
   if (!replica_.ledger().roster().find(from)) return;
   Distances& known = reports_[from];
@@ -79,7 +80,7 @@ void Domains::begin_guessing() {
   const Transport& transport = replica_.transport;
   const Roster& roster = replica_.ledger().roster();
   std::erase_if(reports_, [&](const auto& report) { return !roster.find(report.first); });
-  // One that has not reported is taken to be set up like this peer.
+  // A member that has not reported yet is assumed to state its region if this peer does.
   const bool stated = !replica_.context.config.region.empty();
   std::vector<DomainSampler::Site> sites{{transport.self().profile.region, stated}};
   sampled_ = {replica_.id()};

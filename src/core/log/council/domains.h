@@ -7,7 +7,8 @@
 
 namespace lanternhall::control {
 
-// A member whose user has stated no region tells each host how far it is from the others.
+// Reports this member's round trips to each new host, unless its user has stated a region. The host
+// infers failure domains from those reports.
 class DistanceReporter {
  public:
   explicit DistanceReporter(Replica& replica) : replica_(replica) {}
@@ -28,13 +29,14 @@ class Domains {
   explicit Domains(Replica& replica);
 
   void on_distances(MemberId from, const Distances& distances);
-  // Takes the next guess a step further, if anything has changed.
+  // If anything has changed, does the next step of computing a new guess.
   void review();
 
   // False while a new host has yet to hear from the members.
   bool known() const { return !infers() || !guessed_.empty(); }
   Domain of(const Contact& member) const;
-  // Numbers their domains in order of appearance. Empty until those are known.
+  // Gives each member the number of its domain, counting domains in order of appearance. Returns an
+  // empty list until the domains are known.
   std::vector<size_t> label(std::span<const Contact* const> members) const;
 
  private:

@@ -7,7 +7,8 @@ namespace {
 
 // The vote of a disk that takes longer is of no use.
 constexpr Duration kLongestUsefulWrite = 1500ms;
-// For one step, besides this peer's round trips and writes. A leave that gets nowhere is on time.
+// The time allowed for one step, besides this peer's round trips and writes. A leave that makes no
+// progress is not extended.
 constexpr Duration kLongestStep = 2500ms;
 
 }  // namespace

@@ -6,14 +6,14 @@
 
 namespace lanternhall::control {
 
-// Whether a leave waits beyond its time. It does only while those who stay depend on this peer's
-// seat, and it sees that seat being handed on.
+// Decides whether a leaving voter waits beyond the usual time for a leave. It does so only while
+// the remaining members depend on its seat, and it can see progress in handing that seat on.
 class LeaveExtension {
  public:
   explicit LeaveExtension(const Replica& replica) : replica_(replica) {}
 
   void poll();
-  // When the wait ends unless something more happens.
+  // When the wait ends, unless there is more progress.
   Time until() const;
 
  private:
@@ -26,7 +26,7 @@ class LeaveExtension {
   Stage stage_;
   Time staged_at_ = kLongAgo;
   Position durable_ = 0;
-  Time disk_moved_at_ = kLongAgo;  // it last finished a write, or had none to do
+  Time disk_moved_at_ = kLongAgo;  // when the disk last finished a write, or had none to do
 };
 
 }  // namespace lanternhall::control

@@ -15,17 +15,19 @@ constexpr int kAmpleChildren = 8;
 constexpr double kHardToReach = 0.1;
 constexpr double kLagging = 0.1;
 constexpr double kSeatedBonus = 2.5;
-// With a seat, it is elected as it takes over, which saves a hand-over.
+// If the backup root has a seat, it is elected host as it takes over the tree, which saves a
+// transfer.
 constexpr double kBackupRootBonus = 50;
 constexpr double kOtherDomainBonus = 1.5;
 constexpr double kBonusPerRankHeld = 1.25;
 constexpr double kMeritWorthANewHub = 2;
 constexpr Duration kRoundTripThatHalvesMerit = 300ms;
 
-// A seat's worth for each factor of e in merit, where sharing a domain with one voter costs 1.
+// What a factor of e in merit adds to a candidate's score. Sharing a domain with one voter
+// subtracts 1.
 constexpr double kWorthOfMerit = 0.07;
-// The share of a call that three seats must save from an outage to be worth two seats fewer. Half
-// as much keeps them.
+// Three seats are chosen over five if they save this share of the call from a domain's outage. Once
+// chosen, they are kept while they save half as much.
 constexpr double kWorthTwoSeats = 0.06;
 
 using Choice = ShortList<const Applicant*, kMaxSeats>;
@@ -36,7 +38,7 @@ double merit_as_heir(const Applicant& applicant) {
 }
 
 // The second in line is a hub, so replacing it can cost every page a new connection. A page's
-// measured uplink wanders, so one in that place counts as the equal of any that is not far better.
+// measured uplink varies, so the hub counts as the equal of any voter that is not far better.
 double merit_as_hub(const Applicant& hub, std::span<const Applicant> voters) {
   const double own = merit_as_heir(hub);
   double merit = own;
@@ -47,7 +49,8 @@ double merit_as_hub(const Applicant& hub, std::span<const Applicant> voters) {
   return merit;
 }
 
-// A relayed path may run through the very host whose death the voters must agree on.
+// Voters need direct paths to each other, since a relayed path may run through the very host whose
+// death they must agree on.
 bool meets_all(const Choice& choice, const Applicant& applicant) {
   return std::ranges::all_of(choice, [&](const Applicant* chosen) {
     return can_meet(chosen->profile, applicant.profile);
@@ -94,7 +97,7 @@ Domain largest_domain(std::span<const Applicant> applicants) {
 Choice choose(size_t seats, std::span<const Applicant> applicants, const Domain* home) {
   std::vector<double> worth;
   for (Applicant applicant : applicants) {
-    applicant.profile.lag_ms = 0;  // it comes and goes too quickly to move seats for
+    applicant.profile.lag_ms = 0;  // lag changes too quickly to move seats for
     const double merit = merit_as_heir(applicant) * (applicant.seated ? kSeatedBonus : 1);
     worth.push_back(kWorthOfMerit * std::log(merit));
   }
@@ -123,7 +126,8 @@ Choice choose(size_t seats, std::span<const Applicant> applicants, const Domain*
   return choice;
 }
 
-// Where some domain must hold a majority, the largest leaves the fewest outside it.
+// If some domain must hold a majority of the seats, the largest is chosen, since that leaves the
+// fewest members outside it.
 Choice choose(size_t seats, std::span<const Applicant> applicants) {
   const Choice spread = choose(seats, applicants, nullptr);
   const double cost = stranded(spread, applicants);
@@ -174,7 +178,7 @@ MemberList plan_council(std::span<const Applicant> applicants, bool domains_know
   const bool take_large = large.size() == kLargeCouncil && !stays_small;
   const Choice& choice = take_large ? large : small;
   if (std::ranges::none_of(choice, &Applicant::absent)) return ids_of(choice);
-  // Four seats tolerate no more than three.
+  // Four seats tolerate no more failures than three, so a council has three or five.
   const MemberList five = take_large ? with_stand_ins(kLargeCouncil, applicants) : MemberList{};
   return five.size() == kLargeCouncil ? five : with_stand_ins(kSmallCouncil, applicants);
 }

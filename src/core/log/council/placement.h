@@ -28,13 +28,16 @@ using Preference = std::function<double(MemberId)>;  // a factor on a member's m
 // From 1 down to 0, as the round trip grows.
 double nearness(const Applicant& applicant);
 
-// The council to aim for: the one that strands the fewest members when any one domain fails, with
-// five seats unless three do better. Among equals it prefers good hosts, and those already seated.
-// An absence never makes it smaller: absent voters are named where nobody can replace them.
-// Until the domains are known, its size is kept.
+// Chooses the council to aim for, which is the one that leaves the fewest members without a quorum
+// when any one failure domain fails. It has five seats unless three do better. Among equally good
+// councils, it prefers members who would host well and members who already have seats.
+//
+// An absence never shrinks the council, so an absent voter is kept if nobody can replace it. The
+// size also stays the same until the domains are known.
 MemberList plan_council(std::span<const Applicant> applicants, bool domains_known);
 
-// Orders voters by who should host next. `previous` is the order so far, which a small gain keeps.
+// Ranks the voters by who should host next. The `previous` ranking is kept unless a new one is
+// clearly better.
 MemberList rank_succession(std::span<const Applicant> voters, const Domain& hosts,
                            const MemberList& previous);
 

@@ -73,9 +73,11 @@ bool SeatChanges::disbands_in_outage() const {
          std::ranges::count_if(replication_.members(), could_sit) < (leaving ? 2 : 1);
 }
 
-// Any one of these voters can then bring the keeper the log, and begin the next meeting.
+// Hands the council over to the keeper, in two steps. Any one of the present voters can then bring
+// the keeper the log, and begin the next meeting.
 void SeatChanges::cede_to_keeper() {
-  // Nothing more is acknowledged afterwards, and the keeper may yet return.
+  // Nothing is acknowledged after this step, so a leaving host first gives the keeper time to
+  // return.
   if (replica_.attendance.is_leaving() &&
       replica_.now() < replica_.context.departure.end_of(leave_budget::kQueuedRequests))
     return;
@@ -105,7 +107,8 @@ bool SeatChanges::take_seats_from_keeper(const MemberList& plan) {
   return vacancy;
 }
 
-// The host and the keeper could go on without it, but the call would not outlive the host.
+// Whether the other member of a pair is lost. The host and the keeper could go on without it, but
+// the call would then not survive the host's death.
 bool SeatChanges::has_lost_companion() const {
   const auto is_lost = [this](const Seat& seat) {
     if (seat == kKeepersSeat || seat.member == replica_.id()) return false;
@@ -131,7 +134,8 @@ bool SeatChanges::move_one_seat(const MemberList& plan) {
   MemberId surplus = kNobody;
   MemberId silent = kNobody;
   bool stuck = false;
-  // Two of three survive no further fault, but a pair and the keeper do.
+  // A council of three with one silent member survives no further failure. A pair with the keeper
+  // does.
   const auto gives_way_to_keeper = [&](const Seat& seat) {
     return seating.members() == 3 && replication_.keeper_seat().is_responsive() &&
            replication_.find(seat.member)->silence(replica_.now()) > kSilentUntilKeeperSits &&
@@ -169,12 +173,14 @@ bool SeatChanges::move_one_seat(const MemberList& plan) {
     if (!departure_is_pending()) change_to({with(council, recruit->run)});
     return true;
   }
-  // The rest would be no majority without the voter that must go, so a silent one goes first.
+  // If the others would have no majority once the departing voter is removed, a silent voter is
+  // removed first.
   if (stuck && !vacancy && silent != kNobody) remove(silent);
   return stuck || vacancy;
 }
 
-// Beside a companion that has just died, the keeper is worth more than a third member.
+// If the host's companion has just died, the keeper's seat is worth more than a third member's. So
+// the keeper is replaced only once every voter has answered lately.
 bool SeatChanges::may_displace_keeper(const Progress& recruit) const {
   const Seating& seating = replica_.store.seating();
   if (!seating.seats_keeper() || !replication_.keeper_seat().is_responsive()) return true;
@@ -184,9 +190,9 @@ bool SeatChanges::may_displace_keeper(const Progress& recruit) const {
          });
 }
 
-// Without the keeper, two members need both their disks, and one that is idle may have hung
-// unnoticed. So one of three who must go, but still serves, then waits for a member who can take
-// its place. A host that leaves has no time for that.
+// Two members without the keeper need both their disks, and an idle disk may have hung unnoticed.
+// So if one of three voters must go but still works, it keeps its seat until another member can
+// take it. A host that is leaving has no time for that.
 bool SeatChanges::holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const {
   const Council& council = replica_.store.council();
   const Progress* voter = replication_.find(seat.member);
@@ -219,7 +225,7 @@ Position SeatChanges::stored_by(const Seating& seating) const {
   });
 }
 
-// It may be a recruit's.
+// A departure that is not yet committed may be that of the member who is about to get a seat.
 bool SeatChanges::departure_is_pending() const {
   return replica_.any_uncommitted([](const Entry& entry) {
     return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kLeave ||
@@ -243,8 +249,8 @@ bool SeatChanges::remove(MemberId member) {
                     .third = smaller.size() == 2 ? *seat_of(seating.council, member) : Seat{}});
 }
 
-// The quorums of any two councils that can be in force must meet. Going back to the committed one
-// keeps that, and frees a host whose change cannot commit.
+// Goes back to the committed council, so that a host whose change cannot commit is not stuck. That
+// is safe, because the quorums of any two councils that can be in force still intersect.
 void SeatChanges::undo() {
   const Seating& committed = replica_.ledger().seating();
   if (replication_.established() && !replica_.store.seating().has_quorums_of(committed) &&
@@ -252,8 +258,9 @@ void SeatChanges::undo() {
     propose(committed);
 }
 
-// Every majority of the council that follows an odd one is also a majority of that, but not the
-// other way round. So a change that this peer's log ends in could only hinder the next election.
+// Every majority of the council that follows an odd-sized one is also a majority of that one, but
+// not the other way round. So an uncommitted change at the end of this log could only make the next
+// election harder.
 void SeatChanges::withdraw_change() {
   const Seating& committed = replica_.ledger().seating();
   if (replication_.established() && committed.council.size() % 2 == 1 && !committed.is_joint &&
@@ -268,10 +275,11 @@ bool SeatChanges::may_change() const {
 }
 
 bool SeatChanges::change_to(const Seating& next) {
-  // A host that hears too few is more likely cut off than bereaved.
+  // A host that hears too few voters is more likely to be cut off than to have lost them all.
   if (!responsive(next)) return false;
-  // Answers prove little: they get through a full link that no entry does. The mark stands still,
-  // so that a busy log does not put the change off for ever.
+  // The new voters must have stored entries, since mere answers get through a full link that no
+  // entry does. The position that they must reach is fixed at the first try, so that a busy log
+  // does not put the change off for ever.
   if (!change_waits_for_) change_waits_for_ = replica_.commit();
   if (stored_by(next) < std::max(*change_waits_for_, members_.overdue())) return false;
   propose(next);

@@ -17,7 +17,7 @@ class SeatChanges {
 
   // False if there is nothing to do.
   bool step_toward(const MemberList& plan);
-  // The last thing that a leader does, unless it has handed over.
+  // A leader calls this last, unless it has handed over.
   void withdraw_change();
 
  private:
@@ -39,14 +39,15 @@ class SeatChanges {
   bool departure_is_pending() const;
   void undo();
   bool remove(MemberId member);
-  // Of `next`, only the quorums count.
+  // Only the quorums of `next` are used.
   bool change_to(const Seating& next);
   void propose(const Seating& next);
 
   Replica& replica_;
   Replication& replication_;
   const VoterChanges& members_;
-  std::optional<Position> change_waits_for_;  // the commit when the next change was first wanted
+  // The commit position when the next change was first wanted.
+  std::optional<Position> change_waits_for_;
 };
 
 }  // namespace lanternhall::control

@@ -34,7 +34,8 @@ bool VoterChanges::anyone_stays() const {
                              [this](const Progress& member) { return stays(member); });
 }
 
-// Losing its seat does not clear a member, or it would be first in line for that seat again.
+// A slow member stays marked after it has lost its seat, or it would at once be first in line for
+// that seat again.
 void VoterChanges::find_laggards() {
   const Time now = replica_.now();
   if (now - sampled_at_ >= kLongestLag) {
@@ -102,7 +103,8 @@ bool VoterChanges::is_wanted(const Progress& member) const {
   return member.unwanted_until <= replica_.now() && member.silence(replica_.now()) <= kExpireAfter;
 }
 
-// A host without children feeds nobody, but anyone may succeed one that cannot go on.
+// A host that can have no children would feed nobody. But if this host cannot go on, even such a
+// member may succeed it.
 bool VoterChanges::may_host(const Progress& member) const {
   if (member.lacks_keeper && replication_.keeper().in_touch()) return false;
   if (member.is_tab && needs_native_host()) return false;
@@ -234,14 +236,16 @@ bool VoterChanges::vacate(MemberId member) {
 void VoterChanges::release(MemberId member, uint64_t rest) {
   Progress* resting = replication_.find(member);
   if (!resting || willing(*resting)) return;
-  // Its fitness says only that it cannot write, and that alone would leave it its seat.
+  // A resting member that cannot write reports only that, which would not cost it its seat. So the
+  // seat is taken from it here.
   if (resting->fitness == Fitness::kCannotWrite ? !vacate(member) : replica_.has_seat(member))
     return;
   resting->released = rest;
   replication_.prod(*resting);
 }
 
-// Everyone is told, since whoever begins to leave as the host changes has nobody to ask.
+// Asks leaving members to stay while the log needs them. Everyone is told, since a member that
+// begins to leave during a change of host has no host to ask.
 void VoterChanges::detain_leavers() {
   const auto leaves = [](const Progress& member) { return member.fitness == Fitness::kLeaving; };
   // A member is presumed fit until its first reply.

@@ -21,7 +21,7 @@ class VoterChanges {
 
   Domains& domains() { return domains_; }
   SeatChanges& seats() { return seats_; }
-  // Gives the member a seat and keeps it there. kNobody for none.
+  // Gives the member a seat and keeps it there. kNobody ends that.
   void require(MemberId member);
   void review_now() { next_review_ = kLongAgo; }
   // Has the member's seat taken away, if it has one. True once that is committed.
@@ -32,33 +32,34 @@ class VoterChanges {
   void detain_leavers();
   void poll(Alarm& alarm);
 
-  // It has a seat or is a deputy, and that is committed.
+  // The member has a seat or is a deputy, and that is committed.
   bool may_succeed(const Progress& member) const;
   MemberList succession() const;
   MemberId best_successor(const Preference& preference = {}) const;
   bool outclassed_by(MemberId member) const;
-  // Answers, stores, and is this run of a member that is staying.
+  // The member answers, stores entries, is in its current run, and is not about to leave or sleep.
   bool fit(const Progress& member) const;
   bool stays(const Progress& member) const;
   static bool lags(const Progress& member) { return member.overdue != 0; }
   // Every voter should have stored the log this far by now.
   Position overdue() const { return overdue_; }
   bool may_host(const Progress& member) const;
-  // Gets every heartbeat, and no answer is overdue.
+  // The member is sent every heartbeat, and none of its answers is overdue.
   bool prompt(const Progress& member) const;
   bool answering(const Progress& member) const;
   bool anyone_answers() const;
   // Some member may yet succeed this host, though it has had no time to answer.
   bool anyone_stays() const;
-  // Members are to hold seats, which they can only if one of them hosts. A tab holds none.
+  // The council's policy gives seats to members, which needs a native host, since a tab can hold no
+  // seat.
   bool needs_native_host() const;
 
  private:
   bool is_placed(const Progress& member) const;
   void find_laggards();
-  // This host is going for good, and only resting members are left to carry on.
+  // This host is leaving for good, and only members who are about to sleep could succeed it.
   bool needs_the_resting() const;
-  // Is staying and can write, as far as it last said, and has not been silent for long.
+  // The member last said that it is staying and can write, and it has not been silent for long.
   bool willing(const Progress& member) const;
   bool is_wanted(const Progress& member) const;
   Applicant own_application() const;
@@ -73,7 +74,7 @@ class VoterChanges {
   MemberList deputies_;
   MemberId required_ = kNobody;
   Time next_review_ = kLongAgo;
-  // The commit at the last two samples. Every voter should have stored the earlier by now.
+  // The commit position at the last two samples. Every voter should have stored the earlier by now.
   Position overdue_ = 0;
   Position sampled_ = 0;
   Time sampled_at_ = kLongAgo;

@@ -38,7 +38,7 @@ bool Answers::answer_if_retry(RequestId id) {
 
 void Answers::refuse(RequestId id, std::string_view why, bool may_have_applied) {
   if (answer_if_retry(id)) return;
-  // Its first try may be in a part of the log that this run has not read.
+  // The request's first try may be in a part of the log that this run has not read.
   may_have_applied |= tokens_.erase(id) > 0 && !has_applied_own_join(replica_);
   replica_.context.driver.notify(Refused{id, std::string(why), may_have_applied});
 }

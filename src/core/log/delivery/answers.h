@@ -13,21 +13,23 @@ class Answers {
   explicit Answers(Replica& replica)
       : replica_(replica), applied_(replica.context.config.applied_requests) {}
 
-  // Every request comes here first. Returns its place among all of this run's requests.
+  // Must be called first for every request. Returns its serial number among this run's requests.
   uint64_t open(const Request& request);
-  // False unless an earlier run's request with the same token has taken effect.
+  // If an earlier run's request with the same token has taken effect, acknowledges this one and
+  // returns true.
   bool answer_if_retry(RequestId id);
   void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
-  // The request's own entry has been applied.
+  // Answers a request whose own entry has just been applied.
   void give_verdict(RequestId id, const Entry& entry, const Outcome& outcome);
 
-  // For every entry, before any verdict on it is given.
+  // Must be called for every entry, before give_verdict().
   void on_applied(const Entry& entry, const Outcome& outcome);
-  // A request for the council of servers is answered only once they have the seat.
+  // A request to make the servers the council is waiting. It is answered only once the keeper has
+  // the seat.
   bool awaits_keeper() const { return !awaiting_keeper_.empty(); }
   void give_up_on_keeper(std::string_view why);
 
-  // While its token could be forgotten in a crash, no request may go out.
+  // Holds all requests back. That is needed while a crash could lose the record of their tokens.
   void hold(bool holds) { is_held_ = holds; }
   bool is_held() const { return is_held_; }
   // Some open request may be a retry.
@@ -45,12 +47,13 @@ class Answers {
   bool is_held_ = false;
   std::map<RequestId, RequestToken> tokens_;  // of the open requests that may be retries
   std::vector<RequestId> awaiting_keeper_;
-  // Such changes of council, by any run. Until they are done, a retry is a request like the first.
+  // Requests of any run to make the servers the council, which are applied but not yet carried out.
+  // Until they are, a retry of one is treated as a new request.
   std::vector<AppliedRequests::Effect> effects_under_way_;
 };
 
 bool has_applied_own_join(const Replica& replica);
-// Until then the ledger tells of people who may be long gone.
+// Whether the ledger shows the present. Before that, it lists people who may have left long ago.
 bool has_caught_up(const Replica& replica);
 // The servers are the council, and no host has been able to acknowledge anything for seconds.
 bool is_in_outage(const Replica& replica);

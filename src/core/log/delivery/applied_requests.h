@@ -8,8 +8,9 @@
 
 namespace lanternhall::control {
 
-// This member's latest requests that took effect, by their tokens, so that a later run knows a
-// retry. It follows from the log, and is stored only for the entries that a snapshot passes over.
+// Remembers which of this member's latest requests took effect, by their tokens, so that a later
+// run can recognise a retry. The list can be rebuilt from the log, so it is stored only for the
+// entries that a snapshot has replaced.
 class AppliedRequests {
  public:
   struct Effect {

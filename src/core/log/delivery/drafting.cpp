@@ -41,7 +41,8 @@ constexpr auto kEntryKinds = std::to_array<std::pair<RequestKind, EntryKind>>({
     {RequestKind::kVote, EntryKind::kBallot},
 });
 
-// What a request that sets something may have as its target.
+// The words that a request to change a setting may have as its target, and the refusal for any
+// other.
 struct Choice {
   std::span<const std::string_view> words;
   std::string_view refusal;
@@ -165,7 +166,8 @@ std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
   const bool unbans = order.kind == EntryKind::kUnban;
   const Verdict nobody = unbans ? Verdict::kNotBanned : Verdict::kNoSuchMember;
   Targets targets = targets_of(request, ledger);
-  // The kick that it undoes may still be waiting.
+  // An unban may name someone who is still on the roster, because the kick that it lifts is not
+  // saved yet.
   if (const Member* member = ledger.roster().find_by_sight(request.target);
       unbans && member && targets.empty() && knowledge == Knowledge::kOfNeighbour) {
     targets.push_back(member->id);
@@ -177,7 +179,8 @@ std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
         knowledge == Knowledge::kUnsure && request.target.size() <= kMaxNameBytes;
     return may_be_new ? std::nullopt : std::optional(nobody);
   }
-  // Without an account it is a visitor, on whom the order falls only if that has joined by then.
+  // A target without an account is a visitor. The order affects it only if it has joined by the
+  // time that the order is applied.
   const Account* target = ledger.account(targets[0]);
   const std::string_view name =
       target ? name_as_held(target->member, request.target, ledger)

@@ -7,8 +7,8 @@
 namespace lanternhall::control {
 namespace {
 
-// Measured loss lags by seconds on a path without media, so repeats there do not go by it. At 20%
-// loss, one order in 400,000 then misses a member, and one other event in 3,000.
+// On a path without media the measured loss is seconds out of date, so the number of repeats is
+// fixed. At 20% loss, one order in 400,000 then misses a member, and one other event in 3,000.
 constexpr int kRepeatsOfAnOrder = 7;
 constexpr int kRepeatsOfAnEvent = 4;
 constexpr Duration kSlowRepeatOfOrders = 500ms;
@@ -18,7 +18,8 @@ constexpr Duration kSpacingPerMember = 1ms;
 constexpr size_t kMostRepeatedBytes = kEntriesBudget / 2;
 constexpr size_t kMostUnaskedBytes = 8 * kEntriesBudget;
 
-// A call is calm while telling everything at once would take less of the uplink than this.
+// A call counts as calm while sending each event to everyone at once would take less than this
+// share of the uplink.
 constexpr double kCalmShare = 0.1;
 constexpr size_t kMostAuthorsInABusyCall = 12;  // that the host answers itself
 constexpr Duration kMemory = 2s;
@@ -45,7 +46,8 @@ Position EventPush::send(MemberId to, Position after, News news, Priority priori
   news.previous = {replica_.store.term_at(after), after};
   news.earlier_tag = replica_.store.tag_at(after);
   after = replica_.store.pack(after, news.commit.position, entries);
-  // What is withheld counts as sent and lost, so its receiver asks for it.
+  // Entries that are withheld are treated as if they were lost on the way, so the receiver asks for
+  // them later.
   std::array<uint8_t, kEntriesBudget> sifted;
   Writer out(sifted);
   TextGate(replica_, to).sift(news.previous.position, entries.written(), out);
@@ -165,7 +167,8 @@ void EventPush::spread(Position after, Position through) {
   const bool leading = replica_.leader.is_self();
   const std::vector<MemberId>& children = replica_.tree.children();
   const std::span<const Member> members = replica_.ledger().roster().members();
-  // The tree alone then tells most members. Their answers to heartbeats show whom it has missed.
+  // In a large call, most members get events through the tree alone. Their answers to heartbeats
+  // show whom it has missed.
   const bool is_large = replica_.transport.is_large_call();
   Position order = 0;
   bool eventful = false;  // changes of council alone are no reason to tell everyone
@@ -257,7 +260,8 @@ Position EventPush::start_for(MemberId member, Listener& listener, Position thro
   }
   const size_t depth = listener.everyone ? listener.starts.size() : copies_for(member);
   const Position recent = std::max(listener.starts[depth - 1], has);
-  // Nobody is told of a change of council alone, so an order may follow a hole.
+  // Nobody is told of a mere change of council, so an order may come after entries that the member
+  // lacks.
   if (listener.wants_reply()) return store.first_within(kEntriesBudget, has, through);
   return std::min(fresh, store.first_within(kMostRepeatedBytes, recent, through));
 }
@@ -274,8 +278,8 @@ void EventPush::serve(MemberId member, Listener& listener) {
   }
   listener.due = kNever;
   if (commit_of(member) >= through || !replica_.ledger().may_read(member)) return;
-  // Once the call is busy, the tree takes over, or one who is never up to date would be told for
-  // ever.
+  // Once the call is busy, delivery is left to the tree. Otherwise a member that never catches up
+  // would be sent events directly for ever.
   if (listener.everyone && !calm_ && listener.order == 0 && !listener.waiting &&
       replica_.context.place.is_root && std::ranges::count(replica_.tree.children(), member) == 0) {
     return;

@@ -6,27 +6,31 @@
 
 namespace lanternhall::control {
 
-// Tells others of new committed entries, unasked. Every peer tells its children in the tree. The
-// host also tells each author, and everyone else of orders and of all that happens in a calm call.
-// Nothing here is reliable: whoever finds that it lacks something fetches it.
+// Sends newly committed entries to other members without being asked. Every peer sends them to its
+// children in the tree. The host also sends each entry directly to its author. It sends orders
+// directly to everyone, and in a quiet call all other entries too.
+//
+// None of this is reliable. A member that notices a missing entry fetches it: see Fetcher.
 class EventPush {
  public:
   explicit EventPush(Replica& replica) : replica_(replica) {}
 
-  // A relay may not feel an overload that it adds to, as behind a link that the call shares.
+  // Says that a link further up the tree is overloaded, so nothing should be sent twice. A relay
+  // cannot always notice that itself, for example behind a link that the whole call shares.
   void set_sparing_above(bool sparing) { sparing_above_ = sparing; }
   void note_commit(MemberId member, Position commit);
-  // What the member last said that it has, or 0.
+  // The commit position that the member last reported, or 0.
   Position commit_of(MemberId member) const;
-  // One datagram now, with what the member is known to lack if that fits.
+  // Sends the member one datagram now, with the entries that it is known to lack if they fit.
   void tell(MemberId member, bool wants_reply = false);
-  // The member waits for an answer that it should have had.
+  // The member is still waiting for an answer that it should already have.
   void remind(MemberId author);
-  // What is committed so far is on its way to the member in an answer.
+  // Stops pushing what is committed so far to that member, since the answer to its fetch has it.
   void leave_to_fetches(MemberId member);
-  // The last words to a member that the entry just applied has removed.
+  // Sends the last entries to a member that has been removed by the entry just applied.
   void send_farewell(MemberId member);
-  // The host's word of who is muted, which holds until the log has been applied that far.
+  // Takes the host's list of muted members, which is used until this peer has applied the log as
+  // far as `as_of`.
   void on_muted(Position as_of, ByteView members);
   void tell_muted(MemberId member);
   void add_muted_to(std::vector<MemberId>& silenced) const;
@@ -41,11 +45,12 @@ class EventPush {
 
   struct Listener {
     Position sent = 0;
-    std::array<Position, 5> starts{};  // of what was new in its last datagrams
-    Position order = 0;                // the newest that it is being told of
+    // Where the new entries began in each of the last datagrams to it.
+    std::array<Position, 5> starts{};
+    Position order = 0;  // the newest order that it is being sent
     int repeats = 0;
-    bool everyone = false;  // it is told because everyone is
-    bool waiting = false;   // for the answer to a request
+    bool everyone = false;  // it is on the list only because everyone is
+    bool waiting = false;   // it waits for the answer to a request
     Time last_sent = kLongAgo;
     Time due = kNever;
 
@@ -73,7 +78,9 @@ class EventPush {
   std::vector<MemberId> untold_of_mutes_;  // in this round of slow repeats
   std::vector<MemberId> muted_;
   Position muted_as_of_ = 0;
-  Time calm_at_ = kLongAgo;  // the cost of recent events, had each gone out at once with repeats
+  // Measures how busy the log is, as the time by which all recent events would have been sent, had
+  // each gone out at once with its repeats.
+  Time calm_at_ = kLongAgo;
   bool sparing_above_ = false;
   bool calm_ = true;
 };

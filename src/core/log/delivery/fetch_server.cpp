@@ -25,7 +25,8 @@ bool FetchServer::may_read(const Job& job) const {
   return votes || replica_.ledger().may_read(member);
 }
 
-// Whoever may reopen the call passes on to the keeper what that has lost, of whichever meeting.
+// A member that may reopen the call may read the entries of any meeting, so that it can give the
+// keeper what the keeper has lost.
 std::optional<Position> FetchServer::salvage_after(MemberId member) const {
   const LogStore& store = replica_.store;
   const Ledger& ledger = replica_.whole_ledger();
@@ -66,7 +67,8 @@ void FetchServer::send_salvage(const Job& job, const News& packed) {
                      job.priority);
 }
 
-// A crowd that shares one source all finish last. Those who are served first can serve the rest.
+// If a crowd shares one source evenly, everyone finishes late. So only a few are served at a time,
+// and they can then serve the rest.
 bool FetchServer::is_too_busy_for(const Snapshot& start) const {
   const LogStore& store = replica_.store;
   const Position after = std::max(start ? start->covers : 0, store.base());
@@ -78,7 +80,7 @@ bool FetchServer::is_too_busy_for(const Snapshot& start) const {
 
 void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   const LogStore& store = replica_.store;
-  // A question comes in copies on a lossy path, and each would bring the whole answer.
+  // On a lossy path a question is sent several times, and only its first copy is answered.
   if (questions_.size() > 2 * kMaxMembers) questions_.clear();
   const std::pair question(from.boot, fetch.question);
   if (std::exchange(questions_[from.id], question) == question) return;
@@ -94,9 +96,9 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   Stretch& first = *job->fetch.wanted.begin();
   const bool is_fresh = fetch.purpose == Fetch::Purpose::kFreshStart;
   if (is_fresh || fetch.purpose == Fetch::Purpose::kStart) {
-    // A run that is yet to be let in will be offered a snapshot then, unless it has a seat: the
-    // leader may need its disk to let anyone in.
-    // One that is left over from a meeting is let in only once the log has told it so.
+    // A run that has yet to be admitted is offered a snapshot when it is, unless it has a seat,
+    // since the leader may need its disk to admit anyone. A run that is left over from an earlier
+    // meeting is admitted only once it has read that in the log.
     const Seat run{from.id, from.boot};
     const bool joined = replica_.ledger().present(run) || replica_.ledger().is_left_over(run);
     const bool manages_without = !replica_.ledger().roster().find(from.id) &&
@@ -202,7 +204,8 @@ bool FetchServer::send_next(Job& job) {
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
   News news = replica_.news();
-  // A host passes on to the keeper what that has missed, of whichever meeting.
+  // The host may read the entries of any meeting, so that it can give the keeper what the keeper
+  // has missed.
   const bool is_for_keeper =
       job.fetch.purpose == Fetch::Purpose::kBackfill && job.asker == replica_.leader.id();
   const bool is_withheld =

@@ -8,18 +8,19 @@
 
 namespace lanternhall::control {
 
-// Answers fetches, from memory or from the disk. Askers take turns at what the pacer leaves, and
-// each has one question at a time: a new one replaces the last.
+// Answers other members' fetches, from memory or from the disk. The askers take turns at the
+// bandwidth that the pacer has left. Each has one question at a time, and a new question replaces
+// its last.
 class FetchServer {
  public:
   explicit FetchServer(Replica& replica) : replica_(replica) {}
 
   void on_fetch(const Contact& from, const Fetch& fetch);
-  // For a member that means to reopen the call.
+  // Tells a member that is preparing to reopen the call what this log holds.
   Holdings answer(MemberId member, const Canvass& canvass);
-  // Reads are answered in order, so this peer's own pass through here too.
+  // The driver answers disk reads in order, so this peer's own reads must also pass through here.
   void read_for_self(const DiskRead& read);
-  // Gives back the answer to one of those.
+  // Returns the records if they answer a read_for_self().
   std::optional<Records> on_read_done(Records records);
   void poll(Alarm& alarm);
   Time last_sent() const { return last_sent_; }
@@ -28,7 +29,7 @@ class FetchServer {
   struct Job {
     MemberId asker = kNobody;
     Fetch fetch;
-    size_t stretch = 0;  // of those wanted; `after` moves on as they are sent
+    size_t stretch = 0;  // which of the wanted stretches is being sent
     Snapshot snapshot;
     std::optional<Records> from_disk;
     Priority priority = Priority::kBulk;
@@ -37,16 +38,17 @@ class FetchServer {
   };
   struct Read {
     MemberId asker = kNobody;
-    // What the disk holds after this may never have been committed.
+    // Entries on the disk after this position may never have been committed.
     Position trusted_through = 0;
   };
 
   bool may_read(const Job& job) const;
-  // After which entry that member may have this log to reopen the call with. Nothing if it may not.
+  // The position after which that member may have this log in order to reopen the call. Returns
+  // nothing if it may have none of it.
   std::optional<Position> salvage_after(MemberId member) const;
   void send_salvage(const Job& job, const News& packed);
   bool is_too_busy_for(const Snapshot& start) const;
-  // False if that was the last.
+  // Sends the answer's next datagram. Returns false if that was the last.
   bool send_next(Job& job);
   // Marks the answer's next datagram, which ends at `reached`.
   static InAnswer advance(Job& job, Position reached, Position available);
@@ -56,7 +58,7 @@ class FetchServer {
   Replica& replica_;
   Time last_sent_ = kLongAgo;
   std::map<MemberId, std::pair<BootId, uint64_t>> questions_;  // the last of each asker
-  std::set<MemberId> promoted_;                                // since this log ended
+  std::set<MemberId> promoted_;  // members who were promoted after this log ended
   std::list<Job> jobs_;
   std::list<Read> reads_;  // under way, in order
 };

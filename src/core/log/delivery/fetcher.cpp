@@ -12,7 +12,7 @@ constexpr Duration kReordering = 5ms;
 constexpr Duration kSlowestRetry = 2s;
 constexpr size_t kTriesOfASource = 3;
 constexpr Position kBackfillStep = 64;
-// A member that the tree leaves out of a busy chat keeps up by asking.
+// In a busy chat, a member that gets no events through the tree keeps up by asking at intervals.
 constexpr Duration kKeepAskingFor = 500ms;
 constexpr Duration kAskingInterval = 100ms;
 constexpr Duration kHopelessAfter = 30s;
@@ -84,7 +84,8 @@ void Fetcher::on_news(MemberId from, const News& news) {
   if (news.answer.question == 0) {
     told_at_ = replica_.now();
     note_ahead(from, news.commit.position, kReordering);
-    // What fitted came from a sender that is short of room, and the rest is to follow.
+    // The sender had room for only these entries and will send the rest, so there is no need to ask
+    // at once.
     if (through > after && replica_.commit() == through && failures_ == 0)
       due_ = replica_.now() + kAskingInterval;
     // An order may be waiting behind what is missing. Asking is then the reply.
@@ -258,7 +259,8 @@ void Fetcher::poll(Alarm& alarm) {
     early_ = {};
   }
   take_pieces();
-  // A peer that has restarted serves nothing until the call has a host again, whatever it holds.
+  // A restarted peer serves nothing until the call has a host again, so its refusals until then do
+  // not mean that the entries are gone.
   const bool advanced = std::exchange(commit_at_last_poll_, replica_.commit()) != replica_.commit();
   if (advanced || !replica_.leader.is_heard()) {
     refused_since_ = kNever;
@@ -280,7 +282,8 @@ void Fetcher::poll(Alarm& alarm) {
                        failures_ < kTriesOfASource ? replica_.post.copies_for(source_) : 1);
     answered_ = prompted_ = false;
     const Duration wait = std::max(replica_.post.timeout(source_), fastest_retry());
-    // In a crowd, more sources come to have it all the time.
+    // A source that was busy is asked again soon, since in a crowd more members have the log every
+    // moment.
     const Duration slowest =
         now - found_busy_at_ <= kSlowestRetry ? kPauseBehindVideo : kSlowestRetry;
     due_ = now + std::min(wait * static_cast<int>(1 + failures_++ / 4), slowest);

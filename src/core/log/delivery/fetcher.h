@@ -6,7 +6,7 @@
 
 namespace lanternhall::control {
 
-// Datagrams that came before others which they must follow.
+// Holds datagrams that arrived out of order, until those before them have come.
 class Pieces {
  public:
   struct Piece {
@@ -15,9 +15,9 @@ class Pieces {
     Bytes bytes;
   };
 
-  // False if it is known, or there is no room.
+  // Returns false if the piece is already held, or there is no room.
   bool keep(Position after, Piece piece);
-  // What they leave open of the stretch.
+  // The parts of the stretch that no held piece covers.
   Stretches holes(Stretch stretch) const;
 
   std::map<Position, Piece> by_start;
@@ -31,23 +31,24 @@ class Fetcher {
   Fetcher(Replica& replica, const EventPush& event_push)
       : replica_(replica), event_push_(event_push) {}
 
-  // The member has committed so much. It is asked for it unless that comes by `patience` from now.
+  // Notes that the member has committed that far. If those entries have not arrived after
+  // `patience`, the member is asked for them.
   void note_ahead(MemberId member, Position commit, Duration patience = {});
-  // Its entries must be well formed.
+  // The message's entries must be well formed.
   void on_news(MemberId from, const News& news);
-  // The snapshot, once it is whole.
+  // Returns the snapshot once all its parts have arrived.
   std::optional<StoredSnapshot> on_part(MemberId from, const SnapshotPart& part);
   void poll(Alarm& alarm);
 
   // Several questions in a row have not brought what this peer needs next.
   bool stuck() const;
   bool has_asked_everyone() const;
-  // For a long while, those who answer have not had what this peer needs next.
+  // For a long time, none of the members who answer has had what this peer needs next.
   bool hopeless() const { return hopeless_; }
 
  private:
   std::optional<Fetch> next_question() const;
-  // Entries keep coming, and nobody tells this peer of them.
+  // A lower bound on the time between two questions.
   Duration fastest_retry() const;
   bool left_out() const;
   MemberId choose_source() const;
@@ -59,18 +60,18 @@ class Fetcher {
   Replica& replica_;
   const EventPush& event_push_;
   Position goal_ = 0;
-  MemberId ahead_ = kNobody;  // who last showed that
+  MemberId ahead_ = kNobody;  // the member that last reported `goal_`
   Pieces early_;
   Pieces older_;
   Pieces parts_;
   Position parts_cover_ = 0;
-  bool doubts_tail_ = false;  // what the log holds beyond its commit does not fit
+  bool doubts_tail_ = false;  // the uncommitted end of this log contradicts what others send
 
   MemberId source_ = kNobody;
-  MemberId proven_ = kNobody;  // whose word last got through, and so is worth asking again
+  MemberId proven_ = kNobody;  // the member that was last heard, and so is worth asking again
   uint64_t question_ = 0;
   size_t failures_ = 0;          // questions in a row that brought nothing
-  Time refused_since_ = kNever;  // by a host, without a break
+  Time refused_since_ = kNever;  // since when a host has refused without a break
   Position commit_at_last_poll_ = 0;
   bool prompted_ = false;
   bool answered_ = false;

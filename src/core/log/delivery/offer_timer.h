@@ -4,7 +4,8 @@
 
 namespace lanternhall::control {
 
-// Says when unanswered requests are offered to the leader again, and by which way.
+// Decides when unanswered requests are offered to the leader again, and whether they go directly or
+// through the tree.
 class OfferTimer {
  public:
   static constexpr Duration kFastestRepeat = 40ms;
@@ -12,11 +13,11 @@ class OfferTimer {
 
   explicit OfferTimer(const Replica& replica) : replica_(replica) {}
 
-  // A request has been answered, or is the first to wait.
+  // Call this when a request has been answered, or when the first one begins to wait.
   void restart() { unanswered_since_ = replica_.now(); }
   void on_log_moved() { log_moved_at_ = replica_.now(); }
   Time unanswered_since() const { return unanswered_since_; }
-  // Others' entries have been applied since then.
+  // Other members' entries have been applied while this peer's requests were waiting.
   bool is_passed_over() const { return log_moved_at_ > unanswered_since_; }
 
   bool has_receiver() const {
@@ -38,8 +39,8 @@ class OfferTimer {
     ++offers_;
   }
 
-  // If the leader may not hear this peer, every other offer goes through the tree. While the log
-  // moves on, a request most likely only waits for its share.
+  // If the leader may be unable to hear this peer, every second offer goes through the tree. While
+  // the log keeps growing, a request is probably just waiting for its turn, so no detour is needed.
   bool wants_detour() const {
     const Time now = replica_.now();
     const bool is_stuck = now - std::max(unanswered_since_, log_moved_at_) >= kDetourAfter;

@@ -9,7 +9,7 @@
 namespace lanternhall::control {
 namespace {
 
-// An order is nearly always in the log by then.
+// An order that is not in the log after this long is handed to the members directly. That is rare.
 constexpr Duration kSpreadAfter = 500ms;
 
 }  // namespace
@@ -96,7 +96,7 @@ void OrderQueue::end_enquiry(Verdict verdict) {
   for (Unsigned& given : unsigned_) {
     if (given.serial <= covered) given.knowledge = Knowledge::kOfHost;
   }
-  // Any other verdict is about its author or its meeting, and holds for the order too.
+  // Any other verdict is about the enquiry's author or meeting, and so it holds for the order too.
   if (verdict == Verdict::kNoSuchMember || verdict == Verdict::kNotBanned ||
       verdict == Verdict::kNotWaiting || !covered)
     return;
@@ -104,7 +104,8 @@ void OrderQueue::end_enquiry(Verdict verdict) {
   unsigned_.pop_front();
 }
 
-// No verdict can come while there is no host, and the neighbours know all that has been applied.
+// While there is no host, no enquiry can be answered. But the neighbours know all that has been
+// applied, so orders are signed with what they know.
 void OrderQueue::on_level_with_neighbour() {
   if (!enquiry_covers_ || !is_in_outage(replica_)) return;
   enquiry_covers_.reset();
@@ -206,7 +207,7 @@ bool OrderQueue::has_unspread_kick() const {
           }));
 }
 
-// Once members hold one order, later ones follow at once, since they may take it back.
+// Once the members hold one unsaved order, later ones are spread at once, since they may undo it.
 void OrderQueue::spread(Alarm& alarm) {
   if (signed_.empty() || !replica_.store.is_kept() || !replica_.ledger().moderator(replica_.id()))
     return;
@@ -232,12 +233,13 @@ ByteView OrderQueue::poll(std::span<uint8_t> buffer, uint64_t chat_saved_before,
   bool is_fresh = timer_.has_new_leader();
   for (Signed& order : signed_) {
     if (lane_of(order.kind) == OrderLane::kAfterChat && order.serial >= chat_saved_before) continue;
-    // The host stores the limits that members hold in the order in which they were given.
+    // The host stores unsaved limits on chat by itself, in the order in which they were given.
     if (order.kind == EntryKind::kWhoMayChat && unsaved_.holds(decode_trusted(order.body))) {
       chat_saved_before = 0;
       continue;
     }
-    // An order that its author knew of could undo it if that came later. The host stores both.
+    // This order must be stored after the unsaved ones that its author knew of, or they could undo
+    // it. The host stores both.
     if (!unsaved_.all().empty() && unsaved_.holds_one_ahead_of(decode_trusted(order.body))) {
       if (lane_of(order.kind) != OrderLane::kAfterChat) break;
       chat_saved_before = 0;

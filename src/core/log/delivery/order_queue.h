@@ -27,7 +27,7 @@ class OrderQueue {
   void on_applied(const Entry& entry, const Outcome& outcome);
   // The ledger may have skipped to a snapshot, and so past some verdicts.
   void follow_snapshot();
-  // This peer has applied all that a neighbour has.
+  // Call this when this peer has applied everything that a neighbour has.
   void on_level_with_neighbour();
   // Refuses the orders that are not signed yet, so that a leave need not wait for them.
   void refuse_unsigned(std::string_view why);
@@ -36,15 +36,15 @@ class OrderQueue {
   void close(std::string_view why, bool saw_departure);
 
   void spread(Alarm& alarm);
-  // What to offer the leader now, written to `buffer`. Empty if nothing. An order that waits for
-  // chat is left out unless its serial is below `chat_saved_before`.
+  // Writes the orders that should be offered to the leader now into `buffer`, and returns them. An
+  // order that waits for chat is left out unless its serial is below `chat_saved_before`.
   ByteView poll(std::span<uint8_t> buffer, uint64_t chat_saved_before, Alarm& alarm);
   OfferTimer& timer() { return timer_; }
 
   size_t size() const { return unsigned_.size() + signed_.size(); }
   // The serial of the oldest order that has no answer, or UINT64_MAX.
   uint64_t oldest(bool counts_those_after_chat) const;
-  // A kick has been given of which no other member can know yet.
+  // A kick has been given that no other member can know of yet.
   bool has_unspread_kick() const;
   Time unanswered_since() const { return has_offer_ ? timer_.unanswered_since() : kNever; }
 
@@ -52,7 +52,7 @@ class OrderQueue {
   struct Unsigned {
     Request request;
     uint64_t serial = 0;
-    // The call as this peer knew it when the order was given. Unset if it had not caught up.
+    // What this peer knew of the call when the order was given. Unset if it had not caught up.
     Position seen = 0;
     uint64_t seen_index = 0;
     Targets meant;
@@ -69,7 +69,7 @@ class OrderQueue {
   };
 
   void sign_more();
-  // False if an enquiry has been signed in its place.
+  // Returns false if an enquiry had to be signed instead.
   bool sign(Unsigned& given);
   void enqueue(std::optional<RequestId> id, uint64_t serial, Entry order);
   void end_enquiry(Verdict verdict);
@@ -82,7 +82,8 @@ class OrderQueue {
   OfferTimer timer_{replica_};
   std::list<Unsigned> unsigned_;
   std::list<Signed> signed_;
-  // While an enquiry is out for the first unsigned order: the serial of the last one given by then.
+  // Set while an enquiry is out for the first unsigned order. It is the serial of the last order
+  // that had been given when the enquiry was made.
   std::optional<uint64_t> enquiry_covers_;
   uint64_t last_number_ = 0;
   bool has_offer_ = false;

@@ -19,7 +19,7 @@ void RequestQueue::submit(const Request& request, uint64_t serial) {
 
 // ---- Numbering
 
-// More than a datagram at a time helps only while nothing but the round trip holds lines up.
+// Sending several datagrams at a time helps only if the round trip is all that delays the lines.
 bool RequestQueue::may_pipeline() const {
   const Time now = replica_.now();
   return now - answered_at_ < OfferTimer::kSlowestRepeat &&
@@ -39,7 +39,7 @@ void RequestQueue::number_more(uint64_t before, bool may_leave) {
          has_room_for_number();
        unnumbered_.pop_front()) {
     const auto& [request, serial, made_at] = unnumbered_.front();
-    // A line keeps its place even as a retry, since others count each run's lines.
+    // A line of chat is queued even if it is a retry, since other members count each run's lines.
     if (request.kind == RequestKind::kChat || !answers_.answer_if_retry(request.id))
       enqueue({request.id, serial, made_at}, draft(request));
   }
@@ -57,7 +57,8 @@ void RequestQueue::enqueue(Numbered request, Entry entry) {
   numbered_.push_back(std::move(request));
 }
 
-// It must still use up its number, so it is marked for the ledger to pass over.
+// A request that turns out to be a retry must still use up its number, so it is marked for the
+// ledger to skip.
 void RequestQueue::void_if_retry(Numbered& request) const {
   Entry entry = decode_trusted(request.body);
   if (!answers_.applied().find(entry.token)) return;
@@ -193,9 +194,10 @@ Submit::Hand RequestQueue::raised_hand() const {
 
 void RequestQueue::on_deferral(Duration wait) {
   const Time now = replica_.now();
-  // A leader that defers but cannot commit is of no use.
+  // A deferral counts as progress only if the leader can still commit.
   chat_moved_at_ = std::max(chat_moved_at_, replica_.host.current_at());
-  // This peer's share grows as others fall silent, which in a short rush is soon.
+  // The wait is shortened, because this peer's share grows as others fall silent, and after a short
+  // rush they soon do.
   deferred_until_ = now + std::min(wait, (now - timer_.unanswered_since()) / 2);
   if (!leave_waits()) timer_.repeat_at(std::max(timer_.repeat_at(), deferred_until_));
 }
@@ -216,7 +218,8 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   if (numbered_.empty() || !timer_.has_receiver()) return {};
   // The snapshot that an empty log starts from could cover a request, and hide its answer.
   if (replica_.store.last() == 0 && numbered_.front().id) return {};
-  // Up to that join, an earlier run's request may yet turn out to have taken effect.
+  // Until this run has applied its own join, an earlier run's request may still turn out to have
+  // taken effect.
   if (answers_.has_retries() && !has_applied_own_join(replica_)) return {};
 
   const Time now = replica_.now();
@@ -234,7 +237,7 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
     return {};
   }
 
-  // Beyond the first datagram, lines that are on their way go again only now and then.
+  // Lines beyond the first datagram that are already on their way are repeated only now and then.
   const bool repeats_all = is_pressed || now >= repeat_all_at_ || replica_.leader.is_self();
   if (repeats_all)
     repeat_all_at_ = now + kRepeatAllAfter + replica_.post.round_trip(replica_.leader.id());

@@ -22,31 +22,34 @@ class RequestQueue {
   RequestQueue(Replica& replica, Answers& answers) : replica_(replica), answers_(answers) {}
 
   void submit(const Request& request, uint64_t serial);
-  // It goes last, once every request has its answer.
+  // The leave is sent last, once every other request has been answered.
   void submit_leave() { wants_to_leave_ = true; }
-  // Numbers as many requests as there is room for, of those whose serial is below `before`.
+  // Numbers as many requests as there is room for, but only those whose serial is below `before`.
   void number_more(uint64_t before, bool may_leave);
 
   void on_applied(const Entry& entry, const Outcome& outcome);
-  // The ledger is past this run's requests up to that number, though it may not have seen them.
+  // The ledger has skipped past this run's requests up to that number, so their verdicts may never
+  // be seen.
   void on_passed(uint64_t last_request);
   // Refuses the requests that have no number yet, so that a leave need not wait for them.
   void refuse_unnumbered(std::string_view why);
-  // Refuses the text that has no number yet, but for the first lines, which others were `shown`.
+  // Refuses the chat and posts that have no number yet, except the first `shown` lines, which other
+  // members have already seen.
   void refuse_for_want_of_room(size_t shown);
-  // The log has ended this run's requests at that number.
+  // Refuses the requests after that number, since the log will take no more from this run.
   void refuse_after(uint64_t last_request, std::string_view why);
-  // Refuses all that waits, and notes the numbers that it has given up.
+  // Refuses every waiting request, and records in `rejoin` which numbers were given up.
   void give_up_for_next_meeting(Rejoin& rejoin);
   // Answers every request. Unless this peer has applied its own departure, those that it has
   // offered may still take effect.
   void close(std::string_view why, bool saw_departure);
 
-  // What to offer the leader now, written to `buffer`. Empty if nothing.
+  // Writes the requests that should be offered to the leader now into `buffer`, and returns them.
   ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);
-  // The next datagram of that offer. Empty at its end.
+  // Returns the next datagram of that offer, or an empty view at its end.
   ByteView rest_of_offer(std::span<uint8_t> buffer);
-  // All that has a number is offered again just ahead of the order, and so mostly keeps its place.
+  // Makes all numbered requests go out again just ahead of a new order, so that the order usually
+  // does not overtake them.
   void on_order() { order_follows_ = !numbered_.empty(); }
   void on_deferral(Duration wait);
   OfferTimer& timer() { return timer_; }
@@ -58,11 +61,11 @@ class RequestQueue {
   bool leave_waits() const { return !numbered_.empty() && !numbered_.back().id; }
   // The numbered request that will give this member its place in the queue of hands.
   Submit::Hand raised_hand() const;
-  // The text of the unanswered line that has so many others ahead of it.
+  // The text of the unanswered line that has `ahead` other lines before it.
   std::optional<std::pair<std::string_view, RequestToken>> waiting_line(size_t ahead) const;
-  // Since when requests have waited without one being answered, or kNever.
+  // Since when requests have waited without any of them being answered, or kNever.
   Time chat_waits_since() const { return oldest() == UINT64_MAX ? kNever : chat_moved_at_; }
-  // The same for those that have a number, and for the leave.
+  // The same, but counting only numbered requests and the leave.
   Time unanswered_since() const { return numbered_.empty() ? kNever : timer_.unanswered_since(); }
 
  private:
@@ -98,7 +101,7 @@ class RequestQueue {
   bool order_follows_ = false;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
-  uint64_t offered_through_ = 0;  // by the present offer
+  uint64_t offered_through_ = 0;  // the last number that the present offer has sent
   uint64_t offer_ends_at_ = 0;
   uint64_t offered_alone_ =
       0;  // the only request of the last offer, if the leader is short of room

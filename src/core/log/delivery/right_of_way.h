@@ -4,14 +4,15 @@
 
 namespace lanternhall::control {
 
-// Audio keeps a least pace whatever the uplink carries, and so can keep a thin one's modem full for
-// ever. While events or the search for a parent wait behind that, media pauses now and then.
+// Pauses media now and then on a very slow uplink, so that events and the search for a parent can
+// get through. Audio is always sent at a minimum rate, so without these pauses it could keep the
+// modem's queue full for ever.
 class RightOfWay {
  public:
   explicit RightOfWay(Replica& replica) : replica_(replica) {}
 
-  // `asked_at`: since when a request of this peer has had no answer, or kNever. If a pause begins,
-  // gives the time at which there should be room.
+  // `asked_at` is since when a request of this peer has gone unanswered, or kNever. If a pause
+  // begins, returns the time at which the uplink should have room.
   std::optional<Time> poll(Time asked_at);
 
  private:

@@ -10,7 +10,7 @@ namespace {
 using Fate = UnsavedLine::Fate;
 using Loss = UnsavedLine::Loss;
 
-// An ordinary change of host is over by then.
+// Lines are not spread before this, since an ordinary change of host is over by then.
 constexpr Duration kSpreadAfter = 1s;
 constexpr Duration kFastestRepeat = 250ms;
 constexpr uint64_t kLinesInFlight = 4;
@@ -29,7 +29,8 @@ SignedLine decoded(ByteView message) {
 
 }  // namespace
 
-// A run's boot id is of one call only, so the line cannot be carried to another.
+// The signature covers the run's boot id, which belongs to one call, so the line cannot be replayed
+// in another.
 Bytes signed_part(SignedLine line) {
   line.signature = {};
   return encoded(std::string_view("lanternhall unsaved line"), line);
@@ -79,7 +80,8 @@ void UnsavedLines::on_held(MemberId from, const LinesHeld& held) {
   holds = std::max(holds, held.through);
 }
 
-// A host may hold the lines of its earlier runs, but only the servers' return can show that.
+// A host may have received the lines of the member's earlier runs. Whether it has will be known
+// only when the servers return.
 void UnsavedLines::on_restart(MemberId member) {
   const Contact* contact = replica_.transport.find(member);
   for (auto& [run, author] : authors_) {
@@ -118,7 +120,8 @@ void UnsavedLines::doubt(Author& author) {
   }
 }
 
-// Now, since a line is called saved just before its event, and a retry has none of its own.
+// Marks the retries of `first` as saved now, because a line is reported as saved just before its
+// event, and a retry has no event of its own.
 void UnsavedLines::save_retries_of(const Entry& first) {
   for (auto& [run, author] : authors_) {
     if (run.member != first.author.member || run == first.author) continue;
@@ -168,8 +171,8 @@ void UnsavedLines::review() {
     while (is_listed && !author.lines.empty() && author.saved < account->lines)
       end_first(author, Fate::kLost, Loss::kForgotten);
     if (is_of_member(run, author)) continue;
-    // A run that was dropped, or has yet to join, knocks by itself, and its requests still stand.
-    // The latter may even outlast a kick, if an unban follows.
+    // A run that was dropped, or has yet to join, knocks by itself, so its lines may still be
+    // saved. One that has yet to join may even come after a kick, if an unban follows.
     const bool may_come =
         account && (is_listed ? account->presence == Presence::kExpired : !author.was_listed);
     if (may_come) doubt(author);
@@ -203,8 +206,8 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   if (waits_since == kNever) return;
   const std::optional<PresentRun> self = present_run(ledger, replica_.seat(), ledger.applied());
   if (!self || !ledger.may_chat(replica_.id())) return;
-  // While the call works, a line only waits for its turn, and to spread it would add to the load.
-  // Only the host and its deputies hear often enough that it works to go by a short silence.
+  // While the call works, a line is only waiting for its turn, and spreading it would add to the
+  // load. Only the host and its deputies hear of progress often enough to act on a short silence.
   const Time worked_at = std::max(log_moved_at_, replica_.host.able_at());
   Time due = worked_at + kIdlePatience;
   if (replica_.leader.is_self() || replica_.leader.is_close())
@@ -235,7 +238,7 @@ void UnsavedLines::pass_on(Author& author, MemberId to, Alarm& alarm) {
   neighbour.sent = now >= neighbour.again ? holds : std::max(neighbour.sent, holds);
   for (; neighbour.sent < std::min(author.through(), holds + kLinesInFlight); ++neighbour.sent) {
     const SignedLine line = decoded(author.lines[neighbour.sent - author.saved].message);
-    // A kick that its author's later lines no longer name was lifted, or else applied by then.
+    // If the author's later lines no longer name a kick, that kick has been lifted or applied.
     const Position needed = line.kicked.contains(to) ? author.had_applied : line.after;
     if (needed > replica_.ledger().applied() ||
         (withheld != author.withheld_from.end() && line.ordinal >= withheld->second))

@@ -9,30 +9,33 @@
 
 namespace lanternhall::control {
 
-// Of one author. Its later lines wait unseen, and are saved like the rest.
+// The limit for one author. Its further lines are not shown until they have been saved.
 inline constexpr size_t kMostUnsavedBytes = 64'000;
 
 // What a line's signature covers.
 Bytes signed_part(SignedLine line);
 
-// Chat that waits for the keeper, or for a host. Its author signs each line, and neighbours in the
-// tree hand it on until they have it. Only the author's own request ever saves it.
+// Shows chat to the members while it cannot be committed, because the keeper or the host is
+// missing. The author signs each line, and every member passes it to its neighbours in the tree
+// until they confirm it. That only displays the line. It enters the log only through its author's
+// own request.
 class UnsavedLines {
  public:
   UnsavedLines(Replica& replica, const WaitingOrders& orders)
       : replica_(replica), orders_(orders) {}
 
-  // False if it is forged.
+  // Returns false if the line is forged.
   bool on_line(MemberId from, const SignedLine& line);
   void on_held(MemberId from, const LinesHeld& held);
   void on_restart(MemberId member);
-  // After each entry is applied, and before the application is told of it.
+  // Must be called after each entry is applied, and before the application is told of it.
   void on_applied(const Entry& entry, Verdict verdict);
-  // This peer will learn no more.
+  // This peer is stopping, so it will not learn the fate of the lines that still wait.
   void close();
-  // Unless it `shows_own`, this run's new lines wait unseen.
+  // This run's new lines are shown to the others only if `shows_own` is set.
   void poll(const RequestQueue& own, bool shows_own, Alarm& alarm);
-  // Those of authors who were dropped do not count, since they may wait for ever.
+  // Whether any member's line is waiting. Lines of dropped members do not count, since they may
+  // wait for ever.
   bool any_of_members() const;
   size_t own_lines() const;
 
@@ -41,7 +44,7 @@ class UnsavedLines {
     uint64_t id = 0;
     Bytes message;
     bool is_in_doubt = false;
-    bool was_saved_before = false;  // by an earlier run, which has been told
+    bool was_saved_before = false;  // an earlier run of its author saved it, and was told so
   };
   struct Neighbour {
     BootId boot{};
@@ -51,13 +54,15 @@ class UnsavedLines {
   };
   struct Author {
     std::string name;
-    uint64_t saved = 0;  // `lines` follow so many
+    uint64_t saved = 0;  // how many of the author's lines came before `lines`
     std::deque<Line> lines;
     size_t bytes = 0;
-    Position had_applied = 0;  // at its latest line
-    bool was_listed = false;   // the ledger has had this very run
+    Position had_applied = 0;  // how far the author had applied the log at its latest line
+    bool was_listed = false;   // the ledger has listed this very run
     std::map<MemberId, Neighbour> neighbours;
-    std::map<MemberId, uint64_t> withheld_from;  // every line from that one on names its kick
+    // For each member whose kick a line names, the first such line. That member gets none from
+    // there on.
+    std::map<MemberId, uint64_t> withheld_from;
 
     uint64_t through() const { return saved + lines.size(); }
   };

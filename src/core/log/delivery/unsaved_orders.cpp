@@ -8,7 +8,8 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kRepeatEvery = 250ms;
-// Of one moderator, in all of its runs. Its later orders wait at whoever has them.
+// The most orders that are held for one moderator, over all of its runs. Further ones stay with
+// whoever has them.
 constexpr std::ptrdiff_t kMostOfAModerator = 4 * kMostSignedOrders;
 
 }  // namespace
@@ -27,7 +28,8 @@ bool UnsavedOrders::holds(const Entry& order) const {
   });
 }
 
-// One that this peer does not hold has only just been given, and so follows all that it holds.
+// An order that this peer does not hold has only just been given, and so comes after all that it
+// holds.
 bool UnsavedOrders::holds_one_ahead_of(const Entry& order) const {
   for (const Held& held : held_) {
     const Entry other = held.entry();
@@ -68,7 +70,8 @@ void UnsavedOrders::add_own(ByteView body) {
 }
 
 bool UnsavedOrders::on_orders(MemberId from, const SignedOrders& orders) {
-  // Someone who was away may bring orders that lapse with its own return.
+  // Orders are taken only from members on the roster. One that was away may bring orders that lapse
+  // when it returns.
   if (!replica_.ledger().roster().find(from)) return true;
   for (Reader in(orders.entries); in.remaining() > 0;) {
     const ByteView body = in.blob();
@@ -132,7 +135,8 @@ void UnsavedOrders::tell(MemberId member) {
   if (!held_.empty()) hand_to(member, unused);
 }
 
-// The kicked are out of the tree and cannot be heard, but must know that they are not to host.
+// A kicked member is out of the tree and nobody listens to it, but it must learn that it is not to
+// become the host.
 void UnsavedOrders::tell_of_kicks(std::span<const MemberId> kicked, Alarm& alarm) {
   if (kicked.empty() || !is_in_outage(replica_)) return;
   if (replica_.now() >= tell_kicked_at_) {
@@ -151,7 +155,8 @@ void UnsavedOrders::tell_of_kicks(std::span<const MemberId> kicked, Alarm& alarm
   alarm.no_later_than(tell_kicked_at_);
 }
 
-// If everyone was heard, and again some time later, their orders have come in between.
+// If every member has been heard twice, some time apart, then any orders that they held have
+// arrived in between.
 void UnsavedOrders::note_who_is_heard() {
   Time earliest = replica_.now();
   for (const Member& member : replica_.ledger().roster().members()) {

@@ -25,14 +25,14 @@ class UnsavedOrders {
   explicit UnsavedOrders(Replica& replica) : replica_(replica) {}
 
   void add_own(ByteView body);
-  // False if one is malformed or forged.
+  // Returns false if any of the orders is malformed or forged.
   bool on_orders(MemberId from, const SignedOrders& orders);
   void on_held(MemberId from, const OrdersHeld& held);
-  // For a member who may be in no tree, as one who knocks.
+  // Sends the orders to a member that may have no place in the tree, such as one that is knocking.
   void tell(MemberId member);
-  // Drops those that are done with.
+  // Drops the orders that have been judged or have lapsed.
   void review();
-  // `kicked` are those whose kicks wait.
+  // `kicked` lists the members whose kicks are waiting.
   void hand_on(std::span<const MemberId> kicked, Alarm& alarm);
 
   const std::list<Held>& all() const { return held_; }
@@ -44,13 +44,14 @@ class UnsavedOrders {
   uint64_t last_on_subject_of(const Entry& order) const;
   // Rises with each order that comes.
   uint64_t last_serial() const { return last_serial_; }
-  // No member had given an order by then that this peer has not heard of, though no host says so.
+  // This peer has heard of every order that any member gave before this time. It knows that from
+  // the members themselves, and not from a host.
   Time complete_at() const { return complete_at_; }
 
  private:
   struct Neighbour {
     BootId boot{};
-    uint64_t confirmed = 0;  // a serial
+    uint64_t confirmed = 0;  // the serial of the last order that it has confirmed
     uint64_t sent = 0;
     Time again = kLongAgo;
   };

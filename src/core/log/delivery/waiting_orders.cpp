@@ -37,7 +37,7 @@ void WaitingOrders::try_orders() {
       newly_muted_by_ = later.account(order.author.member)->member.name;
     }
     if (silences(order)) silenced_.push_back(outcome.subject);
-    // One that is only in the log is about to be applied.
+    // An order that is in the log but is not held as unsaved is about to be applied anyway.
     if (mutes_own_microphone(order, outcome, later) && unsaved_.holds(order))
       microphone_mutes.push_back(order);
   };
@@ -62,7 +62,7 @@ void WaitingOrders::try_orders() {
     const Account* account = later.account(member);
     if (account && account->presence == Presence::kKicked) kicked_.push_back(member);
   }
-  // The newest of each run goes first, and makes its earlier ones needless.
+  // Each run's newest mute is taken first, which makes its earlier ones needless.
   for (auto order = microphone_mutes.rbegin(); order != microphone_mutes.rend(); ++order) {
     const Account* author = later.account(order->author.member);
     if (has_muted_microphone(*order) || !author) continue;
@@ -80,7 +80,8 @@ void WaitingOrders::review() {
     if (silenced_ != were_silenced) replica_.revision.raise();
   }
   std::erase_if(shunned_, [this](MemberId member) { return !kicks(member); });
-  // Where members are the council, a kick may need its target's vote to be settled.
+  // Kicked members are ignored only in an outage. Under a council of members, a kick may need its
+  // own target's vote to be committed.
   if (is_in_outage(replica_)) shunned_ = kicked_;
   if (shunned_.empty()) informed_.clear();
   if (informed_.empty()) last_end_ = ledger.meeting_ended();

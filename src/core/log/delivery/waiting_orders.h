@@ -7,30 +7,33 @@
 
 namespace lanternhall::control {
 
-// Which mutes and kicks are obeyed though they are yet to be applied.
+// Decides which mutes and kicks this peer obeys before they are committed.
 //
-// Some wait in this peer's log, and some in UnsavedOrders. All are tried on a copy of the ledger,
-// so each counts exactly as it would if it were committed, except that none lifts an applied mute.
-// It also tells the application whom they silence. Nothing here is an event.
+// Some of those orders are uncommitted entries of this peer's log, and others are in UnsavedOrders.
+// All are applied to a copy of the ledger, so each has exactly the effect that it will have once it
+// is committed. The one exception is that none lifts a mute that is already committed. This class
+// also tells the application whom those orders silence, but gives it no ordered event.
 class WaitingOrders {
  public:
   WaitingOrders(Replica& replica, const UnsavedOrders& unsaved)
       : replica_(replica), unsaved_(unsaved) {}
 
-  // For a peer whose ledger is current.
+  // May be called only while this peer's ledger is current.
   void review();
   const std::vector<MemberId>& silenced() const { return silenced_; }
-  // They are sent no chat.
+  // The members whose kicks are waiting. They are sent no chat.
   const std::vector<MemberId>& kicked() const { return kicked_; }
   bool kicks(MemberId member) const { return std::ranges::count(kicked_, member) > 0; }
-  // Those of them whose kick no host can be counted on to carry out. Nobody listens to them.
+  // Those of kicked() whose kick no host can be relied on to carry out, because the servers are
+  // down. Nobody listens to them.
   const std::vector<MemberId>& shunned() const { return shunned_; }
-  // It is not of this meeting, and would pass media on to someone who is shunned.
+  // The member joined after this meeting, so it does not know who is shunned, and would pass media
+  // on to them.
   bool is_uninformed(MemberId member) const {
     return !informed_.empty() && !informed_.contains(member);
   }
 
-  // The application was told of this mute of its own member while it waited.
+  // The application was already told of this mute of its own member, while the order was waiting.
   bool has_told_of(const Entry& mute) const;
   // That order, or a later one of the same run, has switched this peer's microphone off already.
   bool has_muted_microphone(const Entry& order) const;
@@ -48,7 +51,7 @@ class WaitingOrders {
   std::vector<MemberId> kicked_;
   std::vector<MemberId> shunned_;
   std::set<MemberId> informed_;  // the roster of the meeting in which the shunning began
-  Position last_end_ = 0;        // of a meeting, before that
+  Position last_end_ = 0;        // where the last meeting before that one ended
   std::vector<MemberId> reported_;
   std::vector<Entry> own_mutes_;  // only their authors, numbers and times
   std::string newly_muted_by_;

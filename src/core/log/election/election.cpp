@@ -7,12 +7,13 @@
 namespace lanternhall::control {
 namespace {
 
-// Repeats slow down from the first pace to the second in a call that has no majority.
+// In a call that has no majority, repeats slow down from the first interval to the second.
 constexpr Duration kQuickestRepeat = kHeartbeatInterval / 2;
 constexpr Duration kSlowestRepeat = kPatience / 2;
 constexpr Duration kSuspicionHolds = 3 * kSlowestRepeat;
 constexpr int kMostRoundsCounted = 4;
-// A needless election costs more than a needless takeover, so it waits this many silence limits.
+// A needless election costs more than a needless change of root, so a voter waits this many times
+// the silence limit before it stands.
 constexpr double kLimitsBeforeStanding = 1.75;
 
 }  // namespace
@@ -39,7 +40,8 @@ void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
     const auto known = std::ranges::find(suspecters_, run, &Suspecter::run);
     const Time first_heard = known == suspecters_.end() ? replica_.now() : known->first_heard;
     std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
-    // One from an earlier term may have been answered by this one. Its sender is told the term.
+    // A suspicion from an earlier term may be about a host that has been replaced since, so its
+    // sender is told the current term.
     if (suspicion.term >= store.term()) {
       suspecters_.push_back({run, suspicion, replica_.now(), first_heard});
     }
@@ -52,7 +54,8 @@ void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   }
 }
 
-// The pre-vote begins at once, so that it is over when the wait is. One word from the host ends it.
+// The pre-vote begins at once, so that it is over when the wait ends. Any message from the host
+// cancels it.
 void Election::on_host_lost_root(Duration silence_limit) {
   const Contact* host = replica_.transport.find(replica_.leader.id());
   if (!host || !takes_part()) return;
@@ -82,7 +85,8 @@ void Election::on_ballot(const Contact& from, const Ballot& ballot) {
   }
 }
 
-// Voters that disagree on the ranks would split the vote every time, unless chance parted them.
+// The next wait is partly random. Otherwise voters that disagree on the ranks would split the vote
+// every time.
 void Election::vote_for(Term term, MemberId candidate) {
   replica_.store.set_vote(term, candidate);
   replica_.take_tenancy();
@@ -125,15 +129,17 @@ void Election::stand(Term term) {
   next_repeat_ = replica_.now();
 }
 
-// Not before its own vote is on disk, since it might never be.
+// The keeper's vote is not sought before this peer's own is on disk, since that write may never
+// finish.
 Term Election::wants_keeper_for() const {
   if (candidacy_ && !candidacy_->has_keeper && replica_.store.seating().counts_keeper())
     return writing_vote_ ? 0 : candidacy_->term;
   return wants_keeper_ ? own_suspicion().term + 1 : 0;
 }
 
-// A folder stands in only if its run began before every vote. Otherwise the run before it may have
-// won a later term with those same voters, and an old folder would not show that.
+// A restarted voter's folder counts in place of its earlier run only if the new run began before
+// every vote. Otherwise the earlier run may have won a later term with those same voters, and an
+// old folder would not show that.
 void Election::on_keepers_vote(Term term, Time as_of) {
   const auto is_late = [&](const Suspecter& other) {
     return other.first_heard > as_of && !replica_.store.council().contains(other.run);
@@ -148,7 +154,8 @@ std::optional<Mandate> Election::poll(Alarm& alarm, bool may_resume) {
   may_resume_ = may_resume;
   wants_keeper_ = false;
   see_to_vote();
-  // Any member can bring entries of a rival who has won, and with them voters who have not voted.
+  // Any member can bring entries from a rival that has won, and those may add voters who have not
+  // voted. So a candidacy ends when the log changes.
   const LogStore& store = replica_.store;
   if (candidacy_ && (candidacy_->term != store.term() || candidacy_->log != store.end()))
     candidacy_.reset();
@@ -191,7 +198,7 @@ bool Election::counts_disks(std::span<const Suspecter> present) const {
   if (store.council().size() > 2) return true;
   if (!store.seating().is_imported()) return seat_of(store.council(), replica_.id()) != nullptr;
   const Imported* pair = store.imported();
-  // Its writer crashed in the middle of a write, and cannot win with what its disk has.
+  // The other voter crashed in the middle of a write, and cannot win with what its disk has.
   const auto is_cut_short = [&](const Suspecter& other) {
     return seat_of(store.council(), other.run.member) && !other.said.forgetful &&
            other.said.log < store.end() && other.said.log.position >= pair->writer_had;
@@ -200,8 +207,8 @@ bool Election::counts_disks(std::span<const Suspecter> present) const {
          (pair->wrote_last || (pair->writer_had && std::ranges::any_of(present, is_cut_short)));
 }
 
-// A folder that has caught up from others, or that its owner left for another device, has a log.
-// But it never held what the run that this peer's log counts on has stored.
+// A folder that was refilled from other members, or that its owner left for another device, has a
+// log. But it lacks what the run that this peer's log relies on had stored.
 bool Election::has_forgotten(const Seat& run, const Suspicion& said) const {
   const BootId counted_on = replica_.counted_run(run.member).boot;
   return said.forgetful || (run.boot != counted_on && !said.tenants.include(counted_on));
@@ -220,7 +227,8 @@ bool Election::electable(const LogEnd& log, bool with_keeper) const {
   return tally.elects();
 }
 
-// The root comes first, as the tree hangs from it, and runs that have lost their seats come last.
+// The root ranks first, since the tree depends on it, and runs that have lost their seats rank
+// last.
 size_t Election::rank(const Seat& run) const {
   const Council& council = replica_.store.council();
   const MemberList& succession = replica_.host.succession();
@@ -231,9 +239,10 @@ size_t Election::rank(const Seat& run) const {
   return 1 + (std::ranges::find(succession, run.member) - succession.begin());
 }
 
-// Time for a ballot to arrive from each better-ranked voter that could win, and once for all those
-// not heard from, who may have had one more heartbeat or may have died with the host. The first may
-// still need this peer's suspicion, so it has both ways of a path that may just have grown.
+// How long this voter waits before it stands. It allows one turn for each better-ranked voter that
+// could win, and one for all those not heard from, who may have had a later heartbeat or may have
+// died with the host. The best-ranked voter may still need this peer's suspicion, so it gets a
+// whole round trip.
 Duration Election::deference() const {
   const auto is_better = [&](const Seat& run) { return rank(run) < rank(replica_.seat()); };
   const auto is_awaited = [&](const Seat& seat) {
@@ -292,7 +301,8 @@ std::optional<Mandate> Election::count_votes() const {
     }
   }
   if (store.seating().is_imported()) {
-    // A pair cannot elect from its folders again, so its third or the keeper is seated at once.
+    // Two restarted voters could not win another election from their folders alone, so a third
+    // member or the keeper gets a seat at once.
     for (const Backer& backer : mandate.backers) {
       if (!council.contains(backer.run)) council.push_back(backer.run);
     }

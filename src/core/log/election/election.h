@@ -15,39 +15,43 @@ struct Backer {
 
 // What a won election hands to the new leader.
 struct Mandate {
-  Seating seating;              // restarted voters that took part hold their seats anew
-  std::vector<Backer> backers;  // the winner is one, unless the keeper alone elected it
-  // If the keeper has elected it, and waits for its first write.
+  Seating seating;              // voters that restarted and took part hold their seats again
+  std::vector<Backer> backers;  // includes the winner, unless the keeper alone elected it
+  // Set if the keeper has elected this leader, and is waiting for its first write.
   std::optional<keeper::Purpose> by_keeper;
   uint64_t skipped_indexes = 0;  // see Entry
   bool is_meeting = false;       // another member who backs it has been with the meeting throughout
-  Duration silence{};  // for which every member on the roster is taken to have been missed
+  Duration silence{};            // how long every member on the roster counts as having been missed
   Boundary boundary = Boundary::kNone;  // decided as it takes office
 };
 
-// Raft's election. Voters that miss the host tell each other unasked, which is the pre-vote, and
-// those whom a majority would accept stand in turn, the root first. A candidacy has no deadline:
-// it lasts until a majority has tired of it and a later term begins, or until the log changes.
+// Raft's election, for a council of members.
+//
+// Voters that miss the host tell each other so without being asked, and those suspicions serve as
+// the pre-vote. The voters that a majority would accept then stand one after another, the root
+// first. A candidacy has no deadline. It lasts until a majority gives up on it and a later term
+// begins, or until the log changes.
 class Election {
  public:
   explicit Election(Replica& replica) : replica_(replica) {}
 
   void on_suspicion(const Contact& from, const Suspicion& suspicion);
-  // These two come after any newer term in the message has been adopted.
+  // The caller must first adopt any newer term that the message has.
   void on_ballot(const Contact& from, const Ballot& ballot);
   void on_vote(const Contact& from, const Vote& vote);
   void on_leader_heard();
-  // The tree has given up the host as its root. If that was for its silence, voters need not wait
-  // out their patience.
+  // The tree no longer has the host as its root. If the reason was its silence, voters need not
+  // wait for kPatience to run out.
   void on_host_lost_root(Duration silence_limit);
   // Skips the pre-vote, as the successor in a planned transfer may.
   void stand(Term term);
   // The term in which this peer stands, or would stand now if it had the keeper's vote. Or 0.
   Term wants_keeper_for() const;
-  // The keeper had voted in no later term at `as_of`.
+  // The keeper has voted for this peer in `term`, and had voted in no later term at `as_of`.
   void on_keepers_vote(Term term, Time as_of);
 
-  // `may_resume`: the keeper knows of nothing newer than this log, so folders may vote.
+  // `may_resume` says that the keeper knows of nothing newer than this log, so that restarted
+  // voters may vote from their state folders.
   std::optional<Mandate> poll(Alarm& alarm, bool may_resume);
 
  private:
@@ -60,7 +64,8 @@ class Election {
   struct Candidacy {
     Term term = 0;
     LogEnd log;
-    std::vector<Suspecter> stand_ins;  // backed the pre-vote, so their votes count in a recovery
+    // Restarted voters that backed the pre-vote, and whose votes therefore count in a recovery.
+    std::vector<Suspecter> stand_ins;
     std::vector<Backer> backers;
     bool has_keeper = false;
   };

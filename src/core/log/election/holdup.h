@@ -22,8 +22,8 @@ enum class Obstacle : uint8_t {
   kFull,
   kNeedsToken,
   kForked,
-  kUsurped,   // a fork in whose other branch someone takes part whom this one has kicked
-  kLostKick,  // a fork whose other branch lacks a kick that the call's owner knows of
+  kUsurped,   // the log has forked, and someone whom this branch kicked is in the other
+  kLostKick,  // the log has forked, and the other branch lacks a kick that the owner knows of
   kBanned,
   kVotersAbsent,
   kReopeningWaits,
@@ -33,12 +33,13 @@ enum class Obstacle : uint8_t {
 struct Holdup {
   Obstacle obstacle = Obstacle::kNone;
   std::vector<std::string> absent;
-  std::vector<std::string> being_kicked;  // those of them who cannot answer, since their kicks wait
+  // Those absent members who cannot answer because their kicks wait.
+  std::vector<std::string> being_kicked;
 };
 
 // Why no quorum of the call's own keeper answers.
 Obstacle why_unanswered(const keeper::View& view);
-// In words for a user. Empty for Obstacle::kNone.
+// Describes the holdup to a user. Returns an empty string for Obstacle::kNone.
 std::string explain(const Holdup& holdup);
 
 }  // namespace lanternhall::control

@@ -12,10 +12,11 @@ using keeper::Refusal;
 constexpr int kQuickBallots = 12;
 constexpr Duration kBetweenVainTries = 3s;
 constexpr Duration kBetweenTriesInAFork = 30s;
-// A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
+// A keeper that has lost data may have granted terms that nobody here knows of. No term may be used
+// twice, so a reopening skips at least this many.
 constexpr uint64_t kTermsSkipped = 1000;
-// Nor may the indexes of events that it lost. So a reopening skips a million or more, and one that
-// replaces another skips a million more than that did.
+// The indexes of lost events may not be used twice either. So a reopening skips a million or more,
+// and one that replaces another skips a million more than that did.
 constexpr uint64_t kIndexesSkippedPerTerm = 1000;
 
 bool is_at_door(keeper::Standing standing) {
@@ -27,7 +28,8 @@ bool has_lost_call(keeper::Standing standing) {
   return standing == kNoRecord || standing == kInDoubt || standing == kForgotten;
 }
 
-// It may end in a branch that an earlier reopening gave up.
+// Whether the keeper's log is older than this peer's. It may then end in a branch that an earlier
+// reopening gave up.
 bool is_outdated_backup(HistoryId history, const LogEnd& end, const Replica& replica) {
   const LogStore& store = replica.store;
   const Position settled = replica.settled();
@@ -59,7 +61,7 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
     if (client->view().standing == keeper::Standing::kRemoved) return Verdict::kCallRemoved;
     if (client->view().standing == keeper::Standing::kSuspended) return Verdict::kCallSuspended;
   }
-  // By value, since a step may change the state.
+  // The state is passed by value, since a step may replace it.
   Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
   if (catch_up_.has_applied_lost_leaves()) return Verdict::kReopened;
   if (forks_.has_appealed() && std::holds_alternative<std::monostate>(outcome)) {
@@ -160,12 +162,12 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const bool has_log = replica_.store.last() > 0;
-  // Each new host gets the same time to be found as the first.
+  // Each new host that the keeper names gets as much time to be found as the first did.
   if (view.certified > sought_reign_ && std::exchange(sought_reign_, view.certified).term != 0)
     sought_since_ = replica_.now();
-  // The host may be a guest whom nobody can reach. A former member has little to read, and a
-  // newcomer stands only once it has support.
-  // In a large call, it is more likely to be waiting its turn among a crowd.
+  // The host may be a guest whom nobody can reach, so a peer that has waited goes on to stand. A
+  // former member does so at once, since it has little to read, and a newcomer only once it has
+  // support. In a large call, a newcomer is more likely just waiting its turn in a crowd.
   const bool has_waited = replica_.now() - sought_since_ >= 2 * Turns::kLookAfter &&
                           (has_log || !replica_.transport.is_large_call());
   const bool is_locked_out = has_waited && (has_log || turns_.supporters() > 0);
@@ -285,7 +287,7 @@ KeeperElection::Outcome KeeperElection::step(const Candidacy& candidacy, Alarm& 
   Outcome outcome;
   if (client.office() == Office::kElected) {
     outcome = take_office(candidacy);
-    // It may be waiting for its disk.
+    // A candidate that the keeper has elected may still be waiting for its own disk.
     if (std::holds_alternative<std::monostate>(outcome) &&
         std::holds_alternative<Candidacy>(state_) &&
         replica_.keeper.open().office() == Office::kElected) {
@@ -296,7 +298,8 @@ KeeperElection::Outcome KeeperElection::step(const Candidacy& candidacy, Alarm& 
     outcome = on_refusal(candidacy);
   } else if (now >= candidacy.out_of_turn_until &&
              ((now < turn() && !client.in_touch()) || candidacy.purpose == Purpose::kReopen)) {
-    // A ballot that the keeper has is seen through. Votes that nobody uses would stop the host.
+    // A ballot that has reached the keeper is never abandoned, since votes that nobody uses would
+    // stop the current host.
     if (candidacy.purpose == Purpose::kReopen) reopening_.give_up("the rendezvous does not answer");
     wait(obstacle_, {});
   } else {
@@ -345,7 +348,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
              moderates(replica_.id(), replica_.ledger())) {
     stand(Purpose::kOverrule, replica_.now() + 2 * kPatience);
   } else if (refusal == Refusal::kHostObjects) {
-    // The host gives way to a larger part of the call, so the next ballot says how large this is.
+    // A host gives way to a larger part of the call, so the next ballot says how many members
+    // support this candidate.
     turns_.ask_for_support();
     const bool may_prevail = refusals == 1 || (turns_.supporters() > 0 && refusals < kQuickBallots);
     // The host must hear of a rival every few seconds, so only a slow member waits much longer.
@@ -354,8 +358,9 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
                  std::min(refusals - 1, may_prevail ? 2 : 8) * client.path_round_trip());
     wait(Obstacle::kHostObjects,
          refusals > 1 ? replica_.context.random.between(pause * 3 / 4, pause) : pause);
-    // This run may have been replaced, which nobody is left to tell it. A newcomer has not been,
-    // and must not read at a keeper that has yet to learn of a closed door.
+    // This run may have been replaced by another of its identity, and only the log can tell it so.
+    // That cannot be true of a newcomer, which must not read from a keeper that has yet to learn of
+    // a closed door.
     if (refusals > 2 && replica_.store.last() > 0) catch_up();
   } else if (refusal == Refusal::kNeedsToken) {
     wait(Obstacle::kNeedsToken, kBetweenVainTries);
@@ -369,7 +374,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
   } else if (refusal >= Refusal::kServerFull) {
     wait(Obstacle::kFull, kBetweenVainTries);
   } else {
-    // Candidates that split the servers' votes would do so again, unless chance parted them.
+    // The wait is random, or candidates that split the servers' votes would do so again.
     wait(Obstacle::kNone,
          replica_.context.random.between({}, std::min(refusals, 3) * kBetweenBallots));
   }
@@ -377,7 +382,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
 }
 
 // The rival needs a round trip to show its votes. If that has not been enough, disks may be slow,
-// and it gets as long as this ballot took. Chance parts those who keep splitting the vote.
+// and it gets as long as this ballot took. A random extra separates candidates that keep splitting
+// the vote.
 void KeeperElection::let_rival_finish() {
   const Duration took = refusals_ > 1 ? replica_.now() - stood_at_ : Duration{};
   const Duration trip = replica_.keeper.open().round_trip();
@@ -388,7 +394,8 @@ void KeeperElection::let_rival_finish() {
 void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
   if (keeper::Client* client = replica_.keeper.client()) {
     client->resign();
-    // The keeper has lost nothing of the other branch, so nobody is advised to replace that.
+    // The keeper has not lost anything. It holds another branch, which nobody should be advised to
+    // replace.
     if (obstacle == Obstacle::kKeeperForgot && client->view().may_take_back)
       obstacle = Obstacle::kForked;
   }

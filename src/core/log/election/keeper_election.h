@@ -7,21 +7,24 @@
 
 namespace lanternhall::control {
 
-// For an election in which members vote too.
+// The keeper's vote in an election in which members vote too.
 struct KeepersVote {
   Term term = 0;
-  Time as_of;  // it had voted in no later term by then, however late its answer came
+  Time as_of;  // the keeper had voted in no later term by this time
 };
 
-// Elections where the keeper is the council. Any member may stand, in turn: the root, then the
-// host's deputies, then the rest. There is no pre-vote, since the keeper asks the host before it
-// votes. The winner takes the keeper's log as it is, and so needs none of its own.
-// Where members hold seats, it does at the keeper what MembersCouncil asks.
+// Elects a host where the keeper is the council.
 //
-// It has one connection to the keeper, so it also decides when CatchUp and Reopening may use that.
+// Any member may stand, and they do so in turn: the root, then the host's deputies, then the rest.
+// There is no pre-vote, because the keeper asks the present host before it votes. The winner adopts
+// the keeper's log, so it needs no log of its own. Where members hold the seats, this class only
+// does at the keeper what MembersCouncil decides.
+//
+// The peer has one connection to the keeper, so this class also decides when CatchUp and Reopening
+// may use it.
 class KeeperElection {
  public:
-  // With a verdict, this peer has no place in the call.
+  // A Verdict means that this peer is not allowed into the call.
   using Outcome = std::variant<std::monostate, Mandate, KeepersVote, Verdict>;
 
   KeeperElection(Replica& replica, MeetingBoundary& boundary)
@@ -32,45 +35,45 @@ class KeeperElection {
   MembersCouncil& members() { return members_; }
   Reopening& reopening() { return reopening_; }
 
-  // Their kicks wait, so a moderator overrules one of them that hosts.
+  // Lists the members whose kicks are waiting. If one of them hosts, a moderator may replace it.
   void shun(const std::vector<MemberId>& members) { shunned_ = members; }
-  // Out of turn: as the successor in a transfer.
+  // Stands without waiting for its turn, as the successor in a transfer does.
   void stand_now();
-  // Another candidate has votes. A higher term now would only undo its election.
+  // Waits, because another candidate has votes, and a higher term would only undo its election.
   void let_rival_finish();
   // Stands to reopen the call, unless the keeper turns out to hold all of it.
   void reopen_if_lost(bool is_forced);
-  // This log has kicked that member, whose word counts only once the keeper's log has shown that
-  // the kick was not lost. Asking has that log read.
+  // Whether to ignore that member because this log has kicked it. Its word counts again only once
+  // the keeper's log has shown that the kick was not lost. Calling this starts a read of that log.
   bool suspects(MemberId member);
-  // It waits for a moderator to replace the keeper's branch.
+  // The log has forked, and this peer is waiting for a moderator to replace the keeper's branch.
   bool holds_out() const { return obstacle_ == Obstacle::kForked; }
   void on_woken() { woke_at_ = replica_.now(); }
-  // Its meeting has gone on without a break since it last had a host.
+  // This peer has been with its meeting without a break since it last had a host.
   bool knows_no_other_host() const {
     return replica_.isolation.has_kept_company() && replica_.host.able_at() >= woke_at_;
   }
   // Fetches from the keeper what no member has given this peer. With `may_skip`, it goes on
   // without whatever the keeper lacks too.
   void catch_up(bool may_skip = false);
-  // For a peer that will not poll. It would later take Reentry's read, which has no text, as its
-  // own.
+  // Must be called if this class will not be polled for a while. Otherwise it could later mistake a
+  // read by Reentry, which has no text, for its own.
   void give_up_reading() {
     if (std::holds_alternative<Reading>(state_)) state_ = Waiting{};
   }
 
   void on_elected_by_members();
 
-  // For a peer that does not lead.
+  // May be called only while this peer does not lead.
   Outcome poll(Alarm& alarm);
 
   bool is_reopening() const;
   bool is_kept_at_door() const { return obstacle_ == Obstacle::kDoor; }
-  // No obstacle, if the keeper is not known to be the cause.
+  // Gives Obstacle::kNone unless the keeper is known to be the reason why there is no host.
   Holdup holdup() const;
   // The keeper is sending events that this peer has missed.
   bool is_catching_up() const;
-  // It has just shown the keeper's vote, and members' votes are on their way.
+  // This peer has just shown the members the keeper's vote, and their votes are on their way.
   bool is_about_to_win() const;
 
  private:
@@ -84,7 +87,8 @@ class KeeperElection {
   };
   struct Preparing {};  // to reopen the call
   struct Reading {};
-  // It has the keeper's vote, which counts beside those of members once it has written there.
+  // This peer has the keeper's vote. That counts together with the members' votes once this peer
+  // has written to the keeper.
   struct Claiming {
     Term term;
     Time began;
@@ -125,14 +129,14 @@ class KeeperElection {
   Reopening reopening_{replica_, catch_up_, forks_, shunned_};
   std::variant<Waiting, Candidacy, Preparing, Reading, Claiming> state_;
   Obstacle obstacle_ = Obstacle::kNone;
-  keeper::Reign sought_reign_;  // whose host this peer looks for, until it has joined
+  keeper::Reign sought_reign_;  // the reign whose host this peer looks for until it has joined
   Time sought_since_ = replica_.started;
   Time looked_at_ = kLongAgo;  // at the keeper's view, as a peer that has yet to join
   Time next_look_ = kLongAgo;
   Time stood_at_ = kLongAgo;
   Time next_try_ = kLongAgo;
   Time woke_at_ = kLongAgo;
-  int refusals_ = 0;  // since it last had a host
+  int refusals_ = 0;  // counted since this peer last had a host
   bool call_exists_ = false;
 };
 

@@ -4,8 +4,8 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kOutageAfter = 2s;
-// After an outage, those who have gone on meeting reach the keeper by then. With more, recovery
-// could pass its 6 s.
+// After an outage, members who have gone on meeting reach the keeper within this time. A longer
+// wait could take recovery past its limit of 6 s.
 constexpr Duration kMembersReturnWithin = 4500ms;
 // On average, since a peer with no answer calls again about once a second.
 constexpr Duration kEndIsNoticedAfter = 500ms;
@@ -28,7 +28,7 @@ void MeetingBoundary::review() {
   if (client && client->in_touch()) first_answered_at_ = std::min(first_answered_at_, now);
   unanswered_since_ = client && !client->in_touch() ? std::min(unanswered_since_, now) : kNever;
 
-  // One whom the keeper shuts out is told nothing of hosts.
+  // The keeper tells nothing about hosts to a peer that it shuts out.
   const keeper::Standing standing = client ? client->view().standing : keeper::Standing::kUnknown;
   const bool has_answer =
       standing == keeper::Standing::kNoRecord || standing >= keeper::Standing::kInDoubt;
@@ -40,11 +40,12 @@ void MeetingBoundary::review() {
   keepers_end_ = view.end;
   has_answer_ = true;
   is_vacant_ |= view.host_silence >= keeper::kMeetingEndsAfter;
-  // A server that has lost a part of the log may have lost its word of later hosts too.
+  // A server that has lost a part of the log may also have lost its record of later hosts.
   is_dormant_ = standing == keeper::Standing::kAdmitted && (is_dormant_ || view.is_dormant);
 }
 
-// It may not be polled for a while, and would then take its sleep for an outage that had gone on.
+// A sleeping peer is not polled, and must not take its sleep for an outage that has gone on all
+// that time.
 void MeetingBoundary::on_woken() {
   if (unanswered_since_ != kNever) unanswered_since_ = outage_ended_at_ = replica_.now();
 }
@@ -82,7 +83,8 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   if (have_all_left(ledger) || (!goes_on && (is_dormant_ || had_only_services)))
     return Boundary::kOrders;
   if (!ledger.in_session()) return Boundary::kMeeting;
-  // If this run is left over from an earlier meeting, its companions say nothing about this one.
+  // If this run is left over from an earlier meeting, the company that it has kept says nothing
+  // about the current one.
   if (goes_on) return ledger.is_left_over(replica_.seat()) ? Boundary::kBacklog : Boundary::kNone;
   // Voters elect without the keeper, and none of them has had a host for 30 s.
   const bool voters_were_away = !replica_.store.is_kept() && replica_.attendance.has_joined();
@@ -109,7 +111,8 @@ Time MeetingBoundary::last_host_awaited_until() {
   const bool is_current = replica_.store.last() >= view.end.position || !is_vacant;
   const bool is_listed = is_current && ledger.roster().find(replica_.id());
   const bool was_last_host = view.host.member == replica_.id();
-  // So does a former member that would end the meeting of others, who may have gone on without it.
+  // A former member also waits if it would end the meeting of others, who may have gone on without
+  // it.
   const bool ends_a_meeting = is_vacant && !has_stayed(ledger) && !is_alone(ledger, replica_.id());
   if ((is_listed || was_last_host) && !ends_a_meeting) return kLongAgo;
   return std::min(first_answered_at_, replica_.now()) + kHostReturnsWithin;
@@ -126,7 +129,8 @@ Time MeetingBoundary::members_awaited_until() {
       (!ledger.in_session() || std::ranges::none_of(ledger.roster().members(), is_other)))
     return kLongAgo;
   const bool has_restarted = view.uptime < 2 * kMembersReturnWithin;
-  // A lone server holds all ballots for a while after its start, and takes those members' first.
+  // A lone server holds all ballots for a while after it starts, and prefers those of members who
+  // stayed, so no further wait is needed.
   if (has_restarted && view.servers == 1) return kLongAgo;
   const Time back =
       has_restarted ? replica_.now() - view.uptime : outage_ended_at_ - kEndIsNoticedAfter;

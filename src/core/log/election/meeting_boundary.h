@@ -22,18 +22,20 @@ class MeetingBoundary {
  public:
   explicit MeetingBoundary(Replica& replica) : replica_(replica) {}
 
-  // Follows what the keeper says, and whether it answers. For a peer that does not lead.
+  // Tracks what the keeper says, and whether it answers. Call it only while this peer does not
+  // lead.
   void review();
   void on_woken();
 
-  // For a winner whose log is complete.
+  // May be called only once this peer has won, and has the complete log.
   Boundary decide(bool is_vouched_for_by_backer);
 
-  // To the keeper, members who meet out of its reach look like members who have gone. So a peer
-  // that would end something first gives them time to reach it. Each of these two gives a time in
-  // the past if there is nobody to wait for. The first is for a peer that is about to stand.
+  // Members who are meeting out of the keeper's reach look to it like members who have gone. So a
+  // peer that is about to end something first gives them time to reach the keeper. The next two
+  // functions say until when, or give a time in the past if there is nobody to wait for. This one
+  // is for a peer that is about to stand.
   Time last_host_awaited_until();
-  // The second is for one that has won, and has read the keeper's log but not yet taken it.
+  // This one is for a peer that has won and has read the keeper's log, but has not yet adopted it.
   Time members_awaited_until();
 
   // The keeper gives no text to someone whom no host has admitted, so a log that such a peer has
@@ -49,14 +51,14 @@ class MeetingBoundary {
   bool has_restarted_in_time(const Ledger& ledger) const;
 
   Replica& replica_;
-  // What the keeper has said since its log last grew or a host was last heard. A later report is no
-  // proof to the contrary, since a ballot or a rival who stored nothing also counts as a host
-  // there.
+  // What the keeper has said since its log last grew or a host was last heard. A later report does
+  // not disprove it, because the keeper also counts a ballot, or a rival that stored nothing, as a
+  // host.
   keeper::LogEnd keepers_end_;
   bool has_answer_ = false;
   bool is_vacant_ = false;
   bool is_dormant_ = false;
-  Time unanswered_since_ = kNever;  // by the keeper
+  Time unanswered_since_ = kNever;  // since when the keeper has not answered
   Time first_answered_at_ = kNever;
   Time outage_ended_at_ = kLongAgo;
 };

@@ -7,14 +7,15 @@ namespace {
 
 constexpr Duration kQuickestLook = 100ms;
 
-// The only voter of an earlier release, whose folder shows that it has not gone on elsewhere.
+// Whether this peer was the only voter under an earlier release, and its folder shows that it has
+// not gone on elsewhere.
 bool resumes_alone(const Replica& replica) {
   const LogStore& store = replica.store;
   return store.imported() && store.imported()->wrote_last && !store.is_forgetful() &&
          store.council().size() == 1 && seat_of(store.council(), replica.id());
 }
 
-// The keeper has that entry after `shared`. If it begins a later term of the same voters, they
+// `next` is the keeper's entry after `shared`. If it begins a later term of the same voters, they
 // elected its host without the rest of this log, which was therefore never committed.
 bool was_replaced_by_successor(const LogStore& store, Position shared, const keeper::Entry& next) {
   const std::optional<Entry> entry = decode(next.body);
@@ -36,7 +37,8 @@ bool MembersCouncil::has_news() const {
           LogEnd{view.end.term, view.end.position} > store.end());
 }
 
-// A moderator may have reopened the call since. An imported one may also have been forked.
+// Restarted voters ask the keeper before they elect a host from their folders, since a moderator
+// may have reopened the call meanwhile. An imported call may also have forked.
 bool MembersCouncil::lets_folders_vote() const {
   const keeper::Client* client = replica_.keeper.client();
   if (!client) return false;
@@ -51,7 +53,7 @@ MembersCouncil::Move MembersCouncil::look(bool may_stand, Alarm& alarm) {
   const Time now = replica_.now();
   const KnownLeader& leader = replica_.leader;
   const bool has_joined = replica_.attendance.has_joined();
-  // Most elections are over by then, and need no server.
+  // The keeper is not asked before this, since most elections are over by then and need no server.
   const Time look_at = leader.suspect_at() + (has_joined ? Turns::kLookAfter : Duration{});
   const keeper::Client* open = replica_.keeper.client();
   const bool was_reopened =
@@ -75,8 +77,8 @@ MembersCouncil::Move MembersCouncil::look(bool may_stand, Alarm& alarm) {
     next_look_ = now + std::clamp((now - look_at) / 8, kQuickestLook, kSlowestLook);
   }
   alarm.no_later_than(next_look_);
-  // The keeper may lag behind members who have lifted the ban, so a host must have written to it
-  // since.
+  // The members may have lifted the ban without the keeper knowing yet, so the ban counts only if a
+  // host has written to the keeper lately.
   const bool is_fresh =
       client.in_touch() &&
       view.host_silence < std::min(now - look_at - 2 * kSlowestLook, kHostIsGoneAfter);
@@ -87,7 +89,8 @@ MembersCouncil::Move MembersCouncil::look(bool may_stand, Alarm& alarm) {
   const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
   if (is_admitted && wanted_term_ != 0 && may_stand) return Move::kAskForVote;
   if (has_news() && !catch_up_.has_examined_keepers_log()) {
-    // Members who name a host bring the same entries, unless they are of another history.
+    // If members name a host, they will bring the same entries as the keeper, unless the keeper's
+    // are of another history.
     const bool is_due = now >= turns_.leader_named_at() + Turns::kLookAfter ||
                         start_of(view.history) != start_of(replica_.store.history());
     return is_due ? Move::kCatchUp : Move::kNone;
@@ -104,7 +107,7 @@ MembersCouncil::Move MembersCouncil::look(bool may_stand, Alarm& alarm) {
 bool MembersCouncil::would_lose_events() const {
   const LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.client()->view();
-  // A keeper that has voted to reopen says that it has forgotten.
+  // A keeper that has voted for a reopening reports kForgotten.
   const auto least = store.imported() ? keeper::Standing::kForgotten : keeper::Standing::kAdmitted;
   if (!replica_.store.seats_members() || replica_.attendance.has_joined() ||
       view.standing < least || start_of(view.history) == start_of(store.history())) {
@@ -153,7 +156,7 @@ MembersCouncil::Move MembersCouncil::take_reading(bool may_skip) {
     catch_up_.read_again_after({});
     return Move::kNone;
   }
-  // The host that could fill the gap may yet turn out to be gone.
+  // If the host that could fill the gap turns out to be gone, the keeper's log is needed again.
   if (reading.snapshot && reading.after > store.last() && store.last() > 0)
     catch_up_.examine_keepers_log_again();
   if (!catch_up_.take_reading()) return was_reopened ? Move::kStopAsForked : Move::kNone;

@@ -8,21 +8,22 @@
 
 namespace lanternhall::control {
 
-// What a peer with no host wants of the keeper where members hold the seats. There the keeper is at
-// most one voter, and its copy of the log may be behind theirs or of another history.
+// Decides what a peer without a host should ask of the keeper, in a call where members hold the
+// seats. The keeper is then at most one voter, and its copy of the log may be behind the members'
+// or belong to another history.
 //
-// This class only decides. KeeperElection, which owns the connection, carries out each Move.
+// This class only decides. KeeperElection owns the connection, and carries out each Move.
 class MembersCouncil {
  public:
   enum class Move : uint8_t {
     kNone,
     kAskForVote,
-    kImport,  // a log of an earlier release, of which the keeper has no record
+    kImport,  // send the keeper a log of an earlier release, which it has no record of
     kCatchUp,
     kReadAtOtherKeeper,
     kStopAsKicked,
     kStopAsForked,
-    kHoldOut,  // in a fork, until a moderator reopens the call
+    kHoldOut,  // the log has forked, so wait until a moderator reopens the call
   };
   static constexpr Duration kSlowestLook = 1s;
 
@@ -37,8 +38,8 @@ class MembersCouncil {
 
   // Watches the keeper while the members have no host.
   Move look(bool may_stand, Alarm& alarm);
-  // Takes over the entries that were read from the keeper. With `may_skip`, it goes on without
-  // whatever the keeper lacks too.
+  // Adopts the entries that were read from the keeper. With `may_skip`, this peer also skips any
+  // entries that the keeper lacks too.
   Move take_reading(bool may_skip);
   // The keeper has another history, which lacks events of this state folder.
   bool would_lose_events() const;
@@ -48,7 +49,8 @@ class MembersCouncil {
   bool begins_to_wait_as_stranger();
   void end_waiting_as_stranger() { keepers_ledger_.reset(); }
 
-  // This peer's log seats members, or it waits as a stranger to one that does.
+  // Whether this class is needed: this peer's log gives seats to members, or it is a stranger
+  // waiting to join a call whose log does.
   bool applies() const { return replica_.store.seats_members() || keepers_ledger_; }
   Holdup holdup() const;
 

@@ -29,7 +29,7 @@ bool KeeperElection::is_catching_up() const {
 
 void KeeperElection::catch_up(bool may_skip) {
   if (replica_.now() < catch_up_.next_read()) return;
-  // Its ballot will never be answered.
+  // A ballot that reaches only servers with another key will never be answered.
   if (std::holds_alternative<Candidacy>(state_) && !is_reopening() &&
       hears_only_others(replica_.keeper.open().view()))
     wait(obstacle_, {});
@@ -72,7 +72,8 @@ KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& 
   if (is_of_use && is_kept) outcome = take_log();
   if (is_of_use && !is_kept && !client.is_reading())
     outcome = carry_out(members_.take_reading(catch_up_.may_skip()));
-  // A fork's verdict needs the keeper's view, and a read that has begun again needs the connection.
+  // The connection stays open for the verdict on a fork, which needs the keeper's view, and for a
+  // read that has begun again.
   if (catch_up_.is_at_other_keeper() && !(is_kept && std::holds_alternative<Verdict>(outcome)))
     replica_.keeper.close();
   return outcome;

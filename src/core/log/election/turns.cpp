@@ -21,14 +21,16 @@ void Turns::on_host_lost_root(MemberId new_root, Duration silence_limit) {
                                                        : host->last_heard + silence_limit);
 }
 
-// A burst that hides the host from this peer may hide it from the keeper's probe too. Events can
-// wait longer than media, so they sit out much rarer ones.
+// A burst of loss that hides the host from this peer may also hide it from the keeper's probe.
+// Events can wait longer than media, so an election waits out much longer bursts than the tree
+// does.
 void Turns::set_silence_limit(Duration limit) {
   longest_burst_ = std::max(4 * (limit - kLimitWithoutBursts), Duration{});
 }
 
-// Three servers confirm an idle host less often than a lone one does. So a host that is heard may
-// seem unable only because its path has just slowed, and must have the difference to object.
+// Three servers confirm an idle host less often than a lone one does. A host that is still heard
+// may therefore seem unable to commit only because its path has just slowed, and it gets the
+// difference as extra time to object.
 Duration Turns::patience_with_host() const {
   const keeper::Client* client = replica_.keeper.client();
   const bool may_be_idle = client && client->view().servers > 1 &&
@@ -58,7 +60,8 @@ Time Turns::own_turn() const {
   const MemberId self = replica_.id();
   const Time missed = missed_since();
   if (!replica_.attendance.has_joined()) {
-    // A member's long patience is for the deputies' turns, but nobody else may be left.
+    // A member is patient so that the deputies get their turns. But they may all be gone, so it
+    // looks at the keeper sooner.
     const Time silent = std::min(missed, replica_.leader.heard_at() + kPatience);
     return std::max({silent, replica_.started, leader_named_at_ + kLookAfter}) + kLookAfter;
   }
@@ -72,10 +75,12 @@ Time Turns::own_turn() const {
         std::count_if(succession.begin(), std::ranges::find(succession, self), is_ahead);
     return missed + (ahead + (root_is_ahead ? 1 : 0)) * kTurn;
   }
-  // The rest share one turn, in which their ids part them. Others may tell them of a host.
+  // All other members share one turn, and their ids spread them over it. Meanwhile others may tell
+  // them of a host.
   const Duration offset(static_cast<uint64_t>(self) % static_cast<uint64_t>(kTurn.count()));
   const int turns = std::min(1 + static_cast<int>(succession.size()), kTurnsBeforeTheRest);
-  // Those ahead have had their turns while this peer bore a longer silence.
+  // The members ahead of this peer have had their turns during the longer silence that it waited
+  // for.
   const Time able_at = replica_.host.able_at();
   const Time after_others =
       std::clamp(missed + turns * kTurn, able_at + kUnableFor, able_at + kIdlePatience);
@@ -97,7 +102,7 @@ void Turns::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   if (supporters_.size() > kMaxMembers) supporters_.clear();
   if (replica_.store.last() == 0 || replica_.whole_ledger().may_read(from.id))
     supporters_[from.id] = replica_.now();
-  // Support needs less proof than a ballot: one heartbeat that is overdue.
+  // Supporting a candidate needs less evidence than standing does: one overdue heartbeat is enough.
   const Duration sooner = replica_.leader.is_close() ? Duration{} : kIdlePatience / 2;
   if (!suspicion.is_reply && replica_.now() + sooner >= missed_since())
     replica_.post.send_urgently(from.id, Suspicion{.is_reply = true});

@@ -11,13 +11,13 @@ namespace lanternhall::control {
 // too, since a host gives way only to a larger part of the call.
 class Turns {
  public:
-  // Time for whoever is ahead to win and be heard. A needless ballot costs only a probe of the
-  // host.
+  // The time for a member that is ahead in the order to win and be heard. It can be short, because
+  // a needless ballot costs only a probe of the host.
   static constexpr Duration kTurn = 500ms;
   // A host hears from a lone keeper every second. One that has not for this long may be cut off
   // from it.
   static constexpr Duration kUnableFor = 2500ms;
-  // Most who join have been shown the host by then.
+  // By this time, most newcomers have been told who the host is.
   static constexpr Duration kLookAfter = 700ms;
 
   explicit Turns(Replica& replica) : replica_(replica) {}
@@ -26,11 +26,11 @@ class Turns {
   void on_suspicion(const Contact& from, const Suspicion& suspicion);
   // A member has named a leader, which this peer may not have reached yet.
   void on_leader_named() { leader_named_at_ = replica_.now(); }
-  // The tree has given up the host as its root, perhaps for a silence of that length.
+  // The tree no longer has the host as its root, perhaps because it was silent for that long.
   void on_host_lost_root(MemberId new_root, Duration silence_limit);
-  // The silence that the tree bears in a parent.
+  // Sets how long a silence the tree tolerates from a parent.
   void set_silence_limit(Duration limit);
-  // Notes a change of leader. True while that leader is heard and of use.
+  // Notes any change of leader. Returns true while that leader is heard and is able to host.
   bool review_leader();
   void ask_for_support();
 
@@ -41,7 +41,7 @@ class Turns {
   Term first_free_term() const;
   Time leader_named_at() const { return leader_named_at_; }
   uint32_t supporters() const;
-  // For so long, the call's bursts of loss or a sudden delay may hide a living host.
+  // For how long a burst of loss or a sudden delay could hide a host that is still alive.
   Duration patience_with_host() const;
 
  private:

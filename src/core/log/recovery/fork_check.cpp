@@ -90,7 +90,8 @@ std::optional<Verdict> ForkCheck::hear_appeal(bool holds_out, Alarm& alarm) {
   const keeper::Client& client = replica_.keeper.open();
   if (!holds_out && client.view().standing != keeper::Standing::kBanned && needs_keeper()) {
     alarm.no_later_than(replica_.now() + kPatience);
-    // A new key that no known moderator has signed may be where a kicked one has reopened the call.
+    // Servers with a new key that no known moderator has approved may be where a kicked moderator
+    // has reopened the call.
     if (client.in_touch() || replica_.now() < appealed_at_ + kOwnKeeperWithin ||
         (is_pending() && catch_up_.has_met_other_keeper()))
       return std::nullopt;

@@ -4,24 +4,26 @@
 
 namespace lanternhall::control {
 
-// Decides what a member does when the call has gone on without the end of its log. It normally
-// stops, and its next run sets that branch aside. But if the other branch exists only because the
-// keeper lost a kick, the member holds out: it waits with its events until a moderator takes the
-// call back. So a log with a kick is compared with the keeper's before anyone's refusal is
-// believed.
-// So is a log that ends in leaves, since the loss of those alone is no fork.
+// Decides what a member does when the call has gone on without the last entries of its log.
+//
+// Normally the member stops, and its next run sets those entries aside. But if the other branch
+// exists only because the keeper lost a kick, the member holds out: it keeps its events and waits
+// until a moderator takes the call back. So a log that has a kick is compared with the keeper's
+// before any member's refusal is believed. A log that ends in leaves is compared too, because
+// losing only those is no fork.
 class ForkCheck {
  public:
   ForkCheck(Replica& replica, CatchUp& catch_up) : replica_(replica), catch_up_(catch_up) {}
 
-  // This log has a kick, and is yet to be compared with the call's.
+  // This log has a kick, and has not yet been compared with the keeper's.
   bool is_pending() const;
   // Whether that member's word must wait for the comparison, since this log has kicked it.
   bool doubts(MemberId member) const;
   std::optional<LogMark> unchecked_end() const;
-  // After a reading that did not go on from this log. True if it must be read from further back.
+  // Call this after a reading that did not continue this log. Returns true if the keeper's log must
+  // be read again from further back.
   bool begins_to_seek_fork();
-  // After any other reading. False if this peer holds out.
+  // Call this after any other reading. Returns false if this peer must hold out.
   bool conclude(bool fits) {
     fits_ = fits;
     return is_done_ = fits || !is_usurped();
@@ -36,11 +38,12 @@ class ForkCheck {
   // The keeper would let this moderator replace its branch.
   bool may_take_back() const;
 
-  // A member has turned this peer away, but may be of a branch that has lost one of this log's
-  // kicks, or only its last leaves. If this is true, the keeper is asked first.
+  // Call this when a member has turned this peer away. That member may be on a branch that has lost
+  // one of this log's kicks, or only its last leaves. Returns true if the keeper will be asked
+  // before the refusal is accepted.
   bool appeal(std::optional<Verdict> verdict);
   bool has_appealed() const { return appealed_at_ != kNever; }
-  // The appealed verdict, once the keeper has shown that it stands or has failed to answer.
+  // Returns the appealed verdict, once the keeper has confirmed it or has failed to answer.
   std::optional<Verdict> hear_appeal(bool holds_out, Alarm& alarm);
 
  private:
@@ -50,8 +53,8 @@ class ForkCheck {
   Replica& replica_;
   CatchUp& catch_up_;
   bool is_done_ = false;
-  bool has_given_up_ = false;  // on the keeper, which did not answer
-  bool fits_ = false;          // the keeper's log went on from this one
+  bool has_given_up_ = false;  // the keeper did not answer
+  bool fits_ = false;          // the keeper's log continues this one
   Time appealed_at_ = kNever;
   std::optional<Verdict> appealed_;
 };

@@ -149,7 +149,8 @@ std::vector<Gathering::Source> Gathering::sources_in(MemberId member, const Hold
   return sources;
 }
 
-// It moves the start of what the source holds past all that is at hand.
+// The next fetch from this source, if any. It first narrows the source's range to exclude the
+// entries that are already here.
 std::optional<Fetch> Gathering::question_for(Source& source, Position stored) const {
   const Salvaged& salvaged = replica_.older_entries.salvaged;
   const Position oldest = replica_.store.oldest();
@@ -271,7 +272,8 @@ bool Gathering::collect(Position stored, Alarm& alarm) {
         finish_with(sources_.back());
         continue;
       }
-      // Unlike any of the fetcher's, or of an earlier gathering.
+      // The number differs from those of the fetcher's questions, and from those of any earlier
+      // gathering.
       fetch->question = question_ = std::max<uint64_t>(question_ + 1, replica_.stamp().count());
       fetch->datagrams = kMostDatagramsInAnAnswer;
       replica_.post.send(source, *fetch);
@@ -285,9 +287,9 @@ bool Gathering::collect(Position stored, Alarm& alarm) {
   return extend_log();
 }
 
-// A host that is still running has said all that it ever acknowledged. The rest of its entries
-// would keep indexes that a later host may have given to other events. Their authors offer them
-// again.
+// A host that is still running has reported everything that it ever acknowledged, so its later
+// entries are dropped. They would otherwise keep indexes that a later host may have given to other
+// events. Their authors will offer them again.
 void Gathering::drop_what_was_never_acknowledged() {
   LogStore& store = replica_.store;
   const TermTag last = store.tag_at(store.last());
@@ -325,7 +327,8 @@ bool Gathering::extend_log() {
   return true;
 }
 
-// The store then no longer offers what it held, which the keeper is to have all the same.
+// After the skip the store no longer offers its old entries. The keeper must still get them, so
+// they are salvaged first.
 bool Gathering::skip_to(const StoredSnapshot& snapshot) {
   if (!replica_.apply_settled() || !replica_.salvage_own_log(replica_.settled())) return false;
   replica_.skip_to(snapshot);

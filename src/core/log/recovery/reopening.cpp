@@ -19,19 +19,22 @@ void Reopening::ask(bool takes_back) {
   check_ = Check{replica_.now()};
 }
 
-// The silence may have been this meeting's own, while someone else hosted. But in so short a time
-// no guest can have stood in, so only an appointed moderator can have given an order.
+// Whether this meeting had a working host until shortly before the keeper restarted. Someone else
+// may have hosted during that short silence. But no guest can have become a stand-in so soon, so
+// only an appointed moderator can have given an order.
 bool Reopening::heard_keeper_until_it_failed() const {
   return replica_.host.able_at() >= replica_.keeper.started_at() - kStandInAfter;
 }
 
-// So that only one tries: the last host if it moderates, and otherwise the first on the roster.
+// Only one moderator tries to reopen the call: the last host if it is one, and otherwise the first
+// on the roster.
 bool Reopening::is_first_moderator() const {
   const Ledger& ledger = replica_.ledger();
   if (moderates(replica_.host.id(), ledger)) return replica_.host.id() == replica_.id();
   const auto& members = ledger.roster().members();
   const auto first = std::ranges::find_if(members, &Member::appointed);
-  // Members give earlier meetings' events only to the last host, until they have missed it.
+  // Members give the events of earlier meetings only to the last host, until they have not heard
+  // from it for a while.
   return first != members.end() && first->id == replica_.id() &&
          replica_.host.age() > kIdlePatience + kPatience;
 }
@@ -122,7 +125,8 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
   return Step::kWait;
 }
 
-// For a moderator on a new device, or one that has set its own branch aside.
+// Starts from the keeper's backup. This serves a moderator on a new device, or one that has set its
+// own branch aside.
 Reopening::Step Reopening::begin_from_keepers_log(Check& check) {
   keeper::Client& client = replica_.keeper.open();
   if (client.view().standing == keeper::Standing::kAdmitted)
@@ -172,8 +176,9 @@ Reopening::Step Reopening::gather(Gathering& gathering, Alarm& alarm) {
     return Step::kWait;
   }
   catch_up_.take_reading();
-  // A newer log may show that the absent have left. An imported one takes nothing from others,
-  // since no tags tell apart the branches that release 0.3 left.
+  // It is worth going on to collect, since a newer log may show that the absent members have left.
+  // An imported log takes nothing from others, since no tags tell apart the branches that release
+  // 0.3 left.
   const bool may_go_on =
       is_forced_ || gathering.is_worth_collecting() || absent_from(gathering).empty();
   const bool shares_history = !takes_back_ && !forks_.is_usurped() &&
@@ -181,7 +186,8 @@ Reopening::Step Reopening::gather(Gathering& gathering, Alarm& alarm) {
   if (may_go_on && !store.imported() &&
       !gathering.collect(shares_history ? view.end.position : 0, alarm))
     return Step::kWait;
-  // Members who hold seats could go on without the keeper after they had answered.
+  // An answer is remembered only if the keeper is the council. Members who hold seats could go on
+  // without the keeper after they had answered.
   for (const auto& [member, holdings] : gathering.answers()) {
     if (is_asked_ && store.is_kept() && gathering.has_all_of(member)) collected_.insert(member);
   }

@@ -24,29 +24,29 @@ class Reopening {
             const std::vector<MemberId>& shunned)
       : replica_(replica), catch_up_(catch_up), forks_(forks), shunned_(shunned) {}
 
-  // These two begin it. With `takes_back`, it replaces the keeper's branch.
+  // Either of these two starts a reopening. With `takes_back`, it replaces the keeper's branch.
   void ask(bool takes_back);
   bool begins_unasked(Alarm& alarm);
   void force() { is_forced_ = true; }
   Step poll(Alarm& alarm);
-  // The keeper has refused the ballot. Nothing unless that is for a history which is new to this
-  // peer, and which it must give way to or examine.
+  // Call this when the keeper has refused the ballot. Returns nothing unless the reason is a
+  // history that is new to this peer, which it must give way to or examine.
   std::optional<Step> on_refusal();
   Step give_up(std::string_view why);
-  // Whether it has succeeded or not.
+  // Ends the reopening, whether or not it has succeeded.
   void end();
 
   bool is_asked() const { return is_asked_; }
   bool takes_back() const { return takes_back_; }
   // The keeper's newest history that this peer has looked at.
   HistoryId examined_history() const { return examined_history_; }
-  // The names of those whom a reopening that was asked for waits for.
+  // The names of the absent members that a requested reopening is waiting for.
   const std::vector<std::string>& absent() const { return absent_; }
-  // Null unless it is under way.
+  // Null unless a gathering is under way.
   Gathering* gathering() { return gathering_ ? &*gathering_ : nullptr; }
   const Gathering* gathering() const { return gathering_ ? &*gathering_ : nullptr; }
   bool has_failed() const { return !failure_.empty(); }
-  // Why it last gave up, once.
+  // Returns why the reopening last gave up, and forgets it.
   std::string take_failure() { return std::exchange(failure_, {}); }
 
  private:
@@ -68,7 +68,7 @@ class Reopening {
   Replica& replica_;
   CatchUp& catch_up_;
   const ForkCheck& forks_;
-  const std::vector<MemberId>& shunned_;  // their kicks wait, so they have no links
+  const std::vector<MemberId>& shunned_;  // their kicks are waiting, so they have no links
   std::optional<Check> check_;
   std::optional<Gathering> gathering_;
   bool is_asked_ = false;
@@ -77,7 +77,7 @@ class Reopening {
   bool is_at_other_keeper_ = false;
   HistoryId examined_history_ = 0;
   std::vector<std::string> absent_;
-  std::set<MemberId> collected_;  // whose events it has taken while it waited for others
+  std::set<MemberId> collected_;  // the members whose events it fetched while waiting for others
   std::map<MemberId, std::string> other_branch_;  // see CatchUp::OtherBranch
   std::string failure_;
   Time next_canvass_ = kLongAgo;

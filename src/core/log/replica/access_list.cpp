@@ -63,7 +63,8 @@ std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const
     change->endorsement = {ledger.account(entry.author.member)->key, consent->nonce,
                            consent->signature};
   }
-  // The keeper makes a stranger of the unbanned, and the ledger a guest who has left.
+  // At the keeper an unbanned member becomes a stranger, whereas the ledger makes it a guest who
+  // has left. The extra changes bring the two in line.
   if (entry.kind == EntryKind::kUnban && ledger.may_read(outcome.subject))
     return {*change, Change::admit(outcome.subject), Change::leave(outcome.subject)};
   if (entry.kind == EntryKind::kKick && ledger.kick_leaves_door_open())
@@ -106,7 +107,8 @@ keeper::Entry entry_for_keeper(Term term, ByteView body) {
 std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) {
   const CipherSuite& suite = *config.suite;
   std::vector<Change> list;
-  // The links below make strangers of these, who keep only their right to earlier text.
+  // The links that are listed below turn these members into strangers, who keep only their right to
+  // read earlier text.
   for (const auto& [id, account] : ledger.accounts()) {
     if (!ledger.has_lapsed(id)) continue;
     list.insert(list.end(),
@@ -168,7 +170,7 @@ std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& led
 std::vector<Change> recalls(const Ledger& ledger, const LogStore& store, const PeerConfig& config) {
   std::vector<Change> changes;
   for (const auto& [id, account] : ledger.accounts()) {
-    // That release tagged no term, and this one tags all but a log's first entry.
+    // Release 0.5.0 gave its terms no tags, and later releases tag all but a log's first entry.
     if (ledger.has_lapsed(id) && store.tag_at(account.reads_after + 2) == TermTag::kUnknown)
       changes.push_back(Change::recall(id, account.reads_after));
   }
@@ -204,7 +206,7 @@ bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& le
   const CipherSuite& suite = *config.suite;
   std::vector<Warrant> missed;
   for (const Warrant& order : promotions) {
-    // The ledger knows better what has become of one that it has applied.
+    // If the ledger has already applied this order, it knows better what has become of it.
     const auto is_same = [&](const Warrant& known) {
       return known.consent.signature == order.consent.signature;
     };

@@ -9,47 +9,50 @@
 #include "core/log/store/log_store.h"
 #include "core/membership/ledger.h"
 
-// The keeper cannot read a call's entries. These tell it what they mean for who may read and host.
+// The keeper cannot read a call's entries. These functions work out what each entry changes about
+// who may read the log and who may host, so that the host can tell the keeper.
 namespace lanternhall::control {
 
-// Applies the entry to the ledger, and gives what that changes.
+// Applies the entry to the ledger, and returns the resulting changes to the access list.
 std::vector<keeper::Change> apply_for_keeper(const Entry& entry, Ledger& ledger,
                                              const CipherSuite& suite);
 
-// With its text marked, if it is chat.
+// Prepares an entry for the keeper. If it is chat, its text is marked so that it can be erased.
 keeper::Entry entry_for_keeper(Term term, ByteView body);
 
 // The whole list, for a keeper that has none.
 std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& config);
 
-// This member's word for where each lapsed guest's first meeting began. Release 0.5.0 left them out
-// of an opening's list, and the keeper would withhold their chat.
+// This member's signed statements of where each lapsed guest's first meeting began. Release 0.5.0
+// left those guests out of a reopened call's access list, so the keeper would withhold their chat.
 std::vector<keeper::Change> recalls(const Ledger& ledger, const LogStore& store,
                                     const PeerConfig& config);
 
-// The signed orders behind the list.
+// The signed orders on which the access list rests.
 std::vector<keeper::Change> warrants_of(const Ledger& ledger, const CipherSuite& suite);
 
 // What proves to an empty server that this member moderates. Nothing if the call has no owner.
 std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& ledger,
                                               const PeerConfig& config);
 
-// By right, and not as a stand-in.
+// Whether the member is an appointed moderator, and not just a stand-in.
 bool moderates(MemberId member, const Ledger& ledger);
 // A guest stands in once the moderators have been missed for longer than a page takes to reload.
 inline constexpr Duration kStandInAfter = 10s;
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite);
-// Whether that member moderates by the ledger, or would if it had not missed those orders.
+// Whether the member is a moderator by the ledger, or would be if the ledger had those promotions.
 bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& ledger,
                  const PeerConfig& config);
-// Whether a moderator has signed that order to unban the member, and the ledger lacks it.
+// Whether that order is a moderator's signed unban of the member, which the ledger lacks.
 bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
                  const PeerConfig& config);
 
-// What a kVouch signs. Members who knew the call at another keeper follow it on that word.
+// The bytes that a moderator signs to approve a keeper's key. Members who knew the call at another
+// keeper accept the new one because of that signature.
 Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config);
 
-// Adds its author's consent to an order whose change the keeper would not take on a host's word.
+// Adds the author's signature for the keeper, if the order makes a change that the keeper would not
+// accept from a host alone.
 void endorse_order(Entry& order, const PeerConfig& config);
 
 }  // namespace lanternhall::control

@@ -29,13 +29,15 @@ void Attendance::set_resting(bool resting) {
   resting_since_ = resting ? std::min(resting_since_, context_.now) : kNever;
 }
 
-// The word holds through any election. A new host takes a while to learn who stays.
+// A host's request to stay holds through any election, since a new host takes a while to learn who
+// is staying.
 void Attendance::on_regard(bool needed, Duration round_trip) {
   const Time settled = context_.now + kPatience + kRoundTripsToLearn * round_trip;
   needed_until_ = needed ? kNever : std::min(needed_until_, settled);
 }
 
-// Without a join it is random: above any incarnation, and still exact as a number of JSON.
+// A run that has not joined gets a random number, which is above any incarnation and still exact as
+// a number in JSON.
 uint64_t Attendance::run_number(BootId boot) const {
   constexpr uint64_t kUnjoined = uint64_t{1} << 52;
   if (incarnation_ != 0 || !is_vouched_for_) return incarnation_;

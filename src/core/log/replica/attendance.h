@@ -7,26 +7,29 @@
 
 namespace lanternhall::control {
 
-// This run's own part in the call: whether it has joined, and whether it means to stay.
+// This run's own status in the call: whether it has joined, and whether it intends to stay.
 class Attendance {
  public:
   Attendance(const Context& context, LogStore& store, Revision& revision)
       : context_(context), store_(store), revision_(revision) {}
 
   bool has_joined() const { return join_position_ != 0; }
-  // Of this run's committed join. It rises if the run is dropped for a long silence and comes back.
+  // The position of this run's committed join. It rises if the run is dropped and joins again.
   Position join_position() const { return join_position_; }
-  // The same, but offset by the history, so that it also rises where a history has lost entries.
+  // The join's position plus an offset, so that it rises even if a new history has lost entries.
   uint64_t incarnation() const { return incarnation_; }
-  // No host can admit it, and other members have vouched for it instead.
+  // No host can admit this run, and other members have vouched for it instead. See Reentry.
   bool is_vouched_for() const { return is_vouched_for_; }
-  bool has_reentered() const { return reentered_after_ != Generation{}; }  // so, at any time
+  // Members have vouched for this run at some time.
+  bool has_reentered() const { return reentered_after_ != Generation{}; }
   bool has_attended() const { return has_joined() || has_reentered(); }
-  // Above all that earlier runs have used. Empty until it has joined or been vouched for.
+  // This run's generations must be above this one, which is above all that earlier runs have used.
+  // It is empty until the run has joined or been vouched for.
   Generation generations_after() const {
     return incarnation_ != 0 ? Generation{incarnation_} : reentered_after_;
   }
-  // Sets its epochs apart from every other run's. 0 while it may be no root.
+  // A number that makes this run's epochs differ from every other run's. It is 0 while this run may
+  // not be a root.
   uint64_t run_number(BootId boot) const;
   Intent intent() const { return context_.now < dismissed_until_ ? Intent::kGoing : own_intent(); }
   Intent own_intent() const;
@@ -34,9 +37,11 @@ class Attendance {
   Fitness fitness() const;
   bool is_leaving() const { return context_.departure.is_leaving(); }
   Time resting_since() const { return resting_since_; }
-  // Until when somebody is taken to stay in the call, going by its leaders' word.
+  // Until this time, this peer assumes that somebody is staying in the call, because a leader said
+  // so.
   Time needed_until() const { return needed_until_; }
-  // The number of the present rest until a host has released it, and otherwise 0.
+  // Identifies the present rest while no host has released this member from its duties. Otherwise
+  // it is 0.
   uint64_t unreleased_rest() const;
 
   void on_joined(Position position);
@@ -45,7 +50,8 @@ class Attendance {
   void set_resting(bool resting);
   void on_released(uint64_t rest) { released_ = std::max(released_, rest); }
   void on_regard(bool needed, Duration round_trip);
-  // A kick of this member waits. If that is not said again in time, the member stays after all.
+  // A kick of this member is waiting. Unless this is called again within `time`, the member stays
+  // after all.
   void dismiss_for(Duration time) {
     dismissed_until_ = std::max(dismissed_until_, context_.now + time);
   }

@@ -7,10 +7,11 @@
 #include "core/log/replica/messages.h"
 #include "core/membership/warrants.h"
 
-// What any two members exchange of the committed log, and what they pass on to the host.
+// The messages with which members exchange committed entries, and pass requests on to the host.
 namespace lanternhall::control {
 
-// Whether packed entries can all be stored, given the terms that they must lie between.
+// Whether all the packed entries decode, and have terms that never fall and lie within those
+// bounds.
 inline bool well_formed(ByteView entries, Term least, Term most) {
   for (Reader in(entries); in.remaining() > 0;) {
     const Term term = in.varint_up_to(most);
@@ -19,11 +20,11 @@ inline bool well_formed(ByteView entries, Term least, Term most) {
   return true;
 }
 
-// Marks the datagrams of an answer.
+// Marks a datagram as part of the answer to a Fetch.
 struct InAnswer {
   uint64_t question = 0;  // 0 if nobody asked
   bool last = false;
-  bool busy = false;  // the sender has what was asked for, but too many others to send it to
+  bool busy = false;  // the sender has those entries, but is serving too many others
 
   static void fields(auto& self, auto& codec) { codec(self.question, self.last, self.busy); }
 };
@@ -36,7 +37,7 @@ struct News {
   uint32_t host_run = 0;  // see KnownHost
   Term host_term = 0;
   Duration host_age{};           // since that host was known to be able to acknowledge
-  MemberId host_root = kNobody;  // that fed it then
+  MemberId host_root = kNobody;  // the root that fed the host at that time
   bool wants_reply = false;
   InAnswer answer;
   LogEnd previous;  // its term is 0 if the sender no longer knows it
@@ -45,7 +46,7 @@ struct News {
   std::optional<ByteView> muted;
   bool sparing = false;  // a link above is overloaded, so nothing should be sent twice
   TermTag commit_tag{};
-  TermTag earlier_tag{};  // of `previous`, if that has another term
+  TermTag earlier_tag{};  // the tag of `previous`, if that has another term than `commit`
 
   TermTag previous_tag() const { return previous.term == commit.term ? commit_tag : earlier_tag; }
   static void fields(auto& self, auto& codec) {
@@ -60,7 +61,8 @@ struct News {
   }
 };
 
-// Entries have no time. This tells one who knocks how long ago, at least, it was last unmuted.
+// Tells a member that is knocking how long ago, at least, its last mute ended. It cannot tell that
+// from the entry, which has no time by its own clock.
 struct Unmuted {
   static constexpr MessageType kType = MessageType::kUnmuted;
   Position position = 0;
@@ -69,7 +71,8 @@ struct Unmuted {
   static void fields(auto& self, auto& codec) { codec(self.position, self.age); }
 };
 
-// Leader to member: its requests are heard, and the next only waits for its share of the log.
+// From the leader to a member: its requests have arrived, and the next one is only waiting for that
+// member's share of the log's rate.
 struct Deferral {
   static constexpr MessageType kType = MessageType::kDeferral;
   static constexpr Duration kLongest = 1s;
@@ -81,13 +84,13 @@ struct Deferral {
   }
 };
 
-// To a restarted member that knocks while no host works: it is on the roster as of that entry.
-// Neighbours in the tree send it to each other too, for its last part.
+// Vouches for a restarted member that knocks while no host works, by saying that it is on the
+// roster as of `commit`. Neighbours in the tree also send this to each other, to spread `hostless`.
 struct Witness {
   static constexpr MessageType kType = MessageType::kWitness;
   LogEnd commit;            // only chat has been committed since
-  bool mute_waits = false;  // so it may only listen
-  // These have been without a host too, and had committed no more.
+  bool mute_waits = false;  // a mute of the receiver is waiting, so it may only listen
+  // These members have been without a host too, and had committed no more than the sender.
   ShortList<MemberId, 128> hostless;
 
   static void fields(auto& self, auto& codec) {
@@ -99,13 +102,13 @@ struct Witness {
 struct SignedOrders {
   static constexpr MessageType kType = MessageType::kSignedOrders;
 
-  uint64_t through = 0;  // names the last of them, for the answer
+  uint64_t through = 0;  // identifies the last of these orders, for the answer
   ByteView entries;      // a blob for each
 
   static void fields(auto& self, auto& codec) { codec(self.through, self.entries); }
 };
 
-// The answer: the sender holds those orders, or is done with them.
+// The answer to SignedOrders: the sender holds those orders, or no longer needs them.
 struct OrdersHeld {
   static constexpr MessageType kType = MessageType::kOrdersHeld;
 
@@ -120,7 +123,7 @@ struct SignedLine {
 
   Seat author;
   uint64_t ordinal = 0;  // among that run's lines, from 1
-  // Together these two are every kick that its author knew of.
+  // The author knew of the kicks in the log up to `after`, and of the waiting ones in `kicked`.
   Position after = 0;
   ShortList<MemberId, 12> kicked;
   std::string_view text;
@@ -134,7 +137,7 @@ struct SignedLine {
   }
 };
 
-// The answer to one: the sender has, or has applied, that run's lines so far.
+// The answer to SignedLine: the sender holds, or has applied, that run's lines up to `through`.
 struct LinesHeld {
   static constexpr MessageType kType = MessageType::kLinesHeld;
 
@@ -172,7 +175,7 @@ struct Fetch {
   Purpose purpose = Purpose::kCatchUp;
   uint64_t datagrams = 0;  // at most
   Stretches wanted;
-  Position snapshot = 0;  // what that one covers
+  Position snapshot = 0;  // the position that the wanted snapshot covers
 
   static void fields(auto& self, auto& codec) {
     codec(self.question, self.purpose, self.datagrams, self.wanted);
@@ -196,10 +199,10 @@ struct SnapshotPart {
   }
 };
 
-// From a moderator's own, back through those of whoever gave it, and then their unbans.
+// A moderator's own promotion, then those of whoever promoted it, and then their unbans.
 using Promotions = ShortList<Warrant, 8>;
 
-// To everyone, from one who means to reopen the call.
+// Asks every member what it holds of the log. A moderator sends it before reopening the call.
 struct Canvass {
   static constexpr MessageType kType = MessageType::kCanvass;
   Duration stamp{};
@@ -208,17 +211,20 @@ struct Canvass {
   static void fields(auto& self, auto& codec) { codec(self.stamp, self.promotions); }
 };
 
-// The answer: what of its log the sender will give.
+// The answer to Canvass, which says what parts of its log the sender will give.
 struct Holdings {
   static constexpr MessageType kType = MessageType::kHoldings;
-  Duration stamp{};         // echoed
-  bool is_meeting = false;  // and nobody but the last host that it knows of can have hosted since
-  Position oldest = 0;      // its entries follow this one
-  Position last_gap = 0;    // it lacks none after this one
-  ShortList<Position, 32> starts;  // what the snapshots that follow its gaps cover, newest first
+  Duration stamp{};  // echoed
+  // The sender is in the meeting, and nobody but the last host that it knows of can have hosted
+  // since.
+  bool is_meeting = false;
+  Position oldest = 0;    // it holds entries after this position
+  Position last_gap = 0;  // it lacks no entry after this position
+  // The positions that the snapshots after its gaps cover, newest first.
+  ShortList<Position, 32> starts;
   Position settled = 0;
   LogEnd end;
-  HistoryId history = 0;  // at `settled`
+  HistoryId history = 0;  // the history at `settled`
   Lineage lineage;
 
   static void fields(auto& self, auto& codec) {
@@ -228,7 +234,7 @@ struct Holdings {
   }
 };
 
-// Packed entries, which may be uncommitted.
+// Packed entries for a moderator who is reopening the call. They may be uncommitted.
 struct Salvage {
   static constexpr MessageType kType = MessageType::kSalvage;
   InAnswer answer;
@@ -238,7 +244,8 @@ struct Salvage {
   static void fields(auto& self, auto& codec) { codec(self.answer, self.after, self.entries); }
 };
 
-// A stranger has knocked at a member by letter, and waits. With no name, it has given up.
+// Tells the host that a stranger has knocked at a member by letter, and is waiting. An empty name
+// means that the stranger has given up.
 struct Visit {
   std::string_view name;
 
@@ -248,7 +255,7 @@ struct Visit {
   }
 };
 
-// For the host, from a peer that does not reach it.
+// A message for the host from a peer that cannot reach it, which other members pass on.
 struct Errand {
   static constexpr MessageType kType = MessageType::kErrand;
   Seat from;

@@ -7,14 +7,15 @@
 // The messages by which a call finds its host.
 namespace lanternhall::control {
 
-// Voter to voters: a pre-vote, given unasked to whoever has a log as good as this one.
+// A voter tells the others that it misses the host. This is a pre-vote for any of them whose log is
+// at least as up to date as `log`.
 struct Suspicion {
   static constexpr MessageType kType = MessageType::kSuspicion;
   Term term = 0;  // the newest that the sender has heard of
   LogEnd log;
   bool forgetful = false;  // see LogStore::is_forgetful()
   bool is_reply = false;
-  Tenants tenants;  // of its folder; left out if this run is the only one
+  Tenants tenants;  // the tenants of the sender's folder, unless it is the only one
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.log, self.forgetful, self.is_reply, self.tenants);
@@ -52,7 +53,7 @@ struct Closing {
 struct Distances {
   static constexpr MessageType kType = MessageType::kDistances;
   struct To {
-    uint16_t tag = 0;  // the end of the member's id
+    uint16_t tag = 0;  // the last 16 bits of the member's id
     uint8_t ms = 0;
 
     static void fields(auto& self, auto& codec) { codec(self.tag, self.ms); }

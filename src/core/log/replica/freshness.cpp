@@ -52,16 +52,16 @@ void Freshness::review(bool is_meeting, Alarm& alarm) {
     is_out_of_touch_ = false;
     unheard_moderators_.clear();
   }
-  // What a sleeper hears as it thaws has lain in its socket.
+  // What a peer hears just after it wakes may have waited in its socket since before its sleep.
   if (heard_at <= std::max(doubted_since_, replica_.context.thawed_at)) return;
   if (company_since_ == kNever) {
     company_since_ = unserved_since_ = now;
     replica_.keeper.open().refresh();
   }
-  // Its meeting may have ended, and the keeper is about to elect someone who will say.
+  // This peer's meeting may have ended, and the keeper is about to elect a host that will say so.
   if (!is_meeting && replica_.store.is_kept() && is_served_by_keeper() && !keeper_hears_host())
     company_since_ = now;
-  // A host, or the keeper's log, has told it the rest by then.
+  // By that time, a host or the keeper's log will have told this peer what it has missed.
   const bool awaits_more = !lacks_keeper() && (is_behind_keeper() || !is_meeting);
   const Time due = company_since_ + (awaits_more ? kHostIsGoneAfter : kServersAnswerWithin);
   if (now < due) return alarm.no_later_than(due);
@@ -97,7 +97,8 @@ bool Freshness::lacks_keeper() const {
 
 bool Freshness::is_uninformed() const {
   const keeper::Client* client = replica_.keeper.client();
-  // One with a new key knows no door, and the members must find each other to reopen the call.
+  // A keeper with a new key knows nothing of the door, and the members must find each other to
+  // reopen the call.
   const bool answers = client && (client->in_touch() || client->view().other_keeper);
   return (is_out_of_touch_ || !replica_.attendance.has_joined()) && !answers;
 }

@@ -38,7 +38,8 @@ void Isolation::on_joined() {
   is_isolated_ = false;
 }
 
-// The first word of a host may have lain in the socket, so a later one must follow.
+// The first message from a host after a break may have waited in the socket, so only a later one
+// counts.
 bool Isolation::has_kept_company() const {
   return replica_.attendance.has_attended() &&
          (found_at_ == kLongAgo || replica_.host.current_at() >= found_at_ + kHostIsGoneAfter);

@@ -18,13 +18,13 @@ class Isolation {
 
   enum class Finding : uint8_t {
     kNothing,
-    kSlept,       // for 30 s or more since the last review
+    kSlept,       // it has slept for 30 s or more since the last review
     kBegan,       // 30 s have passed with nobody heard
-    kContinuing,  // and so have another 30 s
+    kContinuing,  // another 30 s have passed with nobody heard
   };
-  // Must come before anything else in each turn, since what a sleeper hears as it wakes is old.
+  // Must be called first in each turn, because the datagrams that a peer reads as it wakes are old.
   Finding review();
-  // A host has just let this run in, so what went before says nothing of the present meeting.
+  // A host has just admitted this run, so any earlier isolation no longer matters.
   void on_joined();
 
   bool is_isolated() const { return is_isolated_; }
@@ -32,15 +32,15 @@ class Isolation {
   // kLongAgo if that has not happened since it joined.
   Time found_at() const { return found_at_; }
   Time woke_at() const { return woke_at_; }
-  // This run takes part in the meeting, and has had a host since it was last isolated. It can
-  // therefore vouch that the meeting has gone on.
+  // This run takes part in the meeting, and has had a host since it was last isolated. It therefore
+  // knows that the meeting has gone on.
   bool has_kept_company() const;
 
  private:
   Time last_heard_anyone() const;
 
   const Replica& replica_;
-  Time heard_at_;  // or when it was last found to be isolated
+  Time heard_at_;  // when it last heard anyone, or was last found to be isolated
   Time polled_at_;
   Time found_at_ = kLongAgo;
   Time woke_at_ = kLongAgo;

@@ -12,9 +12,9 @@
 
 namespace lanternhall::control {
 
-// What the keeper knows the call by. A log that release 0.3 set aside has a record of its own.
+// The id under which the keeper stores the call. A log that release 0.3 set aside has its own id.
 keeper::RecordId record_of(const PeerConfig& config);
-// What that is made of, besides the call's deed.
+// That id is a hash of this value and the call's deed.
 keeper::RecordId salt_of(const PeerConfig& config);
 
 inline bool may_be_reopened(const keeper::View& view) {
@@ -54,15 +54,15 @@ class KeeperLink final : private keeper::Client::Listener {
   keeper::Client* client() { return client_.get(); }
   const keeper::Client* client() const { return client_.get(); }
 
-  // Until it is closed, or the log comes to name yet another.
+  // Accepts a keeper with any key, until the link is closed or the log names another key.
   void accept_any_keeper();
 
   // When the first of the servers that answer began its present run.
   Time started_at() const { return client_ ? heard_at_ - client_->view().uptime : kNever; }
-  // A lone server votes for no host just after its start, and so cannot yet take the seats over.
+  // A lone server gives no votes just after it starts. This is true during that time.
   bool is_about_to_vote() const;
 
-  // What it shows to create a record, once it has been opened.
+  // The permit with which this peer can create a record. It is known once the link has been opened.
   std::optional<Permit> permit() const {
     return told_.permit != 0 ? std::optional(Permit{told_.permit}) : std::nullopt;
   }
@@ -71,12 +71,14 @@ class KeeperLink final : private keeper::Client::Listener {
   void poll(Alarm& alarm);
   const Reading& reading() const { return reading_; }
   Reading take_reading();
-  // The log cannot be followed by this release.
+  // The keeper's log has rules that only a later release knows, so this one cannot follow it.
   bool has_read_later_rules() const { return has_read_later_rules_; }
-  // What came before that, each up to a gap. All of it is committed.
+  // The stretches of the log that were read before reading(), each ending in a gap. All of their
+  // entries are committed.
   std::deque<Reading>& before_gaps() { return before_gaps_; }
 
-  // Each member must know them before the one that the invite names dies, so the host tells them.
+  // Servers of the keeper that the invite does not name. The host tells every member of them, so
+  // that the call survives the death of the server that the invite does name.
   const UnnamedServers& unnamed_servers() const { return unnamed_; }
   void set_unnamed_servers(const UnnamedServers& servers) { unnamed_ = servers; }
 
@@ -99,7 +101,7 @@ class KeeperLink final : private keeper::Client::Listener {
   RetiredSecrets retired_secrets_;
   UnnamedServers unnamed_;
   std::unique_ptr<keeper::Client> client_;
-  keeper::ClientConfig told_;  // to the client, of what may change
+  keeper::ClientConfig told_;  // what the client was last told, of the settings that can change
   uint64_t opened_ = 0;
   Time heard_at_ = kLongAgo;
   Reading reading_;

@@ -18,20 +18,22 @@ class KnownHost {
       : context_(context), revision_(revision), ledger_(ledger) {}
 
   MemberId id() const { return id_; }
-  // The low half of the boot id of its run. A member may have another name in each run.
+  // The low half of the boot id of the host's run. A member may have another name in each run.
   uint32_t run() const { return run_; }
   Term term() const { return term_; }
   // This peer leads, and has committed an entry of its term.
   bool is_self() const { return is_self_; }
-  // When a host whose events reach this peer was last able to acknowledge, and who fed it then.
+  // When a host whose events reach this peer was last able to acknowledge. root() is the root that
+  // fed the host at that time.
   Time able_at() const { return able_at_; }
   Duration age() const { return context_.now - able_at_; }
   MemberId root() const { return root_; }
-  // The latest such time as of which this peer has applied all that was committed.
+  // The latest value of able_at() for which this peer has applied everything that was committed
+  // then.
   Time current_at() const;
   const MemberList& succession() const { return succession_; }
-  // Since when it has been cut off from a larger part of the call, which the keeper knows to be
-  // alive. Otherwise kNever. Such a host still acknowledges, until that part has replaced it.
+  // Since when the host has been cut off from a larger part of the call that the keeper knows to be
+  // alive, or kNever. Such a host still acknowledges requests until that part has replaced it.
   Time minority_since() const { return minority_since_; }
 
   void on_begun(MemberId member, uint32_t run, Term term);
@@ -44,7 +46,8 @@ class KnownHost {
   void begin_hosting(const Seat& self, Term term);
   void end_hosting();
 
-  // The next host goes on counting them, and may be this peer.
+  // Keeps the host's count of absent members, which this peer continues if it becomes the next
+  // host.
   void keep_absences(const Absences& absences) { absences_ = absences; }
   Absences take_absences() { return std::exchange(absences_, {}); }
 
@@ -64,7 +67,7 @@ class KnownHost {
   Time able_at_ = kLongAgo;
   Time current_at_ = kLongAgo;
   Time minority_since_ = kNever;
-  std::vector<Word> ahead_;  // of what was applied when they came, the oldest first
+  std::vector<Word> ahead_;  // the host's reports that were ahead of the ledger, oldest first
   MemberId root_ = kNobody;
   MemberList succession_;
   Absences absences_;

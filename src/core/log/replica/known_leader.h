@@ -7,8 +7,8 @@
 namespace lanternhall::control {
 
 inline constexpr Duration kHeartbeatInterval = 100ms;  // from the leader to each voter
-// The silence that voters bear unless the tree gives up the host. It outlasts ordinary stalls and
-// bursts of loss, and no promise rests on it.
+// How long voters wait for a silent host, unless the tree gives it up first. This is longer than
+// ordinary stalls and bursts of loss. No promise depends on it.
 inline constexpr Duration kPatience = 800ms;
 // The same for a member without a seat.
 inline constexpr Duration kIdlePatience = 4s;

@@ -4,7 +4,8 @@
 #include "core/log/store/entry.h"
 #include "core/membership/ledger.h"
 
-// Everything that travels on Channel::kLog: a byte for the type, the fields, the sender's history.
+// The types of message on Channel::kLog. Each has one byte for its type, then its fields, and then
+// the sender's history.
 namespace lanternhall::control {
 
 enum class MessageType : uint8_t {
@@ -44,39 +45,39 @@ struct Absence {
 };
 using Absences = ShortList<Absence, 64>;
 
-// What the leader makes of a member.
+// What the leader tells a member about that member's situation.
 enum class Regard : uint8_t {
   kNone,
-  kUnheard,  // it has not answered for seconds
-  kNeeded,   // the call goes on, so if it leaves it should wait to be seen off
+  kUnheard,  // the leader has had no answer from it for seconds
+  kNeeded,   // the call goes on, so if it leaves, it should wait until that is logged
   kNoChat,   // the keeper has room only for joins and orders
 };
 
 // The keeper's servers, if it has grown since the invite was made.
 using UnnamedServers = ShortList<Address, 3>;
 
-// Leader to member: heartbeat, and for a voter entries.
+// From the leader to a member: a heartbeat, which for a voter also carries entries.
 struct Append {
   static constexpr MessageType kType = MessageType::kAppend;
   Term term = 0;
   Duration stamp{};              // the leader's clock; 0 if it wants no reply
   bool close = false;            // the receiver has a seat or is about to, and gets every heartbeat
   Duration majority_age{};       // since the leader was last known to be able to acknowledge
-  MemberId host_root = kNobody;  // that fed it then
+  MemberId host_root = kNobody;  // the root that fed the leader at that time
   bool begun = false;            // the leader is hosting
   bool take_over = false;        // a planned transfer: stand now
   Position commit = 0;
-  Position incarnation = 0;  // the receiver's committed join, while its log is short of it
+  Position incarnation = 0;  // the receiver's committed join, if its own log lacks that
   uint64_t notice = 0;       // numbers `succession` within the term; 0 if that is left out
   MemberList succession;
   LogEnd previous;
   ByteView entries;  // a term and a blob for each
   Regard regard = Regard::kNone;
-  std::optional<Absences> absences;  // for whoever may host next, where there is room
-  uint64_t released = 0;    // the receiver's rest, in which the council no longer counts on it
-  Duration minority_for{};  // see KnownHost::minority_since(); 0 if the leader is in none
-  TermTag earlier_tag{};    // of `previous`, if that is of an earlier term
-  UnnamedServers servers;   // where there is room
+  std::optional<Absences> absences;  // for whoever may host next, if the datagram has room
+  uint64_t released = 0;             // the receiver's rest for which the council has released it
+  Duration minority_for{};           // see KnownHost::minority_since(); 0 if the leader is in none
+  TermTag earlier_tag{};             // the tag of `previous`, if that is of an earlier term
+  UnnamedServers servers;            // sent if the datagram has room
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.close, self.majority_age, self.host_root, self.begun,
@@ -92,7 +93,7 @@ enum class Fitness : uint8_t {
   kResting,  // about to sleep: it serves only where nobody else can
   kLeaving,  // or being kicked
   kCannotWrite,
-  kLacksKeeper,  // fit, but it has tried to reach that in vain, and so could not host
+  kLacksKeeper,  // it has failed to reach the keeper, so it could not host
 };
 
 struct AppendReply {
@@ -107,8 +108,8 @@ struct AppendReply {
   uint64_t notice = 0;
   Fitness fitness = Fitness::kFit;
   Voice voice = Voice::kNone;
-  uint64_t rest = 0;           // numbers a rest that waits for Append::released
-  bool owes_transfer = false;  // it is unfit, but was crowned for a request
+  uint64_t rest = 0;           // identifies a rest that is waiting for Append::released
+  bool owes_transfer = false;  // it is unfit, but was crowned for a transfer request
   bool is_tab = false;
   Release release;
 
@@ -130,15 +131,17 @@ struct LogMark {
   static void fields(auto& self, auto& codec) { codec(self.position, self.tag); }
 };
 
-// To any member, from a peer that is not in the call or has lost touch with its host.
+// A request to be let in, which a peer sends to any member if it is not in the call or has lost
+// touch with its host.
 struct Knock {
   static constexpr MessageType kType = MessageType::kKnock;
   std::string_view name;
   Position replaces = 0;
-  Secret secret_pass{};                // see pass_for()
-  std::optional<Secret> pass;          // the same for the invite's code
-  std::optional<MemberId> via;         // who first passed it on, and will pass a refusal back
-  std::optional<Secret> folders_pass;  // for its folder's secret, if it was given another
+  Secret secret_pass{};         // see pass_for()
+  std::optional<Secret> pass;   // the same for the invite's code
+  std::optional<MemberId> via;  // the member that first passed it on, and will pass a refusal back
+  // The pass for the secret in its folder, if it was given another invite.
+  std::optional<Secret> folders_pass;
   std::optional<Rejoin> rejoin;
   std::optional<LogMark> only_after;  // it joins no log that lacks this entry
   bool relay_only = false;
@@ -170,9 +173,9 @@ struct Directions {
 struct TurnedAway {
   static constexpr MessageType kType = MessageType::kTurnedAway;
   Verdict why = Verdict::kAccepted;
-  Position incarnation = 0;     // the current one
-  std::optional<Seat> for_run;  // to be passed on to that one
-  // Of the receiver's run, if the sender has seen another take its place.
+  Position incarnation = 0;     // the member's current incarnation
+  std::optional<Seat> for_run;  // set if the receiver should pass this on to that run
+  // The last applied request of the receiver's run, if the sender has seen another run replace it.
   std::optional<uint64_t> last_request;
 
   static void fields(auto& self, auto& codec) {
@@ -180,7 +183,7 @@ struct TurnedAway {
   }
 };
 
-// Member to leader: its oldest unanswered orders, or its oldest other requests.
+// From a member to the leader: its oldest unanswered orders, or its oldest other requests.
 struct Submit {
   static constexpr MessageType kType = MessageType::kSubmit;
   struct Hand {
@@ -190,7 +193,7 @@ struct Submit {
 
   Position commit = 0;
   ByteView requests;         // a blob for each
-  bool order_waits = false;  // or a leave: among them, or just behind
+  bool order_waits = false;  // an order or a leave is among these, or comes right after them
   Hand hand;
 
   static void fields(auto& self, auto& codec) {
@@ -203,6 +206,6 @@ struct Submit {
 
 // What is left of a datagram for entries, beside the largest header.
 inline constexpr size_t kEntriesBudget = kMessageBudget - 140;
-inline constexpr size_t kLengthBytes = 2;  // at most, before each of them
+inline constexpr size_t kLengthBytes = 2;  // the most that an entry's length takes
 
 }  // namespace lanternhall::control

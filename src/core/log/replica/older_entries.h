@@ -9,12 +9,12 @@
 
 namespace lanternhall::control {
 
-// Parts of a log, by position, for a keeper that has lost them.
+// Entries and snapshots of a log, by position, that were collected for a keeper that has lost them.
 struct Salvaged {
   std::map<Position, keeper::Entry> entries;
   std::map<Position, StoredSnapshot> snapshots;
 
-  // For entries with which a folder begins, and after which it has a gap.
+  // Adds the entries with which a state folder begins, where the folder has a gap after them.
   void add_beginning(std::map<Position, keeper::Entry> beginning);
 };
 
@@ -23,16 +23,19 @@ class OlderEntries {
  public:
   explicit OlderEntries(const LogStore& store) : store_(store) {}
 
-  // Until these are true, it wants reads. The second is for a stretch that ends in a gap.
+  // These return false until the entries have been read, and next_read() then says what to read.
+  // The second loads a stretch that ends in a gap.
   bool load() { return load(store_.oldest(), store_.base()); }
   bool load_before_gap(Position after) { return load(after, store_.oldest()); }
-  // The disk lacks some too, so other members are asked for all after that one.
+  // The disk lacks some entries too, so all entries after that position are fetched from other
+  // members.
   void fetch_after(Position position) { needed_after_ = position; }
   Position needed_after() const { return needed_after_; }
 
   std::optional<DiskRead> next_read();
   void on_read(const Records& records);
-  // They end at the store's base. Empty if the disk could not give them all.
+  // Returns the loaded entries, which end at the store's base. It is empty if the disk could not
+  // give them all.
   std::vector<keeper::Entry> take();
   void salvage_those_before_gaps();
 

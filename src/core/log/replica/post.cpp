@@ -6,7 +6,8 @@ namespace {
 constexpr Contact kStranger;
 constexpr Duration kTimerSlack = 10ms;
 constexpr Duration kOverloadLasts = 5s;
-// Copies and repeats can take half of this, and then cause the loss that they are sent against.
+// On an uplink this slow, copies and repeats can take half of the rate, and then cause the loss
+// that they are meant to cover.
 constexpr uint32_t kThinUplinkKbps = 800;
 constexpr uint32_t kLeastUplinkKbps = 100;
 constexpr float kLossForTwoCopies = 0.02F;
@@ -33,7 +34,8 @@ Duration Post::timeout(MemberId member) const {
   return contact.round_trip + 2 * contact.round_trip_spread + kTimerSlack;
 }
 
-// Congestion shows only now and then while the controller keeps it down.
+// The uplink counts as overloaded for a while, since congestion shows only now and then while the
+// controller keeps it down.
 void Post::review_uplink() {
   const Budget& budget = transport_.budget();
   if (budget.congested || budget.crowded) {

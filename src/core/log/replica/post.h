@@ -5,7 +5,7 @@
 
 namespace lanternhall::control {
 
-// The way out for the log's messages, and what the uplink and each path can bear.
+// Sends the log's messages, and knows how much the uplink and each path can carry.
 class Post {
  public:
   Post(const Context& context, Transport& transport, const LogStore& store)
@@ -19,7 +19,7 @@ class Post {
     write(message, body);
     for (; copies > 0; --copies) transport_.send(to, message);
   }
-  // To that very run of a member, which need not be its current one.
+  // Sends to that very run of a member, which need not be its current run.
   void send_to_run(const Seat& run, const auto& body) {
     Message message(Channel::kLog);
     write(message, body);
@@ -31,14 +31,14 @@ class Post {
   int copies_for(MemberId member) const;
 
   Duration round_trip(MemberId member) const;
-  // When an answer from the member is overdue.
+  // How long to wait for an answer from the member.
   Duration timeout(MemberId member) const;
 
   void review_uplink();
   bool overloaded() const { return context_.now < overloaded_until_; }
-  // Too thin for anything to be sent twice before it is known to be lost.
+  // The uplink is so slow that nothing should be sent twice before it is known to be lost.
   bool uplink_is_thin() const;
-  // So thin that audio alone may fill it, and full on the way to that member.
+  // The uplink is so slow that audio alone may fill it, and it is full on the way to that member.
   bool uplink_is_choked(MemberId towards) const;
   double uplink_bytes_per_second() const;
 

@@ -22,7 +22,8 @@ bool Tally::elects() const {
   const size_t voters = seated_ + restarted_;
   if (seating_.is_ceded) return voters > (seating_.seats_keeper() ? 1 : 0);
   if (seated_majority()) return true;
-  // Either of two may have gone on with the third or the keeper, and come back with an old folder.
+  // Both members of a pair are needed, since either may have gone on with a third member or the
+  // keeper, and the other may have come back with an old folder.
   if (seating_.council.size() == 2)
     return voters == electors(seating_).size() && (has_keeper_ || seating_.is_imported());
   return voters > majority(seating_.council);

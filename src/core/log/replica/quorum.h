@@ -2,16 +2,18 @@
 
 #include "core/log/store/log_store.h"
 
-// Whose word elects a host, going by the council that a log ends in.
+// Decides whose votes elect a host, according to the last council in a log.
 namespace lanternhall::control {
 
-// A majority of the seated runs elects. Where too many have restarted, their
-// folders stand in, and one more than a majority is needed so that one folder may be old or empty.
+// Counts the votes for one candidate. A majority of the runs that hold seats elects it. If too many
+// of those have restarted, their state folders vote in their place. One more than a majority is
+// then needed, so that one folder may be old or empty.
 class Tally {
  public:
   explicit Tally(const Seating& seating) : seating_(seating) {}
 
-  // `forgetful`: its folder is known to lack what it once held. At most one such counts.
+  // `forgetful` says that the voter's folder is known to have lost entries. At most one such vote
+  // counts.
   void add(const Seat& run, bool may_stand_in, bool forgetful);
   void add_keeper();
   bool seated_majority() const { return seated_ >= majority(seating_.council); }

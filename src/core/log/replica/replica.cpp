@@ -19,10 +19,10 @@ const Ledger& Replica::whole_ledger() {
   return *whole_ledger_;
 }
 
-// A host appends a kick or a replacement only once all earlier kicks are committed. So only the
-// last can be in doubt, and not if this peer has applied it: its folder would hold a newer code.
-// Nor if it was given the code that follows that kick. Any other code that it was given says
-// nothing.
+// A host appends a kick or a new link only once all earlier kicks are committed, so only the last
+// kick can be in doubt. It is not in doubt if this peer has applied it, since its folder would then
+// hold a newer invite code, or if this peer was given the code that follows that kick. Any other
+// code that it was given proves nothing.
 void Replica::build_whole_ledger() {
   const std::optional<Secret>& own_code = context.config.folders_code;
   bool holds_earlier_code = !own_code || own_code == ledger_.invite_code();
@@ -222,7 +222,8 @@ void Replica::poll_store(Alarm& alarm) {
   if (ledger_.council().contains(seat())) {
     store.set_tenants(Tenants::only(seat().boot));
   } else if (leader.id() != kNobody || (store.durable() == 0 && store.last() > 0)) {
-    // A new folder is named with its first write, so that a seat need not wait for another.
+    // The first write to a new folder names this run, so that taking a seat later needs no further
+    // write.
     take_tenancy();
   }
   note_kept();

@@ -41,19 +41,22 @@ class Replica {
   Seat seat() const { return {id(), transport.self().boot}; }
 
   Position commit() const { return commit_; }
-  // No entry up to here may be replaced. After a restart it can be ahead of commit().
+  // No entry up to this position may be replaced. After a restart it can be ahead of commit().
   Position settled() const { return std::max(commit_, store.kept()); }
-  // No more than is applied, so that a kick has taken effect before anything after it goes out.
+  // How far the log may be sent to others. That is only as far as it is applied, so that a kick
+  // takes effect before any later entry goes out.
   Position shareable() const { return ledger_.applied(); }
   const Ledger& ledger() const { return ledger_; }
-  // The ledger as it would be if the whole log were committed. After a restart, none is known to
-  // be.
+  // The ledger as it would be if the whole log were committed. It is needed after a restart, when
+  // no entry is known to be committed.
   const Ledger& whole_ledger();
-  // What has been read of the keeper's log builds, if that was read from its beginning.
+  // The ledger that the keeper's log adds up to. That log must have been read from its beginning.
   Ledger ledger_of_reading() const;
-  // By the whole log, but for a kick that may never have been committed.
+  // Whether the whole log has kicked the member, leaving out a kick that may never have been
+  // committed.
   bool has_kicked(MemberId member);
-  // The run of an elector that has its seat. For the third of an imported pair, its last to join.
+  // The run that holds an elector's seat. For the third member of an imported pair, it is the run
+  // that joined last.
   Seat counted_run(MemberId elector);
   // Until its removal is committed, a voter may still be needed in an election.
   bool has_seat(MemberId member) const {
@@ -65,34 +68,38 @@ class Replica {
     }
     return false;
   }
-  // To any other elector.
+  // The longest round trip to any other elector.
   Duration slowest_round_trip() const;
   News news() const;
   Holdings holdings() const;
   Errand errand(const auto& body) const { return {seat(), transport.self().key, 0, body}; }
   void trace_council(TraceKind kind, const Council& council, Position position);
 
-  // Stores packed entries that follow one which the log holds, and gives the last one's position.
-  // Nothing if they contradict what is committed.
+  // Stores packed entries that follow the entry at `after`, which the log must hold. Returns the
+  // last one's position, or nothing if they contradict what is committed.
   std::optional<Position> take(Position after, ByteView entries);
   // The same for one entry. False if it contradicts what is committed.
   bool take(const LogEnd& entry, ByteView body);
   // Whether the sender's log differs from what is committed here.
   bool contradicts(const News& news) const;
-  // For a log that outranks this one, and has that tag there. Drops the entries that their terms
-  // alone would not show to differ. False if they are committed.
+  // Gives way to a log that outranks this one, and that has `tag` at that entry. If this log has
+  // the same term there but another tag, it is truncated before that entry. Returns false if that
+  // would drop committed entries.
   bool yield_to(const LogEnd& entry, TermTag tag);
   void commit_through(Position position) { commit_ = std::max(commit_, position); }
-  // For a peer that does not lead.
+  // May be called only while this peer does not lead.
   void raise_term(Term term);
-  // How far it may apply: as far as is committed, and known to belong to one history or another.
+  // How far the log may be applied. An entry must be committed, and it must be known to which
+  // history it belongs.
   Position applicable();
-  // Has all that is settled applied, with no word from a host. False until it has been.
+  // Has everything up to settled() applied without waiting for a host. Returns false until that is
+  // done.
   bool apply_settled();
-  // Once it has: goes on from a later snapshot, which must be well formed, and says what that
-  // skips.
+  // After apply_settled(), continues from a later snapshot, and reports the events that this skips.
+  // The snapshot must be well formed.
   void skip_to(const StoredSnapshot& snapshot);
-  // Adds this log, that far, to what is salvaged. False while the disk is being read.
+  // Adds this log, up to that position, to the salvaged entries. Returns false while the disk is
+  // being read.
   bool salvage_own_log(Position through);
   // The entry must be the next one, and committed.
   Outcome apply(const Entry& entry);
@@ -131,7 +138,8 @@ class Replica {
   Position applicable_ = 0;
   std::unique_ptr<Ledger> whole_ledger_;
   LogEnd whole_ledger_end_;
-  MemberId kicked_in_doubt_ = kNobody;  // in `whole_ledger_`
+  // The member whose kick in `whole_ledger_` may be uncommitted.
+  MemberId kicked_in_doubt_ = kNobody;
 };
 
 }  // namespace lanternhall::control

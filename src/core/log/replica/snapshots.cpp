@@ -5,7 +5,8 @@
 namespace lanternhall::control {
 namespace {
 
-// A newcomer gets one to two of these stretches of entries, and a restarted peer replays as much.
+// A newcomer is sent between one and two of these stretches of entries after its snapshot, and a
+// restarted peer replays between one and two of the longer ones.
 constexpr size_t kOfferedEveryBytes = 16'000;
 constexpr size_t kStoredEveryBytes = 128'000;
 

@@ -4,17 +4,17 @@
 
 namespace lanternhall::control {
 
-// Which of this peer's chat may go to another member just now. None that the call has taken back
-// must, whether or not this peer has heard of that.
+// Decides which chat in this peer's log may be sent to another member at this moment. Chat that the
+// call has deleted must not be sent, even if this peer has not heard of the deletion yet.
 class TextGate {
  public:
   // `is_stranded`: the member has restarted, and needs the log before it can join.
   TextGate(const Replica& replica, MemberId to, bool is_stranded = false);
 
-  // Every entry in memory after that one may go as it is.
+  // Whether every entry in memory after that position may be sent unchanged.
   bool passes_all(Position after) const;
-  // Cuts packed entries short before the first line that must not go, and leaves out the text of
-  // deleted ones. Gives the position of the last that remains.
+  // Copies packed entries to `out`. It stops before the first line that must not be sent, and
+  // leaves out the text of deleted lines. Returns the position of the last entry that it copied.
   Position sift(Position after, ByteView entries, Writer& out) const;
 
  private:

@@ -6,18 +6,21 @@
 
 namespace lanternhall::control {
 
-// Whoever hosts because of a request says so in the log, once a majority has stored the first entry
-// of its term. Nobody is told of that host before the record is committed, and whoever applies the
-// record is. So the answer and the `host` events agree, whenever the successor fails and however
-// late the asker catches up. A host that refuses a request which may have been begun first commits
-// a record that names no successor. The crown is logged too, and the ledger keeps it, so that the
-// debt outlives a restart and a snapshot.
+// Keeps the answer to a `transfer_host` request consistent with the `host` events, whenever the
+// successor fails and however late the asker catches up.
+//
+// A peer that becomes the host because of a request writes a record of that into the log, once a
+// majority has stored the first entry of its term. Nobody is told of that host before the record is
+// committed, and everyone who applies the record is told. A host that refuses a request which may
+// already be under way first commits a record that names no successor. The crown is logged too, and
+// the ledger keeps it, so the duty to write the record survives a restart or a snapshot.
 class TransferRecord {
  public:
   explicit TransferRecord(Replica& replica) : replica_(replica) {}
 
-  // This peer is to host for that request. Only the log ends that, since an election that the
-  // request has set off may outlast the reign.
+  // This peer is to become the host because of that request, and so owes a record. Only the log can
+  // cancel that, since an election that the request has set off may outlast this peer's time as the
+  // root.
   void owe(const TransferTicket& ticket) {
     worn_ = ticket;
     written_in_ = 0;
@@ -25,7 +28,7 @@ class TransferRecord {
   }
   void on_other_root() { reigns_for_it_ = false; }
   bool is_owed_as_root() const { return worn_ && reigns_for_it_; }
-  // For the leader: the record that is owed, once in each term.
+  // Gives a leader the record that it owes, at most once in each term.
   std::optional<Entry> take_owed() {
     const Term term = replica_.store.term();
     const auto owed = worn_ ? worn_ : replica_.ledger().crown_of(replica_.id());
@@ -47,7 +50,7 @@ class TransferRecord {
     return crown;
   }
 
-  // A crown that this peer wears is no older than any that it applies.
+  // Call this when a crown is applied. A crown that this peer got through the tree is never older.
   void on_crowned(const Entry& crown) {
     if (!crown.targets.contains(replica_.id()) || is_owed_as_root()) return;
     worn_.reset();

@@ -4,13 +4,15 @@
 
 namespace lanternhall::control {
 
-// When each member's last mute ended, by this peer's clock. Nothing that a member captured before
-// then may be sent. A member who was away applies its unmute late, so others tell it the true time.
+// Remembers when each member's last mute ended, by this peer's clock. A member may send nothing
+// that it captured before that time. A member that was away applies its unmute late, so the others
+// tell it the real time.
 class UnmuteTimes {
  public:
   explicit UnmuteTimes(Replica& replica) : replica_(replica) {}
 
-  // After an entry that may have ended mutes. `was_held`: the folder had it before this run began.
+  // Call this after an entry that may have ended mutes. `was_held` says that the state folder had
+  // the entry before this run began.
   void on_applied(std::span<const MemberId> were_silenced, bool was_held);
   void tell(MemberId member);
   void on_unmuted(const Unmuted& unmuted);
@@ -19,14 +21,14 @@ class UnmuteTimes {
  private:
   struct Unmute {
     Position position = 0;
-    Time at = kLongAgo;  // it had been ordered by then
+    Time at = kLongAgo;  // the unmute had been ordered by this time
   };
 
   Unmute last_unmute(MemberId member) const;
 
   Replica& replica_;
   std::map<MemberId, Unmute> last_;
-  Unmute told_;  // this member's own, by another
+  Unmute told_;  // this member's own unmute, as another member reported it
 };
 
 }  // namespace lanternhall::control

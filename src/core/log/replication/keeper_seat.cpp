@@ -13,7 +13,8 @@ using keeper::Purpose;
 
 constexpr Duration kBetweenBallots = 500ms;
 constexpr Duration kBetweenOpenings = 3s;
-// Of entries that members have committed while the keeper is silent. More are read again later.
+// The most that is held of the entries that members commit while the keeper is silent. Any more are
+// read from the log again later.
 constexpr size_t kMostUnsavedBytes = 4'000'000;
 
 keeper::Snapshot for_keeper(const StoredSnapshot& snapshot) {
@@ -105,7 +106,8 @@ void KeeperSeat::poll(Position sendable, Alarm& alarm) {
     client_.resign();
 }
 
-// In any later term than its own, a host that has been replaced could take the keeper back.
+// The host asks only for its own term. If it could ask for a later one, a host that has been
+// replaced could take the keeper back.
 void KeeperSeat::ask_for_vote(Alarm& alarm) {
   const LogStore& store = replica_.store;
   const keeper::View& view = client_.view();
@@ -141,16 +143,16 @@ keeper::Entry KeeperSeat::next_entry(Ledger& ledger, std::span<const keeper::Ent
   return entry;
 }
 
-// What an entry changes depends on the ledger before it, so that is built again if the keeper lags.
-// Nothing while that takes time.
+// An entry's changes to the access list depend on the ledger before it, so that ledger is rebuilt
+// if the keeper lags. Returns nothing while the entries for that are still being read.
 std::optional<Ledger> KeeperSeat::ledger_no_later_than(Position position) {
   if (replica_.ledger().applied() <= position) return replica_.ledger();
   Ledger ledger(replica_.transport);
   if (const Snapshot snapshot = replica_.snapshots.no_later_than(position))
     ledger.restore(*snapshot);
   if (ledger.applied() >= replica_.store.oldest()) return ledger;
-  // This host has joined since. The keeper has what came before, and other members what lies
-  // between.
+  // This host joined after that position. The keeper has what came before, and other members have
+  // what lies between.
   if (!std::exchange(reads_, true)) {
     if (client_.office() == Office::kElected) client_.lead();
     replica_.keeper.take_reading();
@@ -200,13 +202,15 @@ bool KeeperSeat::has_gathered(Alarm& alarm) {
   return true;
 }
 
-// The keeper's log stays, unless it is of another branch. A snapshot bridges what nobody has.
+// The keeper keeps its log, unless that is of another branch. A snapshot covers any stretch that
+// nobody has.
 void KeeperSeat::open_history(Position through) {
   if (!replica_.salvage_own_log(through)) return;
   Salvaged log = std::exchange(replica_.older_entries.salvaged, {});
   date_entries(log);
   Ledger& ledger = ledger_.emplace(replica_.ledger());
-  // The opening's list stands for all other changes.
+  // The opening carries the whole access list, so only changes of presence are sent with the
+  // entries.
   std::map<Position, keeper::Change> presences;
   while (ledger.applied() < through) {
     for (const keeper::Change& change : next_entry(ledger, {}).changes) {
@@ -242,7 +246,7 @@ void KeeperSeat::open_history(Position through) {
 void KeeperSeat::send(Ledger& ledger, Position through) {
   while (ledger.applied() < through) {
     client_.append(next_entry(ledger, {}));
-    // Only the word of one whom the keeper lists counts.
+    // The keeper accepts recalls only from a host that is on its access list.
     if (ledger.may_read(replica_.id()) && std::exchange(recalls_, false))
       client_.recall(recalls(ledger, replica_.store, replica_.context.config));
   }

@@ -5,9 +5,10 @@
 
 namespace lanternhall::control {
 
-// The host's dealings with the keeper in one term, whether or not that has a seat. It sends the
-// keeper each entry, with what that changes in the access list. A host whom members elected first
-// asks for the keeper's vote in the same term, and gives a keeper that has lost the call all of it.
+// The host's dealings with the keeper during one term, whether or not the keeper has a seat. It
+// sends the keeper each entry, together with that entry's changes to the access list. If members
+// elected the host, it first asks for the keeper's vote in the same term. If the keeper has lost
+// the call, it sends it the whole log.
 class KeeperSeat {
  public:
   enum class Wish : uint8_t {
@@ -16,20 +17,21 @@ class KeeperSeat {
     kStandAgain,  // the keeper has voted in this term or a later one
   };
 
-  // The term has no entry yet.
+  // The term must have no entry yet.
   KeeperSeat(Replica& replica, const Mandate& mandate);
 
-  // Gives the keeper's key, if a council that names it must be appended now. Once members alone
-  // have committed that, the keeper has elected nobody else before it lost the call.
+  // Returns the keeper's key if a council entry that names it must be appended now. Once the
+  // members alone have committed that entry, it is certain that the keeper elected nobody else
+  // before it lost the call.
   std::optional<PublicKey> take_key_to_confirm();
-  // `sendable`: how far the log would be committed if the keeper stored all of it, or 0.
+  // `sendable` is how far the log would be committed if the keeper stored all of it, or 0.
   void poll(Position sendable, Alarm& alarm);
 
-  // Null unless it is about to give a keeper what that has lost.
+  // Null unless this host is collecting entries for a keeper that has lost them.
   Gathering* gathering() { return gathering_ ? &*gathering_ : nullptr; }
   Wish wish() const;
   const keeper::Client& client() const { return client_; }
-  // It takes this host's entries, as far as anyone knows.
+  // The keeper is storing this host's entries, as far as this host knows.
   bool is_responsive() const;
 
  private:
@@ -47,8 +49,8 @@ class KeeperSeat {
   bool opens_;
   std::optional<Gathering> gathering_;
   std::optional<Position> confirmed_by_;  // the entry that must be committed before an opening
-  std::optional<Ledger> ledger_;          // as far as the keeper has been sent the log
-  bool lacks_entries_ = false;            // that would go on from the keeper's log
+  std::optional<Ledger> ledger_;          // the ledger as far as the keeper has been sent the log
+  bool lacks_entries_ = false;  // this peer lacks the entries that would continue the keeper's log
   bool reads_ = false;
   Time next_try_ = kLongAgo;
   bool recalls_ = false;

@@ -10,9 +10,10 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kIdleInterval = 2s;  // between messages to a member that does not vote
-// The keeper's word is up to a second old as it is passed on, so it must come sooner.
+// Under the keeper, its confirmation is already up to a second old when the host passes it on, so
+// the interval is shorter.
 constexpr Duration kIdleIntervalUnderKeeper = 1500ms;
-// A member whose word of the host grows old meanwhile asks its parent.
+// A member whose news of the host grows old during this interval asks its parent.
 constexpr Duration kIdleIntervalInALargeCall = 2400ms;
 constexpr Duration kAnnounceToEach = 250us;  // about 4 Mbit/s
 constexpr size_t kShortEntries = kEntriesBudget / 4;
@@ -20,11 +21,13 @@ constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A voter that lacks more of what is committed fetches it, from whoever can spare it.
 constexpr size_t kMostBytesBehind = 2 * kWindowBytes;
 constexpr Duration kUnheardAfter = 5s;
-// The keeper keeps such a host in office, so its members must be told in time to replace it.
+// The keeper keeps a host in office even if it hears no members, so they must be told in time to
+// replace it.
 constexpr Duration kUnheardUnderKeeperAfter = 2s;
 constexpr Duration kEntriesUnwantedAfter = 1s;
 constexpr Duration kStoredWithin = 250ms;  // at the keeper, as a rule
-// What a new host gives any member to answer, however long the last one had missed it.
+// The time that a new host gives any member to answer, however long that member had been silent
+// under the last host.
 constexpr Duration kLastCall = 2s;
 
 MemberId id_of(const Progress& member) { return member.run.member; }
@@ -158,7 +161,8 @@ void Replication::announce(const MemberList& succession) {
   const auto heir = [](const MemberList& list) { return list.empty() ? kNobody : list[0]; };
   const bool first = ++notice_ == 1;
   if (first || heir(succession) != heir(replica_.host.succession())) {
-    // Most of a large call hear of a new host in turn and once, and of its heir with a heartbeat.
+    // Most members of a large call are told of a new host once, one after another, and learn its
+    // successor from a heartbeat.
     const bool is_large = replica_.transport.is_large_call();
     if (first || !is_large) newest_heir_notice_ = notice_;
     Time turn = replica_.now();
@@ -215,7 +219,8 @@ bool Replication::is_end_in_doubt() const {
          (keeper().view().servers == 1 || awaiting_commit_since_ < replica_.now() - kStoredWithin);
 }
 
-// The heir becomes the root before it has read the keeper's log, and must obey this order then.
+// Deputies are sent mutes and kicks before these are committed. A successor becomes the root before
+// it has read the keeper's log, and must obey them from that moment.
 void Replication::forewarn_deputies() {
   const Position last = replica_.store.last();
   const EntryKind kind = replica_.store.entry_at(last).kind;
@@ -234,8 +239,8 @@ void Replication::forewarn_deputies() {
   }
 }
 
-// After a power cut, a log that is ahead of this disk blocks the election, unless its holder can
-// stand itself. It cannot if the log ends in a council that has no seat for it.
+// A voter that is losing its seat is sent nothing that this host's disk lacks. After a power cut
+// its longer log would block the election, since it could not stand itself.
 void Replication::note_what_waits_for_the_disk() {
   const LogStore& store = replica_.store;
   if (store.council_position() <= replica_.ledger().applied()) return;
@@ -246,7 +251,8 @@ void Replication::note_what_waits_for_the_disk() {
 }
 
 Progress Replication::keepers_progress() const {
-  // It is seldom asked while there is nothing to store.
+  // The keeper is seldom asked anything while there is nothing to store, so a responsive one counts
+  // as just heard.
   return {.stored = keeper().stored(),
           .last_heard = keeper_.is_responsive() ? replica_.now() : keeper().confirmed_at(),
           .answered_through = keeper().confirmed_at()};
@@ -326,7 +332,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->due = member->notice < newest_heir_notice_
                     ? std::min(member->due, now + replica_.post.timeout(from.id))
                     : member->last_sent + replica_.context.random.jittered(idle);
-  // On the voters' grid, since each wake-up looks at every member.
+  // The time is rounded to the voters' heartbeats, since each wake-up looks at every member.
   if (replica_.transport.is_large_call())
     member->due += kHeartbeatInterval - (member->due - replica_.started) % kHeartbeatInterval;
 }
@@ -411,7 +417,8 @@ Append Replication::heading_for(const Progress& member) const {
   if (member.silent_since <
       replica_.now() - (replica_.store.is_kept() ? kUnheardUnderKeeperAfter : kUnheardAfter))
     append.regard = Regard::kUnheard;
-  // One that hears this host but was not heard belongs to the other part, even once it is heard.
+  // A member that hears this host but was not heard by it is in the other part of the split, even
+  // once it is heard again.
   if (const Time since = replica_.host.minority_since();
       member.shares_minority && member.last_heard > since)
     append.minority_for = replica_.now() - since;
@@ -493,12 +500,13 @@ void Replication::serve(Progress& member) {
   member.last_sent = now;
   member.silent_since = std::min(member.silent_since, now);
   if (!member.close) {
-    // Word that it is not heard must reach it in time to replace this host, though some is lost.
+    // A member that this host does not hear must be told so in time to replace the host, even if
+    // some messages are lost.
     const Duration longest = silence < kUnheardAfter ? kPatience / 2 : kIdleInterval;
     member.due = now + std::max(timeout, std::min(silence / 2, longest));
     return;
   }
-  // Heartbeats share a grid, so that they cost the host one wake-up.
+  // All heartbeats are sent at the same moments, so that they cost the host one wake-up.
   const Time beat = now + kHeartbeatInterval - (now - replica_.started) % kHeartbeatInterval;
   member.due = std::min(beat, std::max(member.resend_at, now + kHeartbeatInterval / 4));
 }

@@ -19,7 +19,8 @@ struct Progress {
   Position stored = 0;
   Position commit = 0;
   Position sent_through = 0;
-  Position unseated_through = 0;    // the last entry made while its unseating was yet to commit
+  // The last entry that was made before the removal of its seat was committed.
+  Position unseated_through = 0;
   Position forewarned_through = 0;  // the last order that it is sent ahead of its commit
   uint64_t notice = 0;
 
@@ -28,12 +29,12 @@ struct Progress {
   Time last_sent = kLongAgo;
   Time last_heard = kLongAgo;
   Time answered_through = kLongAgo;  // when the newest message that it has answered was sent
-  Time silent_since = kNever;        // the first message that it has not answered
-  Time knocked_at = kLongAgo;        // perhaps through another member
-  // While the log has yet to admit this run: since the one that it did admit has been missed.
+  Time silent_since = kNever;        // when the first message that it has not answered was sent
+  Time knocked_at = kLongAgo;        // when it last knocked, perhaps through another member
+  // While the log has not admitted this run, this is since when the admitted run has been missed.
   Time admitted_run_missed_since = kNever;
-  Duration missed_before{};      // by earlier hosts, until it answers this one
-  bool urgent = false;           // somebody waits on the next message
+  Duration missed_before{};      // how long earlier hosts missed it; reset when it answers this one
+  bool urgent = false;           // somebody is waiting for the next message
   bool shares_minority = false;  // it followed this host when that was found to be outnumbered
 
   bool close = false;  // a voter, or about to be one: gets every heartbeat
@@ -42,38 +43,42 @@ struct Progress {
   bool owes_transfer = false;
   bool lacks_keeper = false;
   bool is_tab = false;
-  Release release;                 // the earliest, until it has replied
-  std::optional<Voice> voice;      // once it has replied
-  Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
-  Position overdue = 0;            // an entry that it has been slow to store, until it has that
-  uint64_t released = 0;           // see Append
-  bool needed = false;             // see Regard
+  Release release;             // taken to be the earliest release until it has replied
+  std::optional<Voice> voice;  // set once it has replied
+  // Its leave or kick is waiting for its seat to be taken away.
+  Time unwanted_until = kLongAgo;
+  Position overdue = 0;   // an entry that it has been slow to store, until it has that
+  uint64_t released = 0;  // see Append
+  bool needed = false;    // see Regard
 
   bool departing(Time now) const {
     return unwanted_until > now || fitness == Fitness::kResting || fitness == Fitness::kLeaving;
   }
   bool has_answered() const { return last_heard != kLongAgo; }
   Duration silence(Time now) const { return now - std::min(silent_since, now) + missed_before; }
-  // Since anything was heard of the run that is in the call, also through others.
+  // How long nothing has been heard of the run that is in the call, directly or through others.
   Duration absence(Time now) const {
     if (admitted_run_missed_since != kNever) return now - admitted_run_missed_since;
     return std::min(silence(now), now - knocked_at);
   }
 };
 
-// The leader's half of Raft: sends new entries to the voters, commits what a majority of them has
-// stored. Other members get only heartbeats from here, and events by EventPush.
+// The leader's half of Raft. It sends new entries to the voters, and commits what a majority of
+// them has stored. Other members get only heartbeats from this class, and get the entries from
+// EventPush.
 class Replication {
  public:
   Replication(Replica& replica, const Mandate& mandate);
 
   Term term() const { return term_; }
-  // Has committed an entry of its own term, and so knows of everything committed before.
+  // This leader has committed an entry of its own term, and so has everything that was committed
+  // before.
   bool established() const { return replica_.ledger().applied() >= first_position_; }
-  // Its disk has worked since this term began.
+  // That member has stored an entry of this term, so its disk works.
   bool has_stored_term(const Progress& member) const { return member.stored >= first_position_; }
   Time majority_heard_at() const;
-  // When it was last known to be able to commit: a majority answered, and no entry was stuck.
+  // When this leader was last known to be able to commit: a majority answered, and no entry was
+  // stuck.
   Time confirmed_at() const;
   // So many voters cannot write that the rest are no majority.
   bool lacks_disks() const;
@@ -81,15 +86,16 @@ class Replication {
   const KeeperSeat& keeper_seat() const { return keeper_; }
   Gathering* gathering() { return keeper_.gathering(); }
   const keeper::Client& keeper() const { return keeper_.client(); }
-  // For a host that waits for a later confirmed_at(). Members confirm it often enough unasked.
+  // Asks the keeper to confirm this leader now, which advances confirmed_at(). Members confirm it
+  // often enough without being asked.
   void ask_for_confirmation() { replica_.keeper.open().confirm(replica_.now()); }
 
-  // It is given the time.
+  // Stamps the entry with the time, and appends it to the log.
   void append(Entry entry);
   void on_reply(const Contact& from, const AppendReply& reply);
-  // Counts stored copies.
+  // Commits the entries that a quorum has stored.
   void advance_commit();
-  // Follows the roster and the council.
+  // Updates the list of members from the roster and the council.
   void update_members();
   void poll(Alarm& alarm);
 
@@ -97,12 +103,12 @@ class Replication {
   std::span<const Progress> members() const { return members_; }
   Progress* find(MemberId member);
   const Progress* find(MemberId member) const;
-  // Forgets an earlier run's progress.
+  // Like find(), but discards the progress of an earlier run of that member.
   Progress* find_run(const Contact& contact);
 
   void set_close(Progress& member, bool close);
   void prod(Progress& member);
-  // Tells every member that the leader hosts, and who would follow it.
+  // Tells every member that this leader is the host, and who would succeed it.
   void announce(const MemberList& succession);
   // From now on, tells the member to stand for election once it has the whole log.
   void order_take_over(MemberId member);
@@ -131,12 +137,13 @@ class Replication {
   KeeperSeat keeper_;
   std::vector<Progress> members_;
   IdIndex index_;
-  Duration missed_before_{};  // for each member whose join is older than this term
+  Duration missed_before_{};  // applies to each member whose join is older than this term
   Time awaiting_commit_since_ = kNever;
   Position durable_at_last_poll_ = 0;
   uint64_t notice_ = 0;
   uint64_t newest_heir_notice_ = 0;
-  std::optional<Seat> taking_over_;  // a later run would not know what it stands for
+  // The exact run, since a later one would not know of the transfer.
+  std::optional<Seat> taking_over_;
 };
 
 }  // namespace lanternhall::control

@@ -92,7 +92,8 @@ void Entry::head(Entry& self, Decoder& in) {
   extensions(self, in);
 }
 
-// No release since 0.6.0 has added any. One that does must give earlier releases theirs here.
+// No release since 0.6.0 has added rules. One that does must return the older rules for earlier
+// releases here.
 Rules rules_of(Release /*release*/) { return Rules::kLatest; }
 
 bool bears_on_orders(const Entry& entry) {

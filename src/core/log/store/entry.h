@@ -17,7 +17,8 @@ struct LogEnd {
   static void fields(auto& self, auto& codec) { codec(self.term, self.position); }
 };
 
-// What a snapshot begins with: all that Raft needs of the entries which it stands for.
+// The first part of a snapshot. It has everything that Raft needs to know about the entries that
+// the snapshot replaces.
 struct Summary {
   LogEnd end;
   Position council_position = 0;
@@ -35,7 +36,7 @@ struct Summary {
 };
 
 enum class EntryKind : uint8_t {
-  // Made by the host.
+  // Entries that the host makes.
   kCouncil,
   kJoin,
   kExpire,
@@ -48,19 +49,19 @@ enum class EntryKind : uint8_t {
   kKick,
   kPromote,
   kReplaceInvite,
-  // Made by the host too. Stored logs fix the numbers of the kinds above.
-  kInviteCode,  // what strangers must know from now on, or kDoorShut
-  kSuccession,  // only in stored logs: makes its subject a moderator for good, if the call has none
-  kStandIn,     // its subject, or nobody, is the stand-in from now on
-  kCarriedKick,  // only in stored logs: its subject was kicked in another history
-  kTransferred,  // the host has its role as its subject's request of this number asked
-  kCrowned,      // its target is to host for that request
+  // The host makes these too. The numbers of all kinds are stored in logs, so none may ever move.
+  kInviteCode,   // the code that strangers must know from now on, or kDoorShut
+  kSuccession,   // only in old logs: makes its subject a moderator, if the call has none
+  kStandIn,      // its subject, or nobody, is the stand-in from now on
+  kCarriedKick,  // only in old logs: its subject was kicked in another history
+  kTransferred,  // the subject's transfer request of this number is done or called off
+  kCrowned,      // its target is to become the host because of that request
   kRefusal,      // its subject's run is not let in, for the Verdict of this number
   // Orders again.
   kUnban,
   kSetCouncil,
   kDeleteChat,
-  kVouch,  // made by a moderator who has reopened the call: its signature on the keeper's key
+  kVouch,  // a reopening moderator's signature on the keeper's key
   // Requests of any member.
   kPost,
   kRecording,
@@ -78,16 +79,16 @@ enum class EntryKind : uint8_t {
   // Made by the host.
   kMuteEnded,       // its subject's mute has ended with all other orders
   kWaiting,         // its subject's run is in the lobby, and is silent if the number is 1
-  kStoppedWaiting,  // and has gone from there
-  kNextMeeting,     // all of the last one are signed off, so the next may begin
-  kMuteResumed,  // only in stored logs: its subject's mute stands again, and binds if number is 1
-  kChatDays,     // the keeper erases each line after this number of days, or never if it is 0
-  kGoodbye,      // made by the host: its subject's run has said that it ends, and sends no leave
+  kStoppedWaiting,  // its subject's run has left the lobby
+  kNextMeeting,     // everyone has left the last meeting, so the next may begin
+  kMuteResumed,     // only in old logs: its subject is muted again, bindingly if the number is 1
+  kChatDays,        // the keeper erases each line after this number of days, or never if it is 0
+  kGoodbye,         // made by the host: its subject's run has said that it ends, and sends no leave
   // Orders with a target.
   kDemote,
   kGiveFloor,
   kTakeFloor,
-  // And with none.
+  // Orders without a target.
   kWhoMayJoin,
   kWhoMaySpeak,
   kWhoMayRecord,
@@ -109,7 +110,7 @@ constexpr bool has_target(EntryKind kind) {
   return (kind >= kMute && kind <= kPromote) || kind == kUnban ||
          (kind >= kLowerHand && kind <= kTurnAway) || (kind >= kDemote && kind <= kTakeFloor);
 }
-// Its target is in the lobby, and has no account.
+// The order's target is in the lobby, and so has no account in the ledger.
 constexpr bool answers_visitor(EntryKind kind) {
   return kind == EntryKind::kAdmit || kind == EntryKind::kTurnAway;
 }
@@ -124,11 +125,11 @@ constexpr bool is_request(EntryKind kind) {
 constexpr bool is_of_vote(EntryKind kind) {
   return kind >= EntryKind::kOpenVote && kind <= EntryKind::kBallot;
 }
-// A run's orders are stored in their turn within each lane. One in the first lane may pass an
-// earlier one in another, so that no mute or kick is held up.
+// A run's orders are stored in sequence within each lane. An order in the first lane may overtake
+// an earlier one in another lane, so that no mute or kick is ever held up.
 enum class OrderLane : uint8_t {
   kPrompt,
-  kAfterChat,  // it would have waiting lines refused, so it waits until they are saved
+  kAfterChat,  // it would make waiting lines be refused, so it waits until they are saved
   kSecret,     // it holds the call's next secret, so only its author hands it to a host
 };
 inline constexpr size_t kOrderLanes = 3;
@@ -144,8 +145,8 @@ constexpr size_t settings_of(EntryKind kind) {
   return kind == kRecording || kind == kHand || kind == kWhoMayChat || kind == kWhoMayShare ? 2 : 0;
 }
 
-// By which the ledger judges. A stored entry keeps the verdict that its own release gave it, or
-// later events would change their indexes.
+// The version of the rules by which the ledger judges entries. A stored entry must keep the verdict
+// that its own release gave it, or the indexes of later events would change.
 enum class Rules : uint8_t {
   kFirst,   // up to release 0.5.0
   kSecond,  // release 0.5.1
@@ -153,7 +154,7 @@ enum class Rules : uint8_t {
   kLatest = kThird,
 };
 
-// The latest that a release knows, as far as this one can tell.
+// The latest rules that a release knows, as far as this release can tell.
 Rules rules_of(Release release);
 
 inline constexpr Secret kDoorShut{};
@@ -168,13 +169,13 @@ struct Consent {
   static void fields(auto& self, auto& codec) { codec.fixed(self.nonce, self.signature); }
 };
 
-// What a run says as it comes back from a meeting that has ended.
+// What a run reports in its join when it comes back from a meeting that has ended.
 struct Rejoin {
   Position ended = 0;  // the last end of a meeting that it has applied
-  // It was there until the meeting lapsed. Under Rules::kSecond that brings its meeting's orders
-  // back.
+  // The run was present until the meeting lapsed. Under Rules::kSecond, that restores the meeting's
+  // orders.
   bool stayed = false;
-  // It has given up its requests, and its lines of chat, as far as these numbers.
+  // The run has given up its requests, and its lines of chat, up to these numbers.
   uint64_t last_request = 0;
   uint64_t lines = 0;
 
@@ -186,18 +187,19 @@ struct Rejoin {
 // One log entry without its term. Its views point into the bytes that it was decoded from.
 struct Entry {
   EntryKind kind = EntryKind::kCouncil;
-  Seating seating;        // of kSetCouncil, only the policy
-  Seat author;            // where the host made it, the member concerned
+  Seating seating;        // in kSetCouncil, only its policy is used
+  Seat author;            // in an entry that the host makes, the member that it is about
   uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
   std::string_view name;  // the newcomer's, or the target's
   std::string_view text;
-  bool is_blank = false;  // chat that ends before its text, which the keeper withheld or has erased
+  bool is_blank = false;  // the keeper has withheld or erased this line's text
   PublicKey key{};        // the newcomer's
   Secret secret{};
   Signature signature{};
-  // In a council entry: its host cannot vouch that the meeting has gone on. See Boundary.
+  // In a council entry: its host does not know that the meeting has gone on. See Boundary.
   bool begins_meeting = false;
-  // With that: the meeting goes on after all, and only its chat so far is kept from newcomers.
+  // Only with `begins_meeting`: the meeting goes on after all, but its chat so far is kept from
+  // newcomers.
   bool only_closes_backlog = false;
   Rules rules = Rules::kFirst;  // in a council entry: those that hold from here on
   uint8_t setting = 0;
@@ -213,16 +215,19 @@ struct Entry {
   // stored order falls on that member if nobody present has the name.
   bool follows_name = false;
   bool beyond_limit = false;  // a moderator's join, which a full call does not refuse
-  // In a mute, or a join that inherits one: it ends standing in, and only another can lift it.
+  // In a mute, or in a join that inherits one: the target can no longer be a stand-in, and cannot
+  // lift the mute itself.
   bool binds = false;
-  // On whom an order falls, whatever its name. An unmute also lists those who left under that name
-  // and share the mute. If there is nobody, it falls on whoever has exactly that name.
-  // In a join: who has gone, and had this name or one like it last. In kTransferred: the host,
-  // or nobody if the request was called off. In kCrowned: the successor.
+  // In an order, the members that it applies to, whatever their names are now. If this is empty, it
+  // applies to whoever has exactly that name. An unmute also lists those who left under that name
+  // and share the mute.
+  //
+  // In a join, the absent member who last had this name or one like it. In kTransferred, the new
+  // host, or nobody if the request was called off. In kCrowned, the successor.
   Targets targets;
   std::optional<Secret> first_secret;  // the one that the call's first kReplaceInvite replaces
-  // In an unmute: more who share the mute, whom its author had not seen. The host adds them, so the
-  // signature leaves them out.
+  // In an unmute: further members who share the mute, but whom its author did not know of. The host
+  // adds them, so the signature does not cover them.
   Targets unseen;
   std::optional<Consent> consent;
   std::optional<Rejoin> rejoin;
@@ -236,8 +241,9 @@ struct Entry {
   // In an order: the last position that its author had applied, and in a deletion its index too.
   Position seen = 0;
   uint64_t seen_index = 0;
-  // The order has waited, and members held it. So it counts though its author has gone, but not if
-  // another moderator has ordered otherwise meanwhile. The signature leaves this out.
+  // The order had to wait, and members held it meanwhile. It then counts even if its author has
+  // gone, unless another moderator has since ordered the opposite. The signature does not cover
+  // this.
   bool is_carried = false;
   // In an order: the id of the last one on its subject that its author knew to be waiting, or 0.
   uint64_t follows_order = 0;
@@ -264,7 +270,8 @@ struct Entry {
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }
 
-  // Its author had numbered it before it saw that an earlier run's took effect.
+  // A value of `token` that voids the request. Its author had already numbered it when it learned
+  // that an earlier run's copy had taken effect.
   static constexpr uint64_t kRetry = 1;
 
   // The kind, the time, the token and the extensions.
@@ -296,17 +303,17 @@ struct Entry {
   }
 };
 
-// It may change who can give an order, or on whom one falls.
+// Whether the entry may change who can give an order, or whom an order applies to.
 bool bears_on_orders(const Entry& entry);
 
 Bytes encode(const Entry& entry);
 // Nothing unless the bytes are exactly one entry, within the limits on its fields.
 std::optional<Entry> decode(ByteView bytes);
-// For bytes that decode() refuses: they name rules that only a later release knows.
+// Whether bytes that decode() refuses name rules that only a later release knows.
 bool names_later_rules(ByteView bytes);
-// For bytes that decode() has accepted before.
+// Decodes bytes that decode() has accepted before.
 Entry decode_trusted(ByteView bytes);
-// Either may lack its text, which comes last.
+// Compares two encoded entries, either of which may lack its text. The text comes last.
 inline bool is_same_entry(ByteView one, ByteView other) {
   const size_t shared = std::min(one.size(), other.size());
   return std::ranges::equal(one.first(shared), other.first(shared));

@@ -8,12 +8,13 @@
 // Reads the headers and marks of releases up to 0.4. Their entries and snapshots need no change.
 namespace lanternhall::control {
 
-// What such a folder proves about its log. It matters until a host of this release adds to that.
+// What a folder of such a release proves about its log. This matters only until a host of this
+// release has added to that log.
 struct Imported {
   HistoryId history = 0;
   bool is_old = false;  // the log ends before the mark that the member left outside the folder
-  // This member made the last entry. Only the host of one or two can have gone on unseen, so only
-  // it knows that it has not.
+  // This member wrote the last entry. In a call of one or two, only the host can have added entries
+  // that nobody else saw, so only the host knows that there are none.
   bool wrote_last = false;
   // Up to 0.3, a host of two sent entries before it wrote them. Its log had at least this many.
   std::optional<Position> writer_had;
@@ -32,13 +33,13 @@ class OldHeader {
 
   uint64_t join_offset() const { return join_offset_; }
   const Tenants& tenants() const { return tenants_; }
-  // `log` sums up the whole log that the header belongs to.
+  // `log` is the summary of the whole log that this header belongs to.
   Imported judge(const Summary& log, ByteView mark) const;
 
  private:
   struct PastHistory {
     HistoryId id = 0;
-    LogEnd kept;  // what of it the later ones went on from
+    LogEnd kept;  // the part of it that later histories continued from
   };
 
   void read_histories(Reader& in);

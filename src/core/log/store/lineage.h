@@ -5,10 +5,11 @@
 
 namespace lanternhall::control {
 
-// A keeper whose disk is put back can grant one term twice. This tells the two apart.
+// A keeper whose disk has been set back can grant the same term twice. A term's tag tells those two
+// terms apart.
 enum class TermTag : uint32_t { kUnknown };
 
-// A boot id is random, and a run hosts no term twice.
+// Tags differ because a boot id is random, and one run never hosts the same term twice.
 inline TermTag tag_of(Term term, BootId host) {
   return TermTag{std::max<uint32_t>(static_cast<uint64_t>(host) + term, 1)};
 }
@@ -16,7 +17,7 @@ inline TermTag tag_of(Term term, BootId host) {
 // Where a log's latest terms begin, and their tags. Releases up to 0.5.0 tagged none.
 class Lineage {
  public:
-  // For each council entry, in order.
+  // Must be called for each council entry, in order.
   void note(Position position, TermTag tag) {
     if (tag == TermTag::kUnknown || tag == tag_at(position)) return;
     if (terms_.full()) keep(terms_[1].first, position);
@@ -28,7 +29,8 @@ class Lineage {
     const Start* next = std::ranges::upper_bound(terms_, position, {}, &Start::first);
     return next == terms_.begin() ? TermTag::kUnknown : std::prev(next)->tag;
   }
-  // Whether another log, which has that tag there, is known to have another entry.
+  // Whether another log, which has that tag at that position, is known to have a different entry
+  // there.
   bool differs(Position position, TermTag tag) const {
     const TermTag own = tag_at(position);
     return tag != TermTag::kUnknown && own != tag && (own != TermTag::kUnknown || terms_.empty());

@@ -11,7 +11,7 @@ constexpr uint64_t kLastWithoutExtensions = 4;
 constexpr Duration kGatherFor = 2s;
 constexpr Duration kWorthWaitingFor = 100ms;
 constexpr Duration kRetryAfter = 500ms;
-constexpr Duration kLongestWrite = 1s;  // more is a sleep
+constexpr Duration kLongestWrite = 1s;  // a longer one means that the machine slept
 constexpr Duration kHungAfter = 4s;
 constexpr Duration kSlowDiskHungAfter = 10s;
 // A write may take two syncs where the one before it took one.

@@ -8,8 +8,9 @@
 
 namespace lanternhall::control {
 
-// The log, the term and the vote, written behind to disk one batch at a time. Memory holds only the
-// entries after the stored snapshot.
+// Stores the log, the term and the vote. Changes take effect in memory at once, and are written to
+// disk in the background, one batch at a time. Memory holds only the entries after the stored
+// snapshot.
 class LogStore {
  public:
   LogStore(Context& context, const StoredState& stored);
@@ -22,7 +23,7 @@ class LogStore {
   MemberId voted_for() const { return voted_for_; }
   void set_vote(Term term, MemberId voted_for);
   bool vote_is_durable() const { return durable_header_ >= vote_header_; }
-  // Null unless the log is as an earlier release left it in this folder.
+  // Null unless the log is still exactly as a release up to 0.4 left it in this folder.
   const Imported* imported() const {
     return imported_ && seating_.is_imported() ? &*imported_ : nullptr;
   }
@@ -33,28 +34,30 @@ class LogStore {
   const Tenants& durable_tenants() const { return durable_tenants_; }
   // The history that the log ends in, or a later one that this run is catching up with.
   HistoryId history() const;
-  // Whether that has begun by there.
+  // Whether history() has begun by that position.
   bool reaches_history(Position position) const;
-  // The newest history that has begun by `commit` and claims the entry, though it began after that.
-  // Otherwise 0. See Seating::history_follows.
+  // A history can claim entries from before its opening: see Seating::history_follows. Returns the
+  // newest history that has begun by `commit` and claims that entry, or 0.
   HistoryId history_claiming(Position position, Position commit) const;
   void follow_history(HistoryId history) { followed_ = history; }
-  // Added to the position of a join. It never falls.
+  // This is added to the position of a join to give an incarnation. It never falls.
   uint64_t join_offset() const { return join_offset_; }
   void raise_join_offset(uint64_t offset);
   // Rises with each run that comes back while no host can admit it.
   uint64_t reentry() const { return reentry_; }
   void set_reentry(uint64_t number);
-  // The last run to join from this folder did not begin to leave, so it crashed or is this one.
+  // The last run that joined from this folder never began to leave, so it has crashed or is this
+  // run.
   bool was_in_meeting() const { return is_in_meeting_; }
   void set_in_meeting(bool is_in_meeting);
   // A run left last when it had applied this much, and had heard everyone else say goodbye. No host
   // could store those goodbyes. 0 if none has.
   Position all_left_at() const { return all_left_at_; }
   void note_all_left_at(Position applied);
-  // The last of that run's orders that muted this member's microphone before it was saved, or 0.
+  // The number of that run's last order that muted this member's microphone before it was saved, or
+  // 0.
   uint64_t last_mute_ahead(BootId author) const;
-  // Is stored at leisure, and so after the switch that it has turned off.
+  // This is not written urgently, so it reaches the disk after the microphone's switch has.
   void note_mute_ahead(BootId author, uint64_t number);
 
   // The disk holds the entries after oldest() as far as durable(), and perhaps some earlier ones.
@@ -63,29 +66,31 @@ class LogStore {
   Position base() const { return base_.end.position; }
   Position last() const { return base() + records_.size(); }
   LogEnd end() const { return {term_at(last()), last()}; }
-  // 0 before base().
+  // Returns 0 for a position before base().
   Term term_at(Position position) const;
   const Lineage& lineage() const { return lineage_; }
   TermTag tag_at(Position position) const { return lineage_.tag_at(position); }
-  // Whether this log has another entry there than one which has that tag there.
+  // Whether this log's entry at that position differs from one with that tag.
   bool differs(Position position, TermTag tag) const {
     return position <= last() && lineage_.differs(position, tag);
   }
-  // Before base(), whether it may be so.
+  // Whether the log has that entry. For a position before base(), it says only whether that is
+  // possible.
   bool holds(const LogEnd& entry) const;
   ByteView body_at(Position position) const { return record_at(position).body; }
   Entry entry_at(Position position) const { return decode_trusted(body_at(position)); }
-  // At most what the entries after `after`, up to `through`, take in a message. More than
-  // any limit if memory lacks some.
+  // An upper bound on the bytes that the entries after `after`, up to `through`, take in a message.
+  // If memory lacks some of them, the result exceeds any limit.
   size_t bytes_between(Position after, Position through) const;
-  // Where the last of those entries that are sure to fit in `bytes` begin.
+  // Finds the longest run of entries that ends at `through`, starts no earlier than `after` and is
+  // sure to fit in `bytes`. Returns where it begins.
   Position first_within(size_t bytes, Position after, Position through) const;
   // Writes as many of those entries as are sure to fit, and gives the last one's position.
   Position pack(Position after, Position through, Writer& out) const;
-  // Past this the disk may still hold entries that others have replaced.
+  // The log is on disk up to this position. Beyond it, the disk may still hold replaced entries.
   Position durable() const { return durable_; }
-  // Hurries the entries through `wanted` to disk, and gives how far they may be acted on: as far as
-  // they are durable, or all the way if the disk is too slow to wait for.
+  // Hurries the entries up to `wanted` to disk, and returns how far they may be acted on. That is
+  // as far as they are durable, or all the way if the disk is too slow to wait for.
   Position secure(Position wanted, Alarm& alarm);
 
   // The newest council in the log, committed or not. Empty while the log is.
@@ -94,10 +99,10 @@ class LogStore {
   bool is_kept() const { return seating_.is_kept(); }
   bool seats_members() const { return last() > 0 && !is_kept(); }
   Position council_position() const { return council_position_; }
-  // The one in force once the entry at that position is made, or the snapshot's.
+  // The council in force after the entry at that position, or the snapshot's if that is later.
   Seating seating_at(Position position) const;
-  // How far this or an earlier run knew the log to be committed, and the keeper's last
-  // word to it. Both show up a keeper that has lost events.
+  // How far this or an earlier run knew the log to be committed, and the keeper's last receipt.
+  // Either can prove that a keeper has lost events.
   Position kept() const { return std::min(kept_, last()); }
   const Bytes& receipt() const { return receipt_; }
   void set_kept(Position position, const Bytes& receipt);
@@ -105,24 +110,26 @@ class LogStore {
   // `body` must have passed decode().
   void append(Term term, ByteView body);
   void truncate(Position keep);
-  // For an empty log.
+  // The log must be empty.
   void start_from(const StoredSnapshot& snapshot);
-  // For a log that ends before it. The disk keeps what it has, and is left with a gap.
+  // The log must end before the snapshot. The disk keeps its entries, and so is left with a gap.
   void skip_to(const StoredSnapshot& snapshot);
   // Stores the snapshot, and then forgets the entries that it covers.
   void compact(const StoredSnapshot& snapshot);
-  // There are entries before oldest(), and the disk is keeping up.
+  // Whether add_older() is wanted: entries before oldest() exist, and the disk is keeping up.
   bool takes_older() const;
-  // Packed entries that follow `after`, and reach oldest().
+  // Stores packed entries that begin after `after` and end at oldest().
   void add_older(Position after, ByteView entries);
 
   // Takes the entries after kept() and the last council entry off the disk, and writes no more of
   // them until the whole log is committed. A crash then leaves no event in doubt.
   void hold_back_uncommitted();
 
-  // Somebody waits for what has changed so far. Otherwise changes are gathered for a while.
+  // Writes the changes so far at once, because somebody is waiting for them. Otherwise changes are
+  // collected for a while first.
   void hurry() { write_due_ = std::min(write_due_, context_.now); }
-  // For a peer that stops: writes what is left without waiting for the write that is under way.
+  // Writes all remaining changes without waiting for the write that is under way. A peer calls this
+  // as it stops.
   void flush();
   // The latest write failed, or takes far longer than the last one did.
   bool failing() const;
@@ -186,16 +193,16 @@ class LogStore {
   std::vector<Record> records_;
   Position oldest_ = 0;
   std::optional<StoredSnapshot> snapshot_;  // until it is written
-  std::vector<Bytes> older_;                // the same; newest first
+  std::vector<Bytes> older_;                // likewise until they are written, newest first
   Seating seating_;
   Lineage lineage_;
-  std::vector<Opening> openings_;  // that this run has held in memory
+  std::vector<Opening> openings_;  // those that this run has held in memory
   Position council_position_ = 0;
   Position kept_ = 0;
   Bytes receipt_;
 
   uint64_t header_ = 0;       // counts changes to the header
-  uint64_t vote_header_ = 0;  // the last of those that a vote must wait for
+  uint64_t vote_header_ = 0;  // the last such change that must be durable before a vote is sent
   uint64_t durable_header_ = 0;
   Tenants durable_tenants_;
   Position durable_ = 0;

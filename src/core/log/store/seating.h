@@ -15,7 +15,7 @@ using Council = ShortList<Seat, kMaxSeats>;
 using MemberList = ShortList<MemberId, kMaxSeats>;
 
 inline constexpr Seat kKeepersSeat{kKeeperId, BootId{}};
-// In place of its key, until a keeper has taken the call.
+// Stands for the keeper's key until a keeper has accepted the call.
 inline constexpr PublicKey kAnyKeeper{};
 
 inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
@@ -37,7 +37,8 @@ inline uint64_t start_of(HistoryId history) { return history >> kLowBitsInHistor
 
 enum class Permit : uint64_t {};
 
-// Who must store an entry, and elects the host. A term's first entry says so, as does each change.
+// Says who must store an entry, and who elects the host. It is logged in each term's first entry,
+// and at each change.
 struct Seating {
   Council council;
   // The keeper must agree, besides a majority of the seats. Such a council comes between the
@@ -50,17 +51,20 @@ struct Seating {
   PublicKey keeper = kAnyKeeper;
   CouncilPolicy policy =
       CouncilPolicy::kMembers;  // after the first entry, only an order changes it
-  // Of a council of two: the run that it has dropped. That is a step from three members to two and
-  // the keeper, taken only while neither that run nor the keeper answers.
+  // In a council of two, the run that was dropped from it. A council goes from three members to two
+  // and the keeper in this way only while neither that run nor the keeper answers.
   Seat third;
-  // Releases up to 0.4 stored only the council and this: the third's member, or nobody.
+  // Releases up to 0.4 stored only the council and this field, which is the member of `third` or
+  // nobody.
   MemberId imported_third = kKeeperId;
   // Releases up to 0.5.0 stored none of the rest.
   TermTag tag{};
-  // The last entry that was known to be committed when `history` began. Those that its reopener
-  // held beyond that may have other events' indexes, and so belong to it.
+  // The last entry that was known to be committed when `history` began. The reopener may have held
+  // later entries, whose indexes other events may have had. Those entries therefore belong to the
+  // new history.
   Position history_follows = 0;
-  // With which the call was created, so that reopening it needs no token. See keeper::permit_for().
+  // The permit with which the call was created, so that reopening it needs no token. See
+  // keeper::permit_for().
   std::optional<Permit> permit;
 
   bool is_imported() const { return imported_third != kKeeperId; }

@@ -5,11 +5,12 @@
 
 namespace lanternhall::control {
 
-// The runs that have voted or followed a host from one state folder, since one of them last knew
-// its seat to be committed. Only those can have left in that folder what they stored for a seat.
+// Lists the runs that have voted or followed a host from one state folder, since one of them last
+// knew its seat to be committed. A folder can hold what a seated run stored only if that run is on
+// this list.
 class Tenants {
  public:
-  // For a folder that has a log from before tenants were noted. It passes for any run's.
+  // For a folder from before tenants were recorded. Such a folder counts as any run's.
   static Tenants unknown() { return only(kAnyRun); }
   static Tenants only(BootId run) {
     Tenants tenants;
@@ -21,7 +22,8 @@ class Tenants {
   Tenants with(BootId run) const {
     if (runs_.contains(run)) return *this;
     Tenants more;
-    // The first had the last seat that is known, and the latest may have had one since.
+    // If the list is full, the second run is dropped. The first had the last seat that is known,
+    // and the latest may have had one since.
     for (size_t at = 0; at < runs_.size(); ++at) {
       if (at != 1 || !runs_.full()) more.runs_.push_back(runs_[at]);
     }
