@@ -36,7 +36,8 @@ Verdict Ledger::judge_grant(const Entry& join, Duration date) const {
   if (join.grant.empty()) {
     if ((known && known->member.appointed()) || (deed_ && join.key == deed_->owner))
       return Verdict::kAccepted;
-    // Or its events would carry an account beside a name of its own choosing.
+    // A member that once had an account always needs a grant. Otherwise its events would carry that
+    // account beside a name of its own choosing.
     const bool had_one = known && !known->member.account.empty();
     return had_one || (demands_grants_ && !has_been_in) ? Verdict::kNeedsGrant : Verdict::kAccepted;
   }
@@ -61,7 +62,8 @@ MemberId Ledger::apply_grant(const Entry& join, Account& joined) {
     if (bound_.contains(last->member.id)) bound_.insert(member.id);
     if (outdated_mutes_.contains(last->member.id)) outdated_mutes_.insert(member.id);
     joined.demoted_ms = std::max(joined.demoted_ms, last->demoted_ms);
-    // The keeper forgets no moderator.
+    // An appointed moderator's or the founder's old device is kept, since the keeper never forgets
+    // those.
     if (!last->member.appointed() && last->member.id != deed_->founder)
       forget(forgotten = last->member.id);
   }

@@ -25,65 +25,67 @@ struct CallView {
   uint64_t incarnation = 0;
   // Names this run in its epochs. 0 until it has joined, or other members have vouched for it.
   uint64_t run_number = 0;
-  // This run has applied its join, and so every order from before it, and any mute of its name.
-  // Or no host can admit it, and it has applied all that another member has. And it has no
-  // cause to doubt that it still knows them all.
+  // This run knows every order that could silence it. Either it has applied its own join, and so
+  // every earlier order and any mute of its name, or no host can admit it and it has applied
+  // everything that another member has. In both cases it has had no reason since to doubt that.
   bool may_send = false;
   Generation generations_after;          // empty until this run may ask for a parent
   bool waits = false;                    // in the lobby
-  Intent own_intent = Intent::kStaying;  // whatever a kick may make of it
-  Time dismissed_until = kLongAgo;       // a kick of this member waits
+  Intent own_intent = Intent::kStaying;  // what it intends itself, apart from any kick
+  Time dismissed_until = kLongAgo;       // until this time, a kick of this member is waiting
   Time unmuted_at = kLongAgo;            // a time by which its last mute had ended
-  Time chat_waits_since = kNever;        // without a line being answered
-  uint64_t transfer_done = 0;            // this run's last request for one that was carried out
+  Time chat_waits_since = kNever;        // since when its chat has waited with no line answered
+  // The number of this run's last transfer request that was carried out.
+  uint64_t transfer_done = 0;
 
   // ---- The newest host that this peer knows to have begun.
   MemberId host = kNobody;
   MemberId likely_host = kNobody;  // where a newcomer has been told to knock
   Term term = 0;
   bool hosting = false;           // this peer leads, and has committed an entry of its term
-  bool host_is_changing = false;  // a later term has begun, whose host has not
+  bool host_is_changing = false;  // a later term has begun, but its leader is not yet the host
   // The voters that would follow the host, best first.
   std::vector<MemberId> succession;
   // When this peer last knew of a host that can acknowledge, and whose events reach it. A member
   // without a seat learns that every 2 s.
   Time hosted_at = kLongAgo;
-  MemberId host_root = kNobody;  // that fed it then
-  // The same time, but only as far as this peer has applied that host's events.
+  MemberId host_root = kNobody;  // the root that fed the host at that time
+  // Like `hosted_at`, but counting only times by which this peer has applied that host's events.
   Time current_at = kLongAgo;
   // Since when that host has been cut off from a larger part of the call, or kNever.
   Time minority_since = kNever;
-  // This peer has applied all that was committed by then, by the word of the host itself.
+  // The host itself has confirmed that this peer has applied all that was committed by this time.
   Time complete_at = kLongAgo;
 
   // ---- The log.
   control::Position last_position = 0;
   control::Position applied_position = 0;
   const control::Ledger* ledger = nullptr;
-  // What a newcomer or a restarted peer goes through on its way is not the call as it is now.
+  // False while a newcomer or a restarted peer is catching up, since its roster then shows the
+  // past.
   bool shows_roster = false;
-  // Muted or kicked by an order that this peer holds or has heard of, though not by its ledger.
-  // Such an order may have been acknowledged all the same.
+  // Members who are muted or kicked by an order that this peer holds or has heard of, but has not
+  // applied. Such an order may already have been acknowledged.
   std::vector<MemberId> silenced_ahead;
 
   bool is_present() const { return run_number != 0; }
   Intent intent(Time now) const { return now < dismissed_until ? Intent::kGoing : own_intent; }
-  // Empty while it is not shown.
+  // Empty unless `shows_roster` is set.
   const Roster& roster() const;
   control::Position last_answer() const;
   // The names of those who are kicked.
   std::vector<std::string> banned() const;
-  // That run is on the roster, by a join that is older than the member's latest.
+  // That run is on the roster, and it joined before the latest join of `member`.
   bool joined_before(const control::Seat& run, MemberId member) const;
   bool may_share(MemberId member) const;
-  // Only moderators may speak, and those whom they give the floor, and it is neither.
+  // Speaking is limited to moderators and to guests who have the floor, and the member is neither.
   bool is_in_audience(MemberId member) const;
-  // The log knows its member only by another run.
+  // The log knows that run's member, but only by another run.
   bool awaits_join(const control::Seat& run) const;
   // Muted or kicked.
   bool silences(MemberId member) const;
-  // It has yet to come back from an earlier meeting than `listener`'s, so its media is for that
-  // one.
+  // The speaker has not yet come back from an earlier meeting than the listener's, so its media is
+  // meant for that earlier meeting.
   bool is_of_earlier_meeting(MemberId speaker, MemberId listener) const;
   // Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;

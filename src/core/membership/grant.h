@@ -12,8 +12,8 @@ namespace lanternhall {
 // So that a join, a knock and a ballot each still fit in one datagram.
 inline constexpr size_t kMaxGrantBytes = 720;
 
-// The owner's word on who is at one device: a JSON Web Token (RFC 7519), signed with EdDSA
-// (RFC 8037). It is of no use without that device's private key, so every member may see it.
+// The owner's statement of who is using one device, as a JSON Web Token (RFC 7519) signed with
+// EdDSA (RFC 8037). It is useless without that device's private key, so every member may see it.
 struct Grant {
   CallId call{};
   PublicKey device{};

@@ -74,7 +74,8 @@ bool JudgedOrders::is_retry(const Entry& order) const {
          });
 }
 
-// If a record must make room, the cutoff moves past it, so that none of its orders counts again.
+// If the oldest run's record is dropped to make room, the cutoff moves past it, so that none of its
+// orders can count again.
 JudgedOrders::Run& JudgedOrders::touch(const Seat& seat, Position position) {
   if (const auto known = std::ranges::find(runs_, seat, &Run::seat); known != runs_.end()) {
     std::rotate(known, known + 1, runs_.end());
@@ -92,8 +93,8 @@ JudgedOrders::Run& JudgedOrders::touch(const Seat& seat, Position position) {
 void JudgedOrders::note(const Entry& order, bool took_effect, Position position) {
   Run& run = touch(order.author, position);
   run.last_number[lane_index(order)] = order.number;
-  // A late order that merely agrees leaves the decision with its author, or the next late one of
-  // the same run could undo it.
+  // A late order that only agrees with an earlier decision does not take that decision over.
+  // Otherwise the next late order of the same run could undo it.
   if (const std::optional<Decision> own = decision_in(order, position);
       own && took_effect && (!unseen_by(order) || is_overruled(order))) {
     std::erase_if(decisions_, [&](const Decision& each) { return own->is_about(each); });

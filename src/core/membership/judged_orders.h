@@ -12,7 +12,7 @@ inline constexpr size_t kMostSignedOrders = 256;
 
 // Both set the same thing, such as one member's mute or the door, so that one can undo the other.
 bool have_same_subject(const Entry& order, const Entry& other);
-// It need only tell apart the few orders that wait on one subject.
+// A short id, which only has to tell apart the few orders that are waiting on one subject.
 inline uint64_t id_of_order(const Entry& order) {
   return Reader(order.signature).fixed<uint32_t>();
 }
@@ -27,7 +27,7 @@ inline uint64_t id_of_order(const Entry& order) {
 // It also remembers the last order on each subject, so that one which comes late cannot undo it.
 class JudgedOrders {
  public:
-  // It has had its verdict, or a later one of its lane has.
+  // The order has been judged, or a later order in its lane has.
   bool contains(const Entry& order) const;
   bool has_lapsed(const Entry& order) const;
   // Another run of its author has made the same request, which took effect.
@@ -36,7 +36,7 @@ class JudgedOrders {
   // Another moderator has ordered otherwise, and its author did not know that.
   bool is_overruled(const Entry& order) const;
   void note(const Entry& order, bool took_effect, Position position);
-  // Orders that were given before that position lapse: everyone's, or one run's.
+  // Makes the orders that were given before that position lapse, for everyone or for one run.
   void cut_off(Position position);
   void cut_off(const Seat& run, Position position);
 
@@ -50,7 +50,7 @@ class JudgedOrders {
     Position changed_at = 0;
     Position cutoff = 0;
     std::array<uint64_t, kOrderLanes> last_number{};
-    std::vector<uint64_t> tokens;  // of its latest orders that took effect
+    std::vector<uint64_t> tokens;  // the tokens of its latest orders that took effect
   };
 
   struct Decision {

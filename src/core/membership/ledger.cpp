@@ -191,7 +191,7 @@ const Account* Ledger::target_of(const Entry& order) const {
     const Account* device = device_of(order.name);
     const bool fits =
         device && (device->presence == Presence::kKicked) == (order.kind == EntryKind::kUnban);
-    // The keeper takes these only for the very identity that their author has signed.
+    // The keeper accepts these orders only for the exact identity that their author has signed.
     const bool is_endorsed =
         fits && (order.kind == EntryKind::kUnban || order.kind == EntryKind::kPromote ||
                  device->member.appointed());
@@ -299,8 +299,9 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (!target) return Verdict::kNoSuchMember;
   if (entry.kind == EntryKind::kPromote && target->member.relay_only) return Verdict::kOnlyRelays;
   if (!entry.targets.empty() && !entry.names_account) {
-    // Its author may have meant the name's new holder, or its event be taken for one about them.
-    // Only an author who saw the rename has made sure that a former name had none.
+    // If the name has passed to someone else, the author may have meant the new holder, or the
+    // event could be read as being about them. Only an author who saw the rename has made sure that
+    // a former name had no new holder.
     const bool in_doubt = entry.name == target->member.name
                               ? lost_their_names_.contains(target->member.id)
                               : !entry.follows_name || roster_.find(entry.name) != nullptr;
@@ -375,7 +376,8 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (!author) return {Verdict::kOutOfTurn};
   if (is_request(entry.kind)) {
     if (entry.number != author->last_request + 1) return {Verdict::kOutOfTurn};
-    // It still stands if its author turns out to have stayed with others.
+    // The meeting has only timed out, so the request may still count if its author turns out to
+    // have stayed with others.
     if (sitting_ == Sitting::kLapsed && entry.kind != EntryKind::kLeave)
       return {Verdict::kOutOfTurn};
     return apply_request(entry);
@@ -415,7 +417,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   const bool creator =
       deed_ ? is_first_join && join.author.member == deed_->founder : accounts_.empty();
   const bool restarted = roster_.find(join.author.member) != nullptr;
-  // Services may have been waiting for days.
+  // A meeting begins with its first person, since services may have been waiting for days.
   if (rules_ > Rules::kFirst &&
       (roster_.members().empty() || (!join.is_service && !restarted && !roster_.has_people())))
     proceedings_.first_index = last_index_ + 1;
@@ -545,7 +547,8 @@ void Ledger::remove(Account& account, Presence why) {
   end_meeting_if_empty(was_present && !account.member.is_service);
 }
 
-// No moderator of this history gave the order, so applications see a leave.
+// Applies a kick that was carried over from another history. No moderator of this history gave the
+// order, so applications see a leave.
 Outcome Ledger::apply_carried_kick(MemberId member) {
   Outcome outcome{Verdict::kAccepted, member};
   Account& kicked = accounts_[member];
@@ -717,7 +720,8 @@ void Ledger::publish(const Account& account) {
   }
 }
 
-// Never one whom an order concerns, and those who said goodbye first.
+// Forgets one former member. It is never one whom an order still concerns, and those who said
+// goodbye go first.
 MemberId Ledger::forget_longest_gone() {
   const auto claim = [this](const auto& each) {
     const Account& account = each.second;
@@ -773,8 +777,8 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   return snapshot;
 }
 
-// What no account can begin with marks the end of them. Older snapshots stop there, after the
-// stand-in, or before any of the last four lists.
+// kNobody, with which no account can begin, marks the end of the accounts. Older snapshots end
+// there, after the stand-in, or before any of the last four lists.
 void Ledger::write_additions(Writer& out) const {
   const Member* sitting = roster_.stand_in();
   Encoder{out}(kNobody, sitting ? sitting->id : kNobody, uint64_t{retired_secrets_.size()});

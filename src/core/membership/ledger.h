@@ -16,9 +16,9 @@
 
 namespace lanternhall::control {
 
-// Leaves the links room for newcomers who must be told that the call is full.
+// This is below the limit on links, so that newcomers can still be told that the call is full.
 inline constexpr size_t kMemberLimit = kMaxMembers - 10;
-inline constexpr size_t kPlacesForModerators = 5;  // beyond that
+inline constexpr size_t kPlacesForModerators = 5;  // in addition to that limit
 inline constexpr size_t kMostRetiredSecrets = 1024;
 
 enum class Verdict : uint8_t {
@@ -89,7 +89,8 @@ enum class Sitting : uint8_t {
   kLapsed,  // all have gone, or there has been no host for long
 };
 
-// Kept after a member has gone, so that its name, rights, mutes and kicks outlast an absence.
+// What the ledger knows of one member. It is kept after the member has gone, so that its name,
+// rights, mutes and kicks outlast an absence.
 struct Account {
   Member member;
   BootId boot{};
@@ -97,10 +98,10 @@ struct Account {
   Position incarnation = 0;
   uint64_t last_request = 0;
   Presence presence = Presence::kPresent;
-  uint64_t lines = 0;        // of chat, by that run
+  uint64_t lines = 0;        // how many lines of chat that run has written
   Position reads_after = 0;  // where the meeting that first admitted it began
   Position arrived = 0;      // on the roster, last. Not in snapshots, so no verdict rests on it
-  Position microphone_muted = 0;  // where that run was last told to switch it off
+  Position microphone_muted = 0;  // where that run was last told to switch its microphone off
   uint64_t demoted_ms = 0;        // only a grant that was issued later makes it a moderator
 
   static void fields(auto& self, auto& codec) {
@@ -109,12 +110,12 @@ struct Account {
     if (self.presence == Presence::kPresent) codec(self.key);
     codec.require(self.presence <= Presence::kKicked);
   }
-  // A moderator by right, and no stand-in, whether or not it is present.
+  // The member is an appointed moderator, and not a stand-in. It need not be present.
   bool is_appointed() const { return member.appointed() && presence != Presence::kKicked; }
   bool may_be_running() const {
     return presence == Presence::kPresent || presence == Presence::kExpired;
   }
-  // Only a guest who says goodbye gives its name up. Anyone else may be back at any moment.
+  // Only a guest who says goodbye gives up its name. Anyone else may be back at any moment.
   bool keeps_name() const {
     return presence == Presence::kLeft ? member.appointed() : presence != Presence::kKicked;
   }
@@ -123,14 +124,14 @@ struct Account {
 // A name that a member had before it came back under another.
 struct FormerName {
   MemberId member = kNobody;
-  Position joined = 0;  // last, under that name
+  Position joined = 0;  // where it last joined under that name
   std::string name;
-  bool muted = false;  // when it gave the name up, and ever since
+  bool muted = false;  // it was muted when it gave the name up, and has been ever since
 };
 
 struct Holder {
   const Account* account = nullptr;
-  bool muted_under_it = false;  // the name
+  bool muted_under_it = false;  // it was muted under that name
 };
 
 // A run whose place a later join of its member has taken.
@@ -153,13 +154,17 @@ struct Outcome {
   MemberId forgotten = kNobody;  // whose account has made room for a newcomer's
 };
 
-// The state that committed entries build. Every peer reaches the same verdict on each entry, so a
-// host decides nothing but their order.
+// The state that the committed entries add up to: the members and their rights, the orders in
+// force, the lobby and the meeting.
+//
+// apply() judges each entry, and gives it a Verdict. That depends only on the earlier entries, so
+// every peer reaches the same verdict, and a host decides nothing but the order of the entries. An
+// accepted entry may give an event, which takes the next index.
 class Ledger {
  public:
   explicit Ledger(const Verifier& verifier) : verifier_(&verifier) {}
 
-  // What apply() would say of a join or a request in its turn.
+  // The verdict that apply() would give a join or a request, if that came next.
   Verdict judge(const Entry& entry) const;
   Outcome apply(const Entry& entry);
   // Only for a copy that is made to look ahead: applies an order whose signature has been checked,
@@ -172,7 +177,7 @@ class Ledger {
   bool restore(const StoredSnapshot& snapshot);
   // It was made under rules that only a later release knows, so restore() refuses it.
   static bool has_later_rules(const StoredSnapshot& snapshot, const Verifier& verifier);
-  // What a peer misses that skips from here to there.
+  // The events that a peer misses if it skips from this ledger to a later one.
   Forgotten gap_to(const Ledger& later) const {
     return {last_index_ + 1, later.last_index_, later.proceedings_.first_index > last_index_};
   }
@@ -184,34 +189,37 @@ class Ledger {
   Position last_answer() const { return last_answer_; }
   Sitting sitting() const { return sitting_; }
   bool in_session() const { return sitting_ == Sitting::kInSession; }
-  // A newcomer is given no text up to here.
+  // A newcomer is given no chat from up to this position.
   Position meeting_began() const { return meeting_began_; }
   Position meeting_ended() const { return meeting_ended_; }
   // The meeting that this run last joined is over.
   bool is_left_over(const Seat& run) const;
-  // It went silent, or was signed off, under the orders that still stand.
+  // The member went silent, or was removed at the end of a meeting, without saying goodbye. The
+  // orders of that time still stand.
   bool owes_goodbye(MemberId member) const { return owe_goodbye_.contains(member); }
   bool is_owed_goodbyes() const { return !owe_goodbye_.empty(); }
   // Mutes and limits stand only for the sake of such people, since nobody but services is here.
   bool keeps_orders_for_the_absent() const {
     return is_owed_goodbyes() && !roster_.has_people() && !orders_await_people_;
   }
-  // It is on the roster only because its tab may be reloading.
+  // The member has said goodbye, and is on the roster only because its tab may be reloading.
   bool has_said_goodbye(MemberId member) const { return said_goodbye_.contains(member); }
   Position deleted_through() const { return deleted_through_; }
-  // No member sends that one an entry up to here. It may be chat that it must not read, or whose
-  // text this peer lacks. The keeper can send those without their text.
+  // This peer sends that member no entry up to this position. Such an entry may be chat that the
+  // member must not read, or whose text this peer lacks. The keeper can send those entries without
+  // their text.
   Position left_to_keeper(MemberId member) const;
-  // The same for entries that go unasked, and so with their text.
+  // The same limit for entries that are sent unasked, and so with their text. It also covers
+  // deleted chat.
   Position withheld_from(MemberId member) const;
-  // After which the keeper erases a line, or 0.
+  // The number of days after which the keeper erases a line, or 0 for never.
   uint32_t chat_days() const { return chat_days_; }
   const Roster& roster() const { return roster_; }
   const Seating& seating() const { return summary_.seating; }
   const Council& council() const { return seating().council; }
   CouncilPolicy policy() const { return seating().policy; }
   const std::optional<Secret>& secret() const { return secret_; }
-  // The latest of those that were replaced, oldest first.
+  // The latest secrets that have been replaced, oldest first.
   const std::vector<Secret>& retired_secrets() const { return retired_secrets_; }
   // None while the door is open.
   const std::optional<Secret>& invite_code() const { return invite_code_; }
@@ -227,37 +235,40 @@ class Ledger {
   MemberId owner() const { return owner_; }
   const std::optional<CallId>& call() const { return call_; }
   bool demands_grants() const { return demands_grants_; }
-  // No new identity gets the target back in, so strangers need no code.
+  // The call demands grants, so a kicked person cannot return under a new identity, and strangers
+  // need no new code.
   bool kick_leaves_door_open() const { return demands_grants_ && !invite_code_; }
-  // The identity with which that account of the owner's last joined, or one that is banned.
+  // The identity with which that account of a grant last joined, or one of its identities that is
+  // banned.
   const Account* device_of(std::string_view account) const;
-  // Members' clocks differ, so only a host gives the `date`, and no stored verdict rests on it.
+  // Members' clocks differ, so only the host passes a `date`, and no stored verdict depends on it.
   Verdict judge_grant(const Entry& join, Duration date = {}) const;
   const std::optional<voting::Vote>& vote() const { return vote_; }
   std::span<const Warrant> warrants() const { return warrants_.all(); }
   // The account, if this very run of the member is in the call.
   const Account* present(const Seat& run) const;
-  // Knows only of the latest, and of none from before a snapshot. So no verdict rests on it.
+  // Knows only the latest replaced runs, and none from before a snapshot, so no verdict may depend
+  // on it.
   const ReplacedRun* replaced(const Seat& run) const;
   std::span<const ReplacedRun> replaced_runs() const { return replaced_; }
-  // Likewise.
+  // This is as incomplete as replaced().
   const RefusedRun* refused(const Seat& run) const;
-  // Likewise. Media names a run by the low half of its boot id.
+  // This is as incomplete as replaced(). Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
   // Where the member's latest run was last muted or its meeting ended, or 0. Not in older
   // snapshots, so no verdict rests on it.
   Position last_mute(MemberId member) const;
   // The request for which the member was last crowned, until it is carried out or called off.
   std::optional<TransferTicket> crown_of(MemberId member) const;
-  // Its account, if it is a moderator or a stand-in, whether or not it is present.
+  // The member's account if it is a moderator or a stand-in, whether or not it is present.
   const Account* moderator(MemberId member) const;
   // The order can still get a verdict.
   bool awaits(const Entry& order) const { return !has_judged(order) && !is_too_late_for(order); }
   bool has_judged(const Entry& order) const { return judged_orders_.contains(order); }
   bool is_too_late_for(const Entry& order) const;
-  // On whom the order falls. Null if on nobody.
+  // The member that the order applies to, or null.
   const Account* target_of(const Entry& order) const;
-  // Of those who have had a name that `matches`, the one who joined under it last.
+  // Among the members who have ever had a name that `matches`, the one who last joined under it.
   Holder last_holder(const auto& matches) const {
     const Account* named = last_named(matches);
     Holder last{named, named && named->member.muted};
@@ -269,7 +280,7 @@ class Ledger {
     }
     return last;
   }
-  // Of the kicked who have had a name that `matches`, the one who joined last.
+  // Among the kicked members who have ever had a name that `matches`, the one who joined last.
   const Account* last_banned(const auto& matches) const {
     const Account* last = nullptr;
     const auto consider = [&](const Account* one, std::string_view name) {
@@ -283,31 +294,34 @@ class Ledger {
     for (const FormerName& former : former_names_) consider(account(former.member), former.name);
     return last;
   }
-  // It has every right to the present invite, though it may hold an earlier one.
+  // The member is entitled to the present invite, although it may hold an earlier one.
   bool is_owed_invite(MemberId member) const;
-  // A guest who said goodbye before the invite was replaced.
+  // The member is a guest who said goodbye before the invite was replaced.
   bool has_lapsed(MemberId member) const;
-  // It has been a member, has not been kicked, and has not lapsed: the log holds the new secret.
+  // The member has been in the call, has not been kicked and has not lapsed. A lapsed guest may not
+  // read, because the log holds the new secret.
   bool may_read(MemberId member) const;
-  // One who has just been removed may be sent the log that far, if it was in the call.
+  // A member that has just been removed from the call may still be sent the log up to its removal.
   bool may_read_to_its_removal(MemberId member) const;
 
-  // A kick makes a lobby of an open door, for all who lack the invite's new code.
+  // The door as strangers find it. After a kick, an open door acts as a lobby for everyone who
+  // lacks the invite's new code.
   DoorState door() const;
-  // As a moderator last set it.
+  // The door as a moderator last set it.
   DoorState ordered_door() const { return ordered_door_; }
   const Lobby& lobby() const { return lobby_; }
   bool may_chat(MemberId member) const;
   bool may_share(MemberId member) const;
   bool may_speak(MemberId member) const;
-  // The moderator who has made an audience of the guests, or nobody.
+  // The moderator who has limited speaking to moderators, or nobody.
   MemberId speech_limited_by() const { return proceedings_.speech_limited_by; }
-  // Those whose mutes have ended with all other orders. The host logs the end of each.
+  // The members whose mutes ended when all orders did. The host logs the end of each such mute.
   const std::set<MemberId>& outdated_mutes() const { return outdated_mutes_; }
   MeetingState meeting() const;
 
  private:
-  // The same, going only by each member's latest name, as stored orders do.
+  // Like last_holder(), but it goes only by each member's latest name, as the orders in old logs
+  // do.
   const Account* last_named(const auto& matches) const {
     const Account* last = nullptr;
     for (const auto& [id, account] : accounts_) {
@@ -318,7 +332,7 @@ class Ledger {
   }
   Verdict judge_join(const Entry& join) const;
   Verdict judge_rank(const Entry& order, const Member& author) const;
-  // Nothing unless the owner has signed it for this call, and for that device and name.
+  // Returns the grant only if the owner has signed it for this call, that device and that name.
   std::optional<Grant> grant_in(std::string_view token, const PublicKey& key,
                                 std::string_view name) const;
   // Returns the account's last identity, if that is now forgotten.
@@ -380,14 +394,16 @@ class Ledger {
 
   const Verifier* verifier_;
   std::map<MemberId, Account> accounts_;
-  std::vector<ReplacedRun> replaced_;          // oldest first
-  std::vector<RefusedRun> refused_;            // likewise
-  std::vector<FormerName> former_names_;       // likewise
-  std::set<MemberId> lost_their_names_;        // to a later join, while they were gone
-  std::set<MemberId> present_at_replacement_;  // the last
+  std::vector<ReplacedRun> replaced_;     // oldest first
+  std::vector<RefusedRun> refused_;       // likewise
+  std::vector<FormerName> former_names_;  // likewise
+  // Members whose names a later join took while they were gone.
+  std::set<MemberId> lost_their_names_;
+  // Members who were present when the invite was last replaced.
+  std::set<MemberId> present_at_replacement_;
   std::set<MemberId> gone_since_replacement_;  // not in older snapshots, so no verdict rests on it
-  std::set<MemberId> bound_;                   // by a mute that another must lift
-  std::set<MemberId> outdated_mutes_;          // of those
+  std::set<MemberId> bound_;           // members with a mute that only someone else can lift
+  std::set<MemberId> outdated_mutes_;  // those of `bound_` whose mutes have ended with all orders
   std::map<MemberId, Position> last_mutes_;
   std::map<MemberId, TransferTicket> crowns_;
   Warrants warrants_;  // not in older snapshots, so no verdict rests on them
@@ -396,7 +412,7 @@ class Ledger {
   MemberId owner_ = kNobody;
   std::optional<CallId> call_;
   bool demands_grants_ = false;
-  bool orders_await_people_ = false;  // a service has given some with nobody there
+  bool orders_await_people_ = false;  // a service gave orders while no person was present
   std::string title_;
   std::optional<voting::Vote> vote_;
   Roster roster_;
@@ -404,11 +420,11 @@ class Ledger {
   std::vector<SuspendedLimits> suspended_;  // oldest first. Empty from Rules::kThird on
   // Those who have gone silent since the orders last ended. They may be meeting out of reach.
   std::set<MemberId> owe_goodbye_;
-  std::set<MemberId> said_goodbye_;  // of those on the roster
+  std::set<MemberId> said_goodbye_;  // only those who are still on the roster
   Sitting sitting_ = Sitting::kInSession;
   Lobby lobby_;
   DoorState ordered_door_ = DoorState::kOpen;
-  Summary summary_;  // but for its end
+  Summary summary_;  // its `end` is not kept up to date
   std::optional<Secret> secret_;
   std::vector<Secret> retired_secrets_;
   std::optional<Secret> invite_code_;

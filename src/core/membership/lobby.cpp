@@ -11,7 +11,8 @@ namespace {
 
 using Stage = Visitor::Stage;
 
-// Of each kind. Whoever's answer is forgotten waits again.
+// The most admissions that are remembered, and likewise refusals. A visitor whose answer is
+// forgotten waits again.
 constexpr size_t kMostAnswers = 2 * kLobbyLimit;
 constexpr uint8_t kSilent = 128;  // in a snapshot's byte for the stage
 

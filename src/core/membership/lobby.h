@@ -26,13 +26,13 @@ struct Visitor {
 // is no ban.
 class Lobby {
  public:
-  // Those who wait are in the order of their coming.
+  // The visitors who are waiting are listed in the order of their arrival.
   std::span<const Visitor> visitors() const { return visitors_; }
-  // Null unless it waits.
+  // Null unless that member is waiting.
   const Visitor* waiting(MemberId member) const;
-  // The one who waits under that name, or else the first under one that looks alike.
+  // The visitor who is waiting under that name, or else the first one whose name looks like it.
   const Visitor* waiting(std::string_view name) const;
-  // The same, or before that one who was admitted and is yet to join.
+  // Like waiting(), but prefers a visitor who has been admitted and has not joined yet.
   const Visitor* expected(std::string_view name) const;
   const Visitor* admitted(MemberId member) const { return find(member, Visitor::Stage::kAdmitted); }
   bool is_admitted(MemberId member) const { return admitted(member) != nullptr; }
@@ -40,12 +40,12 @@ class Lobby {
   bool is_full() const;
   bool may_enter(const Seat& run, std::string_view name) const;
 
-  // One who waits already keeps its place, also in another run.
+  // A visitor who is already waiting keeps its place, even if it has restarted.
   void enter(const Seat& run, std::string_view name, bool is_silent);
-  // Its place, or its admission.
+  // The visitor gives up its place in the lobby, or its admission.
   void give_up(const Seat& run);
   void answer(MemberId member, Visitor::Stage answer);
-  // For all who wait. The answers stay.
+  // Removes everyone who is waiting. Admissions and refusals stay.
   void end_waiting();
   void on_joined(MemberId member);
   void clear() { visitors_.clear(); }

@@ -36,7 +36,7 @@ void Ledger::end_meeting(Sitting how) {
   if (rules_ == Rules::kSecond && how == Sitting::kLapsed) suspend_limits();
   if (rules_ < Rules::kThird || how == Sitting::kEnded || owe_goodbye_.empty()) end_orders();
   if (rules_ == Rules::kFirst) return;
-  // The root then takes none of a run's media from before that run learnt of this.
+  // The root then accepts no media that a run captured before it learnt that the meeting was over.
   for (const auto& [id, account] : accounts_) {
     if (account.may_be_running() && account.incarnation > meeting_ended_)
       last_mutes_[id] = applied_;
@@ -45,7 +45,8 @@ void Ledger::end_meeting(Sitting how) {
   meeting_began_ = meeting_ended_ = applied_;
 }
 
-// The host then logs the end of each mute. Orders that were given ahead are for the next meeting.
+// The host then logs the end of each mute. Orders that were given before anyone came are meant for
+// the next meeting, and stay.
 void Ledger::end_orders() {
   if (orders_await_people_) return;
   proceedings_.only_moderators_chat = proceedings_.only_moderators_share = false;
@@ -98,7 +99,7 @@ Outcome Ledger::set_muted_unasked(Account& account, bool muted) {
   const MemberId member = account.member.id;
   account.member.muted = muted;
   publish(account);
-  // The event would be taken for one about the name's new holder.
+  // No event is reported if it would be read as being about the name's new holder.
   if (lost_their_names_.contains(member) || account.presence == Presence::kKicked) return {};
   Applied event = next_event(muted ? EventKind::kMute : EventKind::kUnmute, account);
   event.target = account.member.name;

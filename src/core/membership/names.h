@@ -13,7 +13,7 @@ bool look_alike(std::string_view one, std::string_view other);
 // The same, if capitals make no difference either.
 bool alike_but_for_case(std::string_view one, std::string_view other);
 
-// The answers of alike_but_for_case(), for one who compares each newcomer with everyone who has
+// A cache for alike_but_for_case(), for a caller that compares each newcomer with everyone who has
 // ever come.
 class Likenesses {
  public:

@@ -29,7 +29,8 @@ const Account* Ledger::author_of(const Entry& request) const {
 Verdict Ledger::judge_rank(const Entry& order, const Member& author) const {
   using enum EntryKind;
   const EntryKind kind = order.kind;
-  // These would outlast the stand-in, and could shut a moderator out or undo its kick.
+  // A stand-in may not give these orders. They would outlast its turn, and could shut a moderator
+  // out or undo its kick.
   const bool lasting = kind == kPromote || kind == kUnban || kind == kDemote ||
                        (!has_target(kind) && kind != kMuteAll);
   if (author.stand_in && lasting) return Verdict::kBeyondStandIn;
@@ -44,8 +45,9 @@ Verdict Ledger::judge_rank(const Entry& order, const Member& author) const {
                                : Verdict::kOnlyOwner;
 }
 
-// A sleeper may bring an order long after it was given. Only orders about people outlive their
-// meeting, and none counts once its author has come back in a later run and gone on without it.
+// A member that has slept may bring an order long after it was given. Only orders about people
+// outlive their meeting, and none counts once its author has come back in a later run and gone on
+// without it.
 bool Ledger::is_too_late_for(const Entry& order) const {
   using enum EntryKind;
   const bool outlives_meeting = order.kind == kKick || order.kind == kUnban ||
@@ -59,7 +61,7 @@ bool Ledger::is_too_late_for(const Entry& order) const {
   const auto has_ordered = [&](EntryKind like) {
     return has_judged({.kind = like, .author = {author->member.id, author->boot}, .number = 1});
   };
-  // A limit on chat waits for lines, which may be that run's.
+  // A limit on chat waits for earlier lines, which may be the later run's own.
   if (order.kind == kWhoMayChat) return has_ordered(kWhoMayChat);
   return author->last_request > 0 || has_ordered(kMute) || has_ordered(kWhoMayChat);
 }
@@ -76,7 +78,8 @@ Outcome Ledger::apply_order(const Entry& order) {
   judged_orders_.note(order, verdict == Verdict::kAccepted, applied_);
   last_answer_ = applied_;
   if (verdict != Verdict::kAccepted) return {verdict};
-  // Its waiting orders must not come back to life with a new promotion.
+  // The waiting orders of a moderator who is kicked or demoted must not count again after a new
+  // promotion.
   if (const Account* kicked = order.kind == EntryKind::kKick || order.kind == EntryKind::kDemote
                                   ? target_of(order)
                                   : nullptr;

@@ -6,15 +6,15 @@
 
 namespace lanternhall::control {
 
-// A run whose lines count while they wait, and how many of them have been applied.
+// A run whose unsaved lines may be shown, and the number of its lines that have been applied.
 struct PresentRun {
   const Account* account = nullptr;
   uint64_t lines = 0;
 };
 
-// That is the run which the ledger lists, or a later one of a member who has not said goodbye: it
-// may have restarted when no join could be stored. A run shows that it is later by having applied
-// the listed run's join, which no replaced run signs for.
+// Accepts the run that the ledger lists. It also accepts a later run of a member who has not said
+// goodbye, since that member may have restarted while no join could be stored. A run proves that it
+// is later by having applied the listed run's join, which a replaced run never claims.
 inline std::optional<PresentRun> present_run(const Ledger& ledger, const Seat& run,
                                              Position had_applied) {
   if (const Account* listed = ledger.present(run)) return PresentRun{listed, listed->lines};

@@ -37,7 +37,7 @@ void Proceedings::read(Reader& in) {
   }
 }
 
-// That release also listed the meeting's mutes, which no verdict needs.
+// Release 0.5.1 also listed the meeting's mutes here, which no verdict needs.
 void SuspendedLimits::write(Writer& out) const {
   Encoder{out}(began, ended, only_moderators_chat, only_moderators_share, uint64_t{0});
 }

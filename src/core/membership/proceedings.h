@@ -10,9 +10,10 @@ namespace lanternhall::control {
 
 // The part of the ledger that keeps order in a meeting. See meetings.cpp for when the limits end.
 struct Proceedings {
-  uint64_t first_index = 1;     // of the meeting's events
+  uint64_t first_index = 1;     // the index of the meeting's first event
   std::vector<MemberId> hands;  // in the order of their raising
-  // One who is dropped stays listed, since its run may come back still recording.
+  // A member that is dropped stays on this list, since its run may come back and still be
+  // recording.
   std::vector<MemberId> recorders;
   bool only_moderators_chat = false;
   bool only_moderators_share = false;

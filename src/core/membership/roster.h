@@ -18,7 +18,7 @@ struct Member {
   std::string name;
   bool moderator = false;
   bool muted = false;
-  bool stand_in = false;  // a moderator only among guests, and only while no other attends
+  bool stand_in = false;  // it moderates only guests, and only while no moderator attends
   bool by_grant = false;  // a moderator only for as long as its grants say so
   // A bot or a relay. It never stands in or votes, and the meeting ends without waiting for it.
   bool is_service = false;
@@ -28,7 +28,7 @@ struct Member {
   std::string account;  // as its grant names it
 
   bool chairs() const { return moderator && !stand_in; }
-  // The creator, or promoted. The keeper knows only of these.
+  // The call's creator, or a member that was promoted. The keeper knows only of these moderators.
   bool appointed() const { return chairs() && !by_grant; }
 };
 
@@ -41,7 +41,7 @@ class Roster {
   // The member that a person means by the name: the one who has it, or else one that looks alike.
   const Member* find_by_sight(std::string_view name) const;
   bool has_moderator() const;
-  // Anyone who is no service.
+  // Whether any member is not a service.
   bool has_people() const;
   const Member* stand_in() const;
   // Muted or kicked. False for a member whose join has not been applied yet.

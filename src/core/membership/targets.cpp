@@ -19,7 +19,7 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
     return targets;
   }
   const Member* meant = ledger.roster().find_by_sight(order.target);
-  // An unmute is of the name, whose mute the visitor would inherit.
+  // An unmute applies to the name, whose mute the visitor would otherwise inherit.
   if (const Visitor* visitor = ledger.lobby().expected(order.target);
       visitor && !meant && order.kind != RequestKind::kUnmute) {
     targets.push_back(visitor->run.member);

@@ -5,9 +5,10 @@
 
 namespace lanternhall::control {
 
-// Whom a moderator who has seen this ledger means by an order's name: the member who has that name
-// or one like it, or else a visitor who has, or else whoever had it last. An unban means the last
-// to join of the banned who had it. Empty if there is nobody.
+// Finds whom a moderator who has seen this ledger means by the name in an order. That is the member
+// who has that name or one like it, or else such a visitor, or else whoever had the name last. For
+// an unban, it is the banned member with that name who joined last. The result is empty if there is
+// nobody.
 Targets targets_of(const Request& order, const Ledger& ledger);
 // Those who left muted under that name or one like it. A mute passes to whoever next has the name,
 // so it has to end for all of them.

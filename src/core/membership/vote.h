@@ -20,11 +20,11 @@ struct Motion {
 };
 Result<Motion> read_motion(std::string_view text);
 
-// It holds all that is needed to check it outside the call.
+// One member's choice in a vote, with everything that is needed to check it outside the call.
 struct Ballot {
   uint64_t vote = 0;
   uint32_t choice = 0;
-  uint32_t after = 0;  // so many ballots its voter had seen, and its signature covers them too
+  uint32_t after = 0;  // how many ballots its voter had seen, which its signature also covers
   std::string_view name;
   PublicKey key{};
   std::string_view grant;
@@ -49,10 +49,11 @@ class Count {
   Motion motion() const { return *read_motion(motion_); }
   const std::vector<uint32_t>& totals() const { return totals_; }
   uint32_t ballots() const { return static_cast<uint32_t>(chain_.size() - 1); }
-  // For people to compare. It stands for the motion and every ballot, in their order.
+  // A short text for people to compare. It depends on the motion and on every ballot, in order.
   std::string fingerprint() const;
 
-  // What its signature must cover. Nothing if it cannot be a ballot in this vote.
+  // The bytes that the ballot's signature must cover. Returns nothing if it cannot belong to this
+  // vote.
   std::optional<Bytes> signed_part(Ballot ballot) const;
   void add(const Ballot& ballot);
 
@@ -64,7 +65,7 @@ class Count {
   uint64_t vote_ = 0;
   std::string motion_;
   std::vector<uint32_t> totals_;
-  std::vector<Secret> chain_;  // the first is of the call and the motion
+  std::vector<Secret> chain_;  // the first hash covers the call and the motion
 };
 
 // A meeting's latest vote.
@@ -75,7 +76,8 @@ struct Vote {
   Count count;
   control::Position opened_at = 0;
   bool is_open = true;
-  // Of those who were present as it opened. Later ones could be the same people under new names.
+  // Only members who were present when the vote opened may vote. Later ones could be the same
+  // people under new names.
   std::set<Voter> yet_to_vote;
 
   static Voter voter(MemberId member, std::string_view account);

@@ -12,10 +12,11 @@ void Warrants::note(const Entry& order, const PublicKey& author, bool is_of_mode
   if (!order.consent || (order.kind == kKick && !is_of_moderator) ||
       (order.kind == kPromote && is_of_moderator))
     return;
-  // Its signature covers a position, for which a warrant has no room.
+  // This order's signature covers a position, for which a warrant has no room.
   if (order.kind == kDeleteChat && order.seen != 0) return;
   const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
-  // Later orders may rest on any change of moderators. Of the others, the last says it all.
+  // Every change of moderators is kept, since later orders may depend on it. Of the other orders
+  // only the last of each kind matters.
   if (target == kNobody)
     std::erase_if(all_, [&](const Warrant& earlier) { return earlier.kind == order.kind; });
   if (all_.size() == kMostWarrants) all_.erase(all_.begin());

@@ -25,7 +25,7 @@ struct Warrant {
 // call shows them to members and keepers that have missed them.
 class Warrants {
  public:
-  // For an order that is about to be carried out. `is_of_moderator`: it falls on one.
+  // Call this just before an order is carried out. `is_of_moderator` says that its target is one.
   void note(const Entry& order, const PublicKey& author, bool is_of_moderator);
   std::span<const Warrant> all() const { return all_; }
 

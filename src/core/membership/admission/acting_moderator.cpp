@@ -8,7 +8,7 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kSilentAfter = 1s;
-// Longer than a member without a seat goes unasked.
+// This is longer than the interval at which the host writes to a member without a seat.
 constexpr Duration kTimeToCatchUp = 3s;
 
 }  // namespace
@@ -36,7 +36,7 @@ ActingModerator::Drawback ActingModerator::drawback_of(const Member& guest) cons
       is_behind(guest) && replica_.ledger().account(guest.id)->incarnation <= overdue_;
   if ((progress && is_silent(*progress)) || is_away(guest) || lags) return Drawback::kAbsent;
   Voice voice = progress ? progress->voice.value_or(Voice::kNone) : replica_.context.voice;
-  // Bots write too, so that alone does not make it the equal of someone who speaks.
+  // Bots write chat too, so having written does not rank a guest as high as having spoken.
   if (replica_.ledger().account(guest.id)->last_request > 0) {
     voice = voice == Voice::kNone ? Voice::kUnused : Voice::kUsed;
   }
@@ -44,8 +44,8 @@ ActingModerator::Drawback ActingModerator::drawback_of(const Member& guest) cons
   return voice == Voice::kUsed ? Drawback::kNone : Drawback::kHasSaidNothing;
 }
 
-// Never one who is muted. Of equals, whoever has been in the call longest. A stand-in is not
-// replaced for a small gain, or anyone could take the chair by speaking up.
+// A muted member is never chosen, and among equals the one who has been in the call longest is. A
+// stand-in is not replaced for a small gain, or anyone could take the chair by speaking up.
 MemberId ActingModerator::choose(bool missed) const {
   const Roster& roster = replica_.ledger().roster();
   const Member* best = nullptr;

@@ -11,20 +11,22 @@ namespace {
 constexpr double kShareOfUplink = 0.2;
 constexpr double kShareInOverload = 0.5;
 constexpr double kMostRate = 128'000;
-// What any edge of the tree carries beside its media, and the copies that the host then sends.
+// The bytes a second that any edge of the tree can carry beside its media, and the number of copies
+// that the host then sends.
 constexpr double kTreeRate = 6'000;
 constexpr double kTreeCopies = 24;
-// Most carry far more, which is tried for as long as no member falls behind by so much.
+// Most edges carry far more, so this rate is used as long as no member falls kMostBytesBehind
+// behind.
 constexpr double kBriskTreeRate = 40'000;
 constexpr size_t kMostBytesBehind = 24'000;
 constexpr Duration kSlowFor = 2500ms;  // until that member has replied again
 constexpr double kLeastSharers = 2;
 constexpr Duration kBurst = 250ms;
-// Its framing, and its seals at the keeper, outweigh a short line.
+// An entry's framing and its encryption for the keeper take more bytes than a short line does.
 constexpr size_t kBytesAroundAnEntry = 50;
 constexpr size_t kShortRequestBytes = 160 + kBytesAroundAnEntry;
-// An order or a leave, and the lines that were numbered before it, do not wait for their author's
-// share.
+// An order or a leave, and the lines that were numbered before it, may exceed their author's share
+// by this much.
 constexpr double kCreditForOrders = 32 * kEntriesBudget;
 
 }  // namespace
@@ -106,7 +108,8 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     const bool orders = is_order(request->kind);
     if (orders ? !is_new(*request) : request->number != next) continue;
     if (only_chat && request->kind != EntryKind::kChat) break;
-    // A flood from a member whose kick waits would keep its successor from catching up.
+    // Chat from a member who is about to be kicked is not taken, since a flood of it would keep the
+    // voter that replaces it from catching up.
     if (!orders && request->kind != EntryKind::kLeave && progress &&
         progress->unwanted_until > replica_.now())
       break;
@@ -126,14 +129,16 @@ bool Admission::clear_the_way(const Entry& request) {
     if (request.author.member != replica_.id()) return voter_changes_.vacate(request.author.member);
     return !voter_changes_.anyone_stays() && replica_.store.is_kept() && see_off_leavers();
   }
-  // Only a host that leaves too logs requests to have them refused. Any other begins the next
-  // meeting, whose newcomers would be sent their text.
+  // While no meeting is in session, only a host that is leaving too logs requests, so that they are
+  // refused. Any other host is about to begin the next meeting, whose newcomers would be sent their
+  // text.
   if (!replica_.ledger().in_session()) {
     return replica_.attendance.is_leaving() && replica_.whole_ledger().sitting() == Sitting::kEnded;
   }
   if (may_be_reopened_unseen()) return false;
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
-  // The roster must be final here: the kicked must get no new secret, and keep no seat.
+  // A kick or a new link waits until the roster is settled, since a kicked member must get no new
+  // secret and keep no seat.
   if (replica_.any_uncommitted(bears_on_orders)) return false;
   if (request.kind != EntryKind::kKick || replica_.ledger().judge(request) != Verdict::kAccepted) {
     return true;
@@ -181,7 +186,8 @@ bool Admission::clear_for_kick(MemberId target) {
   return false;
 }
 
-// For a run that is about to give way to another of its member.
+// Takes the seat or the host's role from a run that another run of the same member is about to
+// replace.
 bool Admission::relieve(MemberId member) {
   return member == replica_.id() ? clear_for_kick(member) : voter_changes_.vacate(member);
 }
@@ -205,8 +211,8 @@ double Admission::bytes_per_second() const {
   return replica_.post.overloaded() ? rate * kShareInOverload : rate;
 }
 
-// Senders pay off what they have put in the log at one pace, so a light one never waits for a
-// flood.
+// Every sender pays off the bytes that it has put in the log at the same rate, so a light sender
+// never waits behind a flood.
 bool Admission::charge(MemberId author, size_t bytes, double credit) {
   const Time now = replica_.now();
   const size_t senders = debts_.size() + turns_.size();
@@ -231,7 +237,8 @@ bool Admission::charge(MemberId author, size_t bytes, double credit) {
   return true;
 }
 
-// Everyone's first line is on credit, so a crowd's would otherwise all go in at once.
+// Everyone's first line is taken on credit. A crowd's first lines therefore take turns, or they
+// would all go in at once.
 Time Admission::turn_for(MemberId author, size_t bytes) {
   const Time now = replica_.now();
   std::erase_if(turns_,

@@ -12,9 +12,10 @@ namespace lanternhall::control {
 // Whether a kick of the member may go into the log yet.
 using KickGate = std::function<bool(MemberId)>;
 
-// What the leader lets into the log: each member's requests in their turn and at a fair rate, and
-// through its JoinPolicy, changes of membership. It queues only late hands, since senders repeat
-// themselves.
+// Decides what the leader lets into the log. It takes each member's requests in the order of their
+// numbers, and at a fair share of the log's rate. Changes of membership go through its JoinPolicy.
+// Senders repeat their requests, so nothing needs to be queued here except hands that were raised
+// while there was no host.
 class Admission {
  public:
   Admission(Replica& replica, Replication& replication, VoterChanges& voter_changes,
@@ -33,9 +34,9 @@ class Admission {
   void begin_meeting() { join_policy_.begin_meeting(); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
-  // For an order that members hold, whose author may have gone. False if it must wait.
+  // Logs an order that members hold, and whose author may have gone. Returns false if it must wait.
   bool take_carried(Entry order);
-  // How far that member says that the log has reached it.
+  // Notes how far that member says that it has committed the log.
   void on_reply(const Contact& from, Position commit);
   void poll(Alarm& alarm) {
     join_policy_.poll(alarm);
@@ -62,9 +63,10 @@ class Admission {
   const KickGate& may_kick_;
   JoinPolicy join_policy_;
   LateHands late_hands_{replica_, replication_};
-  std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
+  std::map<MemberId, double> debts_;  // the bytes by which each sender is ahead of its share
   Time paid_at_ = kLongAgo;
-  std::map<MemberId, Time> turns_;  // of those who owe nothing, and wait for room
+  // The turns of senders who have no debt and are waiting for room.
+  std::map<MemberId, Time> turns_;
   Time busy_until_ = kLongAgo;
   Time slow_until_ = kLongAgo;
 };

@@ -6,8 +6,8 @@
 namespace lanternhall::control {
 namespace {
 
-// For a member whose kick this peer has applied. One that has hosted since may be the only one who
-// has the rest of the log.
+// Whether a member whose kick this peer has applied may be talked to again. If it has been the host
+// since, it may be the only one who has the rest of the log.
 bool is_let_back_in(MemberId member, const Ledger& known, const Replica& replica) {
   const Account* account = known.account(member);
   // A snapshot is applied before it is stored.
@@ -18,7 +18,8 @@ bool is_let_back_in(MemberId member, const Ledger& known, const Replica& replica
 
 }  // namespace
 
-// A restarted peer applies nothing until there is a host, whose voters may need it as their relay.
+// A restarted peer applies nothing until there is a host, and the voters may need it as their relay
+// to elect one. So it accepts everyone who joined in its stored log.
 GuestList::GuestList(Replica& replica) : replica_(replica) {
   for (Position at = replica.store.base() + 1; at <= replica.store.last(); ++at) {
     const Entry entry = replica.store.entry_at(at);
@@ -30,7 +31,8 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
   const PeerConfig& config = replica_.context.config;
   const bool lapsed = replica_.ledger().has_lapsed(from.id);
   if (replica_.ledger().account(from.id) && !lapsed) return;
-  // Its log may end before those voters joined. Only a member has a join to name.
+  // This peer's log may end before the voters joined. A knock that names an earlier join can only
+  // come from a member.
   if (knock.replaces > 0) {
     if (claim_to_be_members_.size() >= kMaxMembers) claim_to_be_members_.clear();
     knocks_ += claim_to_be_members_.insert(from.id).second;
@@ -86,7 +88,8 @@ Acquaintance GuestList::acquaintance(MemberId member, bool caught_up) const {
   const Ledger& ledger = caught_up ? replica_.ledger() : replica_.whole_ledger();
   if (ledger.lobby().is_admitted(member)) return Acquaintance::kMember;
   if (!ledger.account(member)) return caught_up ? Acquaintance::kStranger : Acquaintance::kUnknown;
-  // A kick that is only held may need its target's vote to be settled.
+  // A kick that is not yet committed may need its own target's vote, so that target is still
+  // treated as a member.
   const bool kicked = caught_up ? ledger.account(member)->presence == Presence::kKicked
                                 : replica_.has_kicked(member) && !replica_.has_seat(member);
   return kicked ? Acquaintance::kKicked : Acquaintance::kMember;
@@ -148,8 +151,9 @@ void GuestList::fill_table(bool caught_up) {
   table_.rows.clear();
   for (const MemberId member : members) {
     GuestTable::Row& row = table_.rows.emplace_back(row_of(member, caught_up));
-    // A join that is only held counts as the newest, since a restarted peer has applied none.
-    // But a ban is of the run that was kicked, and a later one has been unbanned.
+    // A join that is in the log but not yet applied counts as the newest, since a restarted peer
+    // has applied none. But a ban stays with the run that was kicked, since a later run must have
+    // been unbanned.
     for (const Seat& run : table_inputs_.held_joins) {
       if (run.member == member && !row.banned) row.newest_run = run.boot;
     }
@@ -225,7 +229,8 @@ void GuestList::publish(bool caught_up) {
 std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {
   const PeerConfig& config = replica_.context.config;
   std::vector<Secret> retired = ledger.retired_secrets();
-  // These are newest first. Each that the log lacks goes before its successor.
+  // The folder's secrets come newest first. Each one that the log lacks is inserted before its
+  // successor.
   auto successor = retired.end();
   for (const Secret& secret : config.other_secrets) {
     const auto logged = std::ranges::find(retired, secret);

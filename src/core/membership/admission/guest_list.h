@@ -8,9 +8,10 @@
 
 namespace lanternhall::control {
 
-// Whom any member serves. Once the door is not open or the invite has been replaced, a stranger may
-// be the very person who was to be kept out. It can do nothing but knock until it has shown the new
-// invite or been let in. Members are known by their identity, whatever invite they hold.
+// Decides whom this peer will serve. Once the door is not open or the invite has been replaced, a
+// stranger may be the very person who was to be kept out. A stranger can then do nothing but knock,
+// until it has shown the new invite or has been let in. Members are recognised by their identities,
+// whatever invite they hold.
 class GuestList {
  public:
   explicit GuestList(Replica& replica);
@@ -18,10 +19,11 @@ class GuestList {
   void on_knock(const Contact& from, const Knock& knock);
   // Unless this peer has `caught_up`, its ledger lacks most members.
   Trust trust_in(MemberId member, bool caught_up) const;
-  // Strangers are in doubt, and no join of this one has been applied, or it has lapsed.
+  // Strangers are not trusted at present, and the member is one: no join of it has been applied, or
+  // it has lapsed.
   bool is_unknown(MemberId member) const;
-  // True if a moderator has signed an unban that this peer lacks. Its target then gets a link for a
-  // moment, over which it is given nothing, but can give the log.
+  // Returns true if the proof is a moderator's signed unban that this peer lacks. Its target then
+  // gets a link for a moment. It is given nothing over that link, but can use it to send the log.
   bool on_unban(MemberId member, Reader& proof);
   bool is_on_trial(MemberId member) const { return trials_.contains(member); }
   OtherSecrets other_secrets(bool caught_up);
@@ -32,7 +34,7 @@ class GuestList {
   void shun(std::vector<MemberId> members) { table_.shunned = std::move(members); }
   void doubt_hearsay(bool doubts) { table_.doubts_hearsay = doubts; }
 
-  // What this peer has been told at the door, before it has caught up.
+  // These record what this peer has been told at the door, before it has caught up.
   void on_told_to_wait();
   void on_welcomed();
   bool waits() const { return reception_ == Reception::kWaiting; }
@@ -49,7 +51,7 @@ class GuestList {
     uint64_t knocks = 0;
     bool caught_up = false;
     LogEnd held;                   // where the log ends, before catching up
-    std::vector<Seat> held_joins;  // that are yet to be applied
+    std::vector<Seat> held_joins;  // joins that are in the log but not yet applied
     Secret secret{};
     std::optional<Secret> code;
     Reception reception = Reception::kUnasked;
@@ -58,7 +60,8 @@ class GuestList {
 
   bool is_unknown(MemberId member, bool has_bans) const;
   Trust trust_in(MemberId member, bool caught_up, bool has_bans) const;
-  // By all of this peer's log, applied or not, until it has caught up.
+  // Until this peer has caught up, this goes by its whole log, including entries that are not
+  // applied.
   Acquaintance acquaintance(MemberId member, bool caught_up) const;
   GuestTable::Row row_of(MemberId member, bool caught_up) const;
   DoorTable door() const;
@@ -70,7 +73,7 @@ class GuestList {
   std::map<MemberId, std::pair<Secret, std::optional<Secret>>> invites_shown_;
   std::set<MemberId> joined_in_stored_log_;
   std::set<MemberId> claim_to_be_members_;
-  std::map<MemberId, Time> trials_;  // and their ends
+  std::map<MemberId, Time> trials_;  // when each member's trial link ends
   std::optional<OtherSecrets> stored_secrets_;
   GuestTable table_;
   Inputs table_inputs_{.revision = UINT64_MAX};

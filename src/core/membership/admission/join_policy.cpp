@@ -9,7 +9,8 @@ namespace {
 
 constexpr Position kMostUncommitted = 1024;
 constexpr Duration kSweepInterval = 1s;
-// A tab cannot tell whether it closes or reloads. One that is back by then keeps its place.
+// A tab cannot tell whether it is closing or reloading. If it is back within this time, it keeps
+// its place.
 constexpr Duration kReloadWithin = 5s;
 
 }  // namespace
@@ -66,7 +67,8 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
     replication_.append(join);
     return std::nullopt;
   }
-  // Nor does a hint wait, but a refusal is final.
+  // The answer that names the member's newest run need not wait either. A refusal is final, so it
+  // does wait for a current ledger.
   if (verdict == Verdict::kStaleIncarnation) return newest_run_for(replica_.ledger(), run);
   if (verdict == Verdict::kOutOfTurn || !has_room() || !replication_.established())
     return std::nullopt;
@@ -75,14 +77,15 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
     replication_.ask_for_confirmation();
     return std::nullopt;
   }
-  // The moderator answered another name.
+  // The visitor was admitted under another name, so that admission is withdrawn.
   if (const Visitor* admitted = replica_.ledger().lobby().admitted(from.id);
       admitted && verdict == Verdict::kMustWait) {
     replication_.append({.kind = EntryKind::kStoppedWaiting, .author = admitted->run});
     return std::nullopt;
   }
-  // Nobody else may be able to lead, and so to drop the leader's earlier run. Nor need a silent run
-  // keep out its own member, who has only typed other capitals.
+  // A different name is accepted in two cases. The leader's own earlier run may have nobody else
+  // who could lead and drop it. And a silent run need not keep out its own member, who has only
+  // typed other capitals.
   if (account && verdict == Verdict::kOtherName &&
       (run == replica_.seat() || (alike_but_for_case(account->member.name, join.name) &&
                                   !takes_place_of_live_run(join) && !replica_.has_seat(from.id)))) {
@@ -95,9 +98,10 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   return refuse(run, verdict);
 }
 
-// A run stops at its first refusal, so no host may let in a later knock of it that is on its way.
-// A verdict that could change is therefore committed first, and answers the next knock. Those who
-// lack the invite cannot make the log grow.
+// A run stops at its first refusal, so no host may later admit a knock of that run which is still
+// on its way. A verdict that could change is therefore committed first, and is sent in answer to
+// the next knock. Peers that lack the invite are refused without an entry, so they cannot make the
+// log grow.
 std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
   const bool may_change = why == Verdict::kNameTaken || why == Verdict::kNameKept ||
                           why == Verdict::kOtherName || why == Verdict::kCallFull ||
@@ -162,7 +166,8 @@ bool JoinPolicy::must_wait(const Entry& join) const {
          (!account && replica_.ledger().invite_code() == kDoorShut);
 }
 
-// That run stops when the join is committed, which must not cost the call a voter or its host.
+// The earlier run stops when this join is committed, which must not cost the call a voter or its
+// host.
 bool JoinPolicy::takes_place_of_live_run(const Entry& join) const {
   if (join.author.member == replica_.id()) return join.author != replica_.seat();
   const Contact* current = replica_.transport.find(join.author.member);
@@ -170,9 +175,10 @@ bool JoinPolicy::takes_place_of_live_run(const Entry& join) const {
          current->last_heard > replica_.now() - kPatience;
 }
 
-// A link proves nothing about the invite, since the member who made it may have slept through a
-// change. Whoever has been a member needs no code, and needs the secret only if it had said goodbye
-// before that changed. So a change locks out nobody who was away.
+// Having a link to this peer proves nothing about the invite, since the member who accepted that
+// link may have slept through a change of invite. A former member needs no code, and needs the new
+// secret only if it had said goodbye before the change. So a change locks out nobody who was only
+// away.
 Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
   const Ledger& ledger = replica_.ledger();
   const auto pass = [&](const Secret& part) {
@@ -227,21 +233,24 @@ Verdict JoinPolicy::judge_name(const Entry& join) const {
   return last->member.appointed() ? Verdict::kNameKept : Verdict::kNameTaken;
 }
 
-// Only the host can say whose name this was, since no verdict may rest on which names look alike.
+// The host notes in the join who last held this name. It must be the host, since the ledger's
+// verdicts may not depend on which names look alike.
 void JoinPolicy::note_last_holder(Entry& join) const {
   if (replica_.ledger().roster().find(join.author.member)) return;
   const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
   const auto [last, muted] = replica_.ledger().last_holder(is_alike);
   if (!last || last->presence == Presence::kKicked) return;
-  // Or a guest could shed a mute by leaving, and coming back as itself with a new identity.
+  // The mute follows the name. Otherwise a guest could shed it by leaving, and coming back under
+  // that name with a new identity.
   join.follows_name = muted;
   join.binds = muted && last->member.id != join.author.member;
   if (last->member.id != join.author.member && is_alike(last->member.name))
     join.targets.push_back(last->member.id);
 }
 
-// The target is sent the log up to its kick, so the new code must follow that. Should only a part
-// of these three outlive this host, the first keeps the door shut until the next host makes a code.
+// The kicked member is sent the log up to its kick, so the new invite code must come after that. If
+// only some of these three entries outlive this host, the first keeps the door shut until the next
+// host makes a code.
 void JoinPolicy::append_kick(const Entry& kick) {
   if (replica_.whole_ledger().kick_leaves_door_open()) return replication_.append(kick);
   replication_.append(Entry{.kind = EntryKind::kInviteCode, .secret = kDoorShut});
@@ -276,7 +285,8 @@ void JoinPolicy::end_mutes(const std::set<MemberId>& members) {
     replication_.append({.kind = EntryKind::kMuteEnded, .author = {member}});
 }
 
-// A voter may be among them. It goes on voting, as no run stops for being dropped.
+// Drops the last meeting's members. A voter among them goes on voting, since being dropped does not
+// stop a run.
 void JoinPolicy::begin_meeting() {
   if (replica_.whole_ledger().in_session()) return;
   const Ledger last = replica_.whole_ledger();

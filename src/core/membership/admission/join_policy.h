@@ -9,18 +9,20 @@
 
 namespace lanternhall::control {
 
-// Shows that the holder of `key` knows that part of the invite, and is of no use to anyone else.
+// Proves that the holder of `key` knows that part of the invite. The proof is useless to anyone
+// else.
 Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const PublicKey& key);
 
-// Says where another run of the member has joined, if one has. Any member may tell a run that.
+// If a later run of the member has joined, returns the refusal that says so. Any member may send
+// that, and not only the host.
 std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run);
 
-// The leader's care of the roster: who may join and under which name, and who has been silent for
-// too long. These rules decide only what enters the
-// log, so they can change without changing the verdicts on a stored one.
+// The leader's rules for the roster: who may join and under which name, and who has been silent for
+// too long. These rules decide only what enters the log, so they can change without changing the
+// verdicts on a stored log.
 class JoinPolicy {
  public:
-  // Has a member give up its seat and the host's role, and says whether it has.
+  // Makes a member give up its seat and the host's role, and returns whether it has.
   using Relieve = std::function<bool(MemberId)>;
 
   JoinPolicy(Replica& replica, Replication& replication, Relieve relieve)
@@ -31,17 +33,18 @@ class JoinPolicy {
 
   // The log may grow.
   bool has_room() const;
-  // From any run of any member, the leader's own included. Gives the answer, if there is one.
+  // Handles a knock from any run of any member, including the leader. Returns the refusal, if any.
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
-  // If the last meeting is over: signs off whoever is left of it, so that anyone may join again.
+  // If the last meeting is over, logs the departure of everyone who is left from it, so that the
+  // next can begin.
   void begin_meeting();
-  // That run has said that it ends. It is dropped unless its member is soon back.
+  // That run has said that it is ending. Its member is dropped unless it comes back soon.
   void on_goodbye(const Seat& run);
-  // Drops those who are leaving, and whose leaves have not come.
+  // Drops the members who are leaving but whose requests to leave have not arrived.
   void drop_leavers();
   // Also changes the invite's code, so that the target cannot come back as a stranger.
   void append_kick(const Entry& kick);
-  // Likewise, if it closes an open door.
+  // Also changes the invite's code, if the order closes an open door.
   void append_door(const Entry& order);
   void on_visit(const Seat& run, const Visit& visit);
   void poll(Alarm& alarm);

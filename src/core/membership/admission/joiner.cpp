@@ -13,7 +13,8 @@ constexpr Duration kSlowestRepeat = 1s;
 constexpr Duration kAnnouncementTime = 150ms;  // a new host's own word is usually on its way
 constexpr Duration kElectionTime = 500ms;
 constexpr Duration kKnockAfterSleepFor = 2s;
-// On a short path, a knock that goes with a greeting saves little and outruns the map.
+// On a short path, a knock that is sent with the greeting saves little time, and its answer would
+// arrive before the map of the tree.
 constexpr Duration kKnockAheadAfter = 500ms;
 constexpr Duration kDetourAfter = 2s;
 constexpr int kContactsPerRound = 2;
@@ -44,7 +45,8 @@ Knock Joiner::knock() const {
   if (const auto likely = guests_.other_secrets(replica_.attendance.has_joined()).likely)
     knock.folders_pass = pass_for(*config.suite, *likely, key);
   if (!replica_.attendance.is_leaving()) knock.rejoin = rejoin_;
-  // Only this shows that it has sat in a meeting, and must not pass into the next unawares.
+  // A run that came back in an outage has no join. Only this shows that it has been in a meeting,
+  // and must not pass into the next without knowing.
   if (!rejoin_ && replica_.attendance.has_reentered() && !replica_.attendance.has_joined())
     knock.rejoin = {.ended = replica_.ledger().meeting_ended()};
   knock.only_after = only_after_;
@@ -138,7 +140,7 @@ void Joiner::poll(Alarm& alarm) {
     replaces_ = std::max(replaces_, account->incarnation);
   const Time lost = lost_since();
   if (now < lost) return alarm.no_later_than(lost);
-  // Knocks slow down in a long wait, and its end should not have to wait for the next one.
+  // Knocks slow down during a long wait, so a new leader is knocked at without delay.
   if (std::exchange(last_leader_, replica_.leader.id()) != replica_.leader.id())
     next_knock_ = news_at_ = now;
   if (now >= next_knock_) {
@@ -146,7 +148,8 @@ void Joiner::poll(Alarm& alarm) {
     const bool in_touch = std::ranges::any_of(
         replica_.transport.contacts(), [](const Contact& c) { return c.path != Path::kNone; });
     if (in_touch) knock_around();
-    // A member's new host announces itself. A newcomer has only its own knocks.
+    // A member's knocks slow down sooner, since its new host will announce itself. A newcomer can
+    // rely only on its own knocks.
     const int slowing = !replica_.attendance.has_joined() ? 24 : 8;
     // Hundreds may be knocking at once, and at a page that can do little else meanwhile.
     const Duration fastest = kFastestRepeat * (replica_.transport.is_crowded()      ? 6

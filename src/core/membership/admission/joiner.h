@@ -11,20 +11,21 @@ class Joiner {
  public:
   Joiner(Replica& replica, GuestList& guests);
 
-  // Answers another's knock, as a member that does not lead.
+  // Answers another peer's knock by telling it who leads. This peer must not be the leader.
   void direct(const Contact& from);
   void on_directions(const Directions& directions);
   void on_stale_incarnation(MemberId from, Position current);
-  // Some other part has seen a host of this term.
+  // Another part of this peer has seen a host of that term.
   void note_term(Term term);
-  // Heartbeats that waited in the socket meanwhile do not show that this peer is still a member.
+  // Heartbeats that waited in the socket during a sleep do not prove that this peer is still a
+  // member.
   void on_woken() { woken_at_ = replica_.now(); }
   void poll(Alarm& alarm);
 
   // Knocks have had no answer for so long that other members are asked to pass them on.
   bool takes_detour() const;
-  // The newest join of its member that this run has made, or has asked to take the place of. Once
-  // it has joined it asks for no other's place, so any later join by another run ends it for good.
+  // The latest join of this member that this run has made, or has asked to replace. A run that has
+  // joined never asks to replace another, so any later join by another run ends this one for good.
   Position claim() const;
   Knock knock() const;
   MemberId likely_leader() const;
@@ -32,7 +33,7 @@ class Joiner {
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message);
   bool has_knocked_ahead() const { return has_knocked_ahead_; }
 
-  // While this run is left over from a meeting, and knows it.
+  // Set while this run knows that it is left over from a meeting that has ended.
   const std::optional<Rejoin>& rejoin() const { return rejoin_; }
   void set_rejoin(const std::optional<Rejoin>& rejoin);
   void join_only_after(const std::optional<LogMark>& mark) { only_after_ = mark; }
@@ -51,9 +52,9 @@ class Joiner {
   Term pointed_term_ = 0;
   bool pointed_to_elected_ = false;
   MemberId last_leader_ = kNobody;
-  Time news_at_ = kLongAgo;  // of who leads
+  Time news_at_ = kLongAgo;  // when it last learned who leads
   Position replaces_ = 0;
-  Position stored_join_;  // a guess at that, until a member tells it
+  Position stored_join_;  // a guess at `replaces_`, until a member gives the real value
   Term noted_term_ = 0;
   Time noted_at_ = kNever;
   Time woken_at_ = kLongAgo;

@@ -6,14 +6,16 @@
 
 namespace lanternhall::control {
 
-// Hands that have waited for a host reach it in any order. So it gathers them for a moment, and
-// logs them in the order in which they went up.
+// Keeps the queue of raised hands fair after a time without a host. Hands that have waited reach
+// the new host in any order. So it collects them for a moment, and logs them in the order in which
+// they went up.
 class LateHands {
  public:
   LateHands(const Replica& replica, Replication& replication)
       : replica_(replica), replication_(replication) {}
 
-  // For a raised hand whose turn it is. False if it can go into the log at once.
+  // Takes a raised hand that is next among its author's requests. Returns false if it need not be
+  // held, and can go into the log at once.
   bool holds(const Entry& hand, Duration age);
   void poll(Alarm& alarm);
 

@@ -38,7 +38,8 @@ void Reentry::on_knock(const Contact& from, bool mute_waits,
     return;
   auto& [run, since] = first_knocks_[from.id];
   if (std::exchange(run, from.boot) != from.boot) since = replica_.now();
-  // One who has fallen silent may have found a host since, and a moderator may have come back.
+  // A witness that has fallen silent may have found a host since, and a moderator may have come
+  // back, so its word no longer counts.
   const auto counts = [&, since = since](MemberId id) {
     const Contact* contact = replica_.transport.find(id);
     const Member* member = ledger.roster().find(id);
@@ -77,13 +78,15 @@ void Reentry::on_witness(MemberId from, const Witness& witness) {
     }
     return;
   }
-  // The folder orders two runs that come back to the same log, or the clock if that is an old copy.
+  // Two runs that come back to the same log are ordered by a counter in the folder, or by the clock
+  // if the folder is an old copy.
   if (LogStore& store = replica_.store; !witnessed_)
     store.set_reentry(std::max<uint64_t>(store.reentry() + 1, replica_.wall_clock() / 1s));
   witnessed_ = std::max(witnessed_.value_or(witness.commit), witness.commit);
   if (replica_.store.holds(witness.commit))
     replica_.commit_through(std::max(witness.commit.position, replica_.settled()));
-  // Everyone must then be asked again, as any of them may be the one to outlast the mute.
+  // A mute of this member is waiting. Everyone must then be asked again, since any of them may be
+  // the last to hold it.
   if (witness.mute_waits) {
     if (!has_every_witness_) witnesses_.clear();
     return;
@@ -93,7 +96,8 @@ void Reentry::on_witness(MemberId from, const Witness& witness) {
     witnesses_.insert(witness.hostless.begin(), witness.hostless.end());
 }
 
-// Any member may have hosted or stood in meanwhile, and a moderator may have come back.
+// Everyone is asked, since any member may have been the host or a stand-in meanwhile, and a
+// moderator may have come back.
 void Reentry::ask_missing_witnesses(Alarm& alarm) {
   if (replica_.now() < next_round_) return alarm.no_later_than(next_round_);
   const Ledger& ledger = replica_.ledger();
@@ -135,7 +139,7 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
                         : store.entry_at(later.applied() + 1);
     if (!entry) return Grant::kNothing;
     const Outcome outcome = later.apply(*entry);
-    // A mute in this peer's own log is obeyed as any that waits, and can be lifted.
+    // A mute in this peer's own log is obeyed like any unsaved one, and can be lifted.
     const bool mutes = entry->kind == EntryKind::kMute || entry->kind == EntryKind::kMuteMicrophone;
     is_silenced |=
         keeper_has_more && outcome.verdict == Verdict::kAccepted &&
@@ -144,8 +148,8 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
   }
   if (!is_listed_in(later)) return Grant::kNothing;
   const Account& own = *later.account(self);
-  // A leader that is heard would know if another run's join had been committed. So would those who
-  // have had no host since the listed run bore witness.
+  // If another run's join had been committed, a leader that is heard would know. So would the
+  // members who have had no host since the run on the roster last vouched for anyone.
   const bool is_unsaved =
       replica_.leader.is_heard() ||
       (!keeper_has_more && (witnesses_.contains(self) || grant_ != Grant::kNothing));
@@ -185,7 +189,7 @@ void Reentry::poll(Alarm& alarm) {
     alarm.no_later_than(replica_.now());
   }
   if (grant_ == Grant::kNothing) return replica_.attendance.on_disowned();
-  // These lie below all that follow its join.
+  // These numbers lie below all those that the run will use after its join.
   replica_.attendance.on_vouched_for(
       {std::max(store.join_offset(), store.history()) + ledger.applied(),
        store.reentry() * kGenerationsOfARun});

@@ -11,22 +11,25 @@
 
 namespace lanternhall::control {
 
-// Gives a restarted member its media back while no host can admit its new run. It listens once
-// another member bears witness that it is on the roster. It sends only once everyone who could know
-// of an order against it has done so, since any one witness may have been cut off from that order.
-// Members bear that witness to each other as an outage begins, so that it outlasts their runs.
+// Gives a restarted member its media back while no host can admit its new run.
+//
+// The member may listen once another member has vouched that it is on the roster. It may send only
+// once everyone who could know of an order against it has vouched, because any single witness may
+// have been cut off from that order. Members also vouch for each other as an outage begins, so that
+// their word is still known after they have gone.
 class Reentry {
  public:
   Reentry(Replica& replica, const Joiner& joiner) : replica_(replica), joiner_(joiner) {}
 
-  // For a member that knows every order, and of no waiting kick of the one who knocks.
+  // May be called only if this peer knows every order, and no kick of the knocking member is
+  // waiting.
   void on_knock(const Contact& from, bool mute_waits,
                 const std::function<bool(MemberId)>& has_left);
-  // For a run that has joined.
+  // May be called only once this run has joined.
   void tell_neighbours(Alarm& alarm);
   void on_witness(MemberId from, const Witness& witness);
 
-  // These are for a run that is yet to join.
+  // These two are for a run that has not joined yet.
   void poll(Alarm& alarm);
   bool may_speak() const { return grant_ == Grant::kSpeaking && has_every_witness_; }
 
@@ -37,14 +40,15 @@ class Reentry {
   LogEnd last_entry_but_chat() const;
   Witness testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const;
   bool is_listed_in(const Ledger& ledger) const;
-  // Nothing while they are being read.
+  // Returns nothing while those entries are still being read.
   std::optional<Grant> judge_later_entries(keeper::Client& client);
   void ask_missing_witnesses(Alarm& alarm);
 
   Replica& replica_;
   const Joiner& joiner_;
   std::optional<LogEnd> witnessed_;  // the furthest that any witness has committed
-  std::set<MemberId> witnesses_;     // in this outage, at first or second hand
+  // Those who have vouched in this outage, directly or through others.
+  std::set<MemberId> witnesses_;
   std::map<MemberId, std::pair<BootId, Time>> first_knocks_;
   Time grew_at_ = kLongAgo;
   bool has_every_witness_ = false;

@@ -5,7 +5,8 @@
 namespace lanternhall::control {
 namespace {
 
-// A whole lobby can fill at once, but those who come and go cannot crowd the log.
+// The limit lets a whole lobby fill at once, but keeps visitors who come and go from flooding the
+// log.
 constexpr Duration kBetweenArrivals = 200ms;
 constexpr Duration kBurstOfArrivals = kBetweenArrivals * static_cast<int>(kLobbyLimit);
 // Visitors knock every second, and in a full lobby every 3.5 s.
@@ -40,7 +41,8 @@ void WaitingList::on_visit(const Seat& run, const Visit& visit) {
 }
 
 void WaitingList::review_silence() {
-  // Knocks come only through the servers, even ones that no longer keep this call.
+  // Visitors' knocks come only through the servers, so their silence means nothing while no server
+  // answers.
   const keeper::Client& servers = replication_.keeper();
   if (!servers.in_touch() && !servers.view().other_keeper) heard_at_.clear();
   const Lobby& lobby = replica_.ledger().lobby();

@@ -7,9 +7,9 @@
 
 namespace lanternhall::control {
 
-// The leader's care of the lobby. It logs who has come, and who has given up. One who stops
-// knocking may have closed its tab or only be offline, so it is shown as silent, and keeps its
-// place for as long as a member would.
+// The leader's record of the lobby. It logs each visitor who arrives or gives up. A visitor that
+// stops knocking may have closed its tab or may only be offline. So it is marked as silent, and
+// keeps its place for as long as a silent member would.
 class WaitingList {
  public:
   WaitingList(Replica& replica, Replication& replication)
@@ -24,7 +24,7 @@ class WaitingList {
 
   Replica& replica_;
   Replication& replication_;
-  std::map<MemberId, Time> heard_at_;  // of those in the ledger's lobby
+  std::map<MemberId, Time> heard_at_;  // for the visitors in the ledger's lobby
   RateLimit arrivals_;
 };
 
