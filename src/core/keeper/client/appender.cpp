@@ -12,13 +12,15 @@ using enum Progress::State;
 constexpr Duration kHeartbeat = 1s;
 constexpr Duration kBetweenConfirmations = 250ms;  // that the host asks for
 constexpr size_t kWindow = 8;                      // datagrams
-// In a burst of entries each would otherwise go with all before it, ahead of the host's audio.
+// A burst of entries is gathered for this long. Otherwise each would be sent together with all
+// before it, ahead of the host's audio.
 constexpr Duration kBurstGathersFor = 10ms;
 constexpr size_t kKeptForLaggards = 32;
 constexpr size_t kSnapshotPartBytes = 940;
 constexpr size_t kLongestListedChange = 80 + sizeof(Endorsement);
 constexpr size_t kCertificateBytes = 300;
-// If no quorum can get the base in this time, another election will name another.
+// If no quorum of servers can fetch the certificate's base in this time, the host stands again to
+// get another base.
 constexpr Duration kBaseWithin = 2s;
 // A rival that has won shows its certificate within this and a few round trips.
 constexpr Duration kRivalWithin = 600ms;
@@ -198,14 +200,16 @@ bool Appender::others_suffice_without(const Connection& server) const {
                                               quorum_.members(), is_prompt)) >= quorum_.needed();
 }
 
-// A higher term at once would undo a rival's election, and the rival would then do the same.
+// An outvoted host waits before it gives up its term. Standing at once with a higher one would undo
+// a rival's election, and the rival would then do the same.
 bool Appender::is_outbid() const {
   return context_.now - kBaseWithin >= stuck_since_ ||
          context_.now - kRivalWithin - 4 * quorum_.round_trip() >= outvoted_since_;
 }
 
 bool Appender::is_outvoted() const {
-  // No term of this history wins back a server that has voted to reopen, so one is let go.
+  // A server that has voted to reopen the call cannot be won back by any term of this history, so
+  // the host does without one such server.
   size_t lost = 0;
   for (const Connection* server : quorum_.members()) {
     const std::optional<Report>& report = server->report();
@@ -274,7 +278,7 @@ void Appender::advance_stored() {
 }
 
 uint64_t Appender::send_items(Connection& server, uint64_t after) {
-  // One that is behind may have put the certificate off.
+  // A server that is behind may not have accepted the certificate yet, so it is sent again.
   const Progress::State state = server.following.state.value_or(kUnclaimed);
   const bool claims = state == kUnclaimed || state == kBehind;
   Append append{reign(), claims ? std::optional(certificate_) : std::nullopt, link_at(after)};
@@ -311,22 +315,23 @@ std::optional<uint64_t> Appender::held_by(const Following& server) const {
                                                            : std::nullopt;
 }
 
-// One server's seconded answer confirms the host, so three servers are asked in turn.
-// If an answer is late or not seconded, the next is asked. Asking them all then would treble
-// a fleet's heartbeats just as the servers fell behind.
+// One server's seconded answer is enough to confirm the host, so the three servers are asked in
+// turn. If an answer is late or not seconded, the next server is asked. Asking them all at that
+// point would treble the heartbeats of every call just as the servers fell behind.
 Time Appender::heartbeat_due(const Connection& server) const {
   const Time soonest = server.last_sent() + kHeartbeat;
   if (server.last_sent() < wanted_since_)
     return std::max(wanted_since_, server.last_sent() + kBetweenConfirmations);
   if (quorum_.needed() == 1) return soonest;
-  // After a write they are level, and each call then begins with another.
+  // After a write all servers were last asked at the same time. The record's id then decides, so
+  // that different calls begin with different servers.
   const auto place = [this](const Connection& one) {
     const size_t number = one.welcome() ? one.welcome()->server : 0;
     return std::pair(one.last_sent(), (number + context_.config.record.back()) % kMaxServers);
   };
   const Time latest = server.last_sent() + 3 * kConfirmedWithin;
   Time asked_at = server.last_sent();
-  // That leaves time to ask a second.
+  // This leaves time to ask a second server before the confirmation runs out.
   Time late_at = confirmed_at() + kConfirmedWithin - 2 * server.round_trip();
   // Without the third, the one that is late must answer before anything can be stored.
   const bool has_spare = std::ranges::none_of(quorum_.members(), &Connection::is_silent);
@@ -371,7 +376,7 @@ void Appender::serve(Connection& server, Alarm& alarm) {
 
   // What is unanswered goes again with what is new, if they fit together.
   uint64_t after = send_items(server, held);
-  // The whole call waits for a reign's first write.
+  // A reign's first write is sent twice, since the whole call waits for it.
   if (!following.state && following.told_of == 0 && !opens(certificate_.purpose))
     send_items(server, held);
   if (is_fresh) after = std::max(after, following.sent);

@@ -6,8 +6,9 @@
 
 namespace lanternhall::keeper {
 
-// A host's writes in one reign. It seals them into items, and sends each server those that it
-// lacks. One that falls far behind is left to the other servers.
+// Sends a host's writes to the keeper during one reign. It seals them into items, and sends each
+// server the items that it lacks. An item counts as stored once a quorum has synced it. A server
+// that falls far behind is left to catch up from its partners.
 class Appender {
  public:
   // `end` and `key` are those of the certificate's base.
@@ -20,7 +21,8 @@ class Appender {
   void append(Entry entry);
   void list(std::span<const Change> changes);
   void offer(Snapshot snapshot);
-  // It sends no more items, and stays only to be confirmed and to object.
+  // Stops sending items. From then on, the appender only has the reign confirmed and answers
+  // probes.
   void drop_unsaved();
 
   Position stored() const { return stored_position_; }
@@ -40,7 +42,7 @@ class Appender {
   struct Queued {
     Stamped stamped;
     Link link;
-    Position position = 0;  // where the call's log ends with it
+    Position position = 0;  // the position at which the call's log ends after this item
     uint32_t written = 0;   // see Entry
   };
 
@@ -52,12 +54,13 @@ class Appender {
   bool is_outvoted() const;
   bool others_suffice_without(const Connection& server) const;
   void advance_stored();
-  // The index after which a server is to be sent items. Nothing if it gets only heartbeats.
+  // The index after which that server should be sent items. Returns nothing if it gets only
+  // heartbeats.
   std::optional<uint64_t> held_by(const Following& server) const;
   void on_seconded(const Connection& from, Time confirmed_at);
   Time heartbeat_due(const Connection& server) const;
   void serve(Connection& server, Alarm& alarm);
-  // Sends one datagram of the items after that index, and gives the last one's.
+  // Sends one datagram of the items after that index, and returns the index of the last one.
   uint64_t send_items(Connection& server, uint64_t after);
 
   ClientContext& context_;
@@ -65,7 +68,7 @@ class Appender {
   Certificate certificate_;
   Secret key_;
   LogEnd end_;
-  Link before_;  // the queue
+  Link before_;  // the link just before the queue's first item
   std::deque<Queued> queue_;
   uint64_t stored_index_ = 0;
   Position stored_position_ = 0;
@@ -73,7 +76,7 @@ class Appender {
   std::optional<Snapshot> snapshot_;
   uint32_t next_part_ = 0;
   bool is_mute_ = false;
-  Time wanted_since_ = kLongAgo;  // a confirmation
+  Time wanted_since_ = kLongAgo;  // when a fresh confirmation was last asked for
   Time seconded_at_ = kLongAgo;   // see Progress::seconded
   Time outvoted_since_ = kNever;
   Time stuck_since_ = kNever;

@@ -8,7 +8,7 @@
 namespace lanternhall::keeper {
 namespace {
 
-// Within a NAT's patience. A deputy also learns by it that a server has restarted.
+// Short enough to keep a NAT's mapping open. It also tells a deputy when a server has restarted.
 constexpr Duration kKeepAlive = 5s;
 constexpr Duration kKeepAliveOfThree = 12s;  // of which it needs only two
 constexpr Duration kKeepAliveOfPage = 38s;   // in place of its socket's ping
@@ -22,7 +22,8 @@ constexpr Duration kThirdWithin = 300ms;
 // wait if the host has just objected, or if the servers have just been silent, since the host is
 // then likely to be alive. A whole region sends such ballots when a partition ends.
 constexpr Duration kBallotsCanWaitFor = 2s;
-// The servers then spread their probes over so many round trips, and stop at the first answer.
+// For a ballot that can wait, the servers spread their probes over this many round trips, and stop
+// at the first answer.
 constexpr int kPatientTrips = 8;
 // A host that was cut off with this member calls the servers about once a second. If it is back
 // before the first ballot, there is no need of one.
@@ -128,14 +129,16 @@ class Client::Parts {
   bool wants_view = false;
 
  private:
-  // It says nothing more unasked, but a host that has resigned still consents to its successor.
+  // The connection stays open for a moment without sending, so that a host that has resigned can
+  // still consent to its successor.
   void linger() {
     needed_at_ = std::min(needed_at_, context.now);
     if (context.now < needed_at_ + kLinger) return alarm.no_later_than(needed_at_ + kLinger);
     quorum.forget();
   }
 
-  // For a server that lacks some of this call's log, and cannot reach one that has it.
+  // Passes on a datagram for a server that lacks some of this call's log, and cannot reach a server
+  // that has it.
   void relay(const Connection& from, ByteView datagram) {
     if (!appender || !appender->has_laggard()) return;
     for (const Connection* server : quorum.members()) {
@@ -172,8 +175,8 @@ class Client::Parts {
     }
   }
 
-  // One that can take the record back from whoever began it again is kept, unless this client hosts
-  // there.
+  // A receipt that could take the record back from whoever reopened it is not replaced by a newer
+  // one, unless this client is the host of the reopened record.
   void keep_receipt(const Report& report) {
     const std::optional<Receipt>& given = report.receipt;
     std::optional<Receipt>& kept = context.receipt;
@@ -342,7 +345,7 @@ class Client::Parts {
   Time ballots_can_wait_until_ = kLongAgo;
   Time refused_at_ = kNever;
   std::optional<Secret> base_key_;
-  Time needed_at_ = kLongAgo;  // last; kNever while it is
+  Time needed_at_ = kLongAgo;  // when the connection was last needed, or kNever while it is
 };
 
 Client::Client(ClientConfig config, Listener& listener)

@@ -18,15 +18,15 @@ struct ClientConfig {
   RecordId record{};
   Secret secret{};  // of the invite
   std::optional<Secret> code;
-  // That the call had before, oldest first. A restored keeper may know only one of those.
+  // The call's earlier secrets, oldest first. A restored keeper may know only one of those.
   std::vector<Secret> earlier_secrets;
-  // The call's keeper, once its log names one. Until then it is the first that holds the record,
-  // or that is asked to create it.
+  // The key of the call's keeper, once the call's log names one. Until then, the client uses the
+  // first keeper that holds the record, or the one that it asks to create it.
   std::optional<PublicKey> keeper;
   Bytes receipt;                 // Client::receipt() of an earlier run, or empty
   bool reads_whole_log = false;  // a reader with no log starts from the first entry, if it can
   uint64_t permit = 0;           // see permit_for()
-  // Its sockets keep its paths open, and tell it of restarts, so it needs few keepalives.
+  // A page's sockets keep its paths open and tell it of restarts, so it needs few keepalives.
   bool is_page = false;
 };
 
@@ -34,8 +34,8 @@ struct Entry {
   Term term = 0;
   Bytes body;                   // at most kMaxEntryBytes, and half of that with changes
   std::vector<Change> changes;  // at most five. Readers are not given them
-  // So many at the end of `body` are the text of chat. A reader gets the body without them if they
-  // are from before its first meeting, were deleted or have expired.
+  // This many bytes at the end of `body` are the text of a line of chat. A reader gets the body
+  // without them if they are from before its first meeting, were deleted or have expired.
   size_t text_bytes = 0;
   uint32_t written = 0;  // in an opening: the minute of Unix time from which that text's days count
 };
@@ -43,7 +43,7 @@ struct Entry {
 struct Snapshot {
   LogEnd covers;
   Bytes bytes;
-  bool follows_gap = false;  // in the keeper's log, all before which is committed
+  bool follows_gap = false;  // it follows a gap in the keeper's log, and all before it is committed
 };
 
 // Entries that follow a gap, and a snapshot that ends where they begin, or among them.
@@ -55,8 +55,9 @@ struct Sequel {
 
 // How a history begins. The keeper takes all of it or nothing.
 struct Opening {
-  // The whole list, built from nothing, with no need of endorsements: a kLink for each secret that
-  // members may still hold with the present one last, then the members, then any kCode.
+  // The whole access list, built from nothing, so no change needs an endorsement. It has a kLink
+  // for each secret that members may still hold, with the present one last, then the members, and
+  // then any kCode.
   std::vector<Change> access;
   // False: `entries` follow Client::base(). True: the keeper's log is set aside, and they follow
   // `snapshot`, or begin at position 1.
@@ -80,28 +81,30 @@ struct View {
   size_t servers = 0;         // of that keeper: 1 or 3, or 0 until one answers
   bool other_keeper = false;  // a server answers with another key
   uint8_t other_version = 0;  // or in that version of the protocol
-  bool any_ban = false;       // a server has banned this member, though it may be no quorum
-  Reign newest;               // that any server has voted in. Stand for the term after it
-  Reign certified;            // the newest that had a host
-  Holder host;                // of that reign, if known
-  uint64_t history = 0;       // of the newest log
-  LogEnd end;                 // of that log
-  Position kept = 0;          // that log is committed at least so far
-  Duration host_silence{};    // since a server heard the host. A day, if none has timed it
-  bool full = false;          // the host should refuse chat. Joins and orders have a reserve
-  Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
-  uint32_t chat_days = 0;     // after which a server erases chat, or 0
-  uint32_t minutes_behind = 0;  // is this member's date, by the servers'
+  bool any_ban = false;       // some server has banned this member, though perhaps not a quorum
+  Reign newest;          // the newest that any server has voted in; a candidate takes the next term
+  Reign certified;       // the newest that had a host
+  Holder host;           // of that reign, if known
+  uint64_t history = 0;  // of the newest log
+  LogEnd end;            // of that log
+  Position kept = 0;     // that log is committed at least so far
+  Duration host_silence{};  // since a server heard the host, or a day if none has timed it
+  bool full = false;        // the host should refuse chat. Joins and orders have a reserve
+  // The longest uptime of any server. Silence beyond that may only mean that the servers were down.
+  Duration uptime{};
+  uint32_t chat_days = 0;       // after which a server erases chat, or 0
+  uint32_t minutes_behind = 0;  // how far this member's date is behind the servers'
   uint32_t minutes_ahead = 0;
-  bool may_take_back = false;  // whoever reopened the record had no right to
-  bool wants_recalls = false;  // nobody has given them whose word reaches as far back
-  MemberId founder = kNobody;  // who that was, or else who created it
-  MemberId kicker = kNobody;   // of this member, if it is banned
+  // Whoever reopened the record had no right to, so this member may replace it.
+  bool may_take_back = false;
+  bool wants_recalls = false;  // the keeper lacks recalls that this member could give: see kRecall
+  MemberId founder = kNobody;  // who reopened the record, or else who created it
+  MemberId kicker = kNobody;   // who kicked this member, if it is banned
   ShortList<Address, kMaxServers> addresses;  // by which three servers know each other
   bool is_dormant = false;                    // see Report. A quorum says so
   bool is_long_vacant = false;                // see Report. It is of the log that has `end`
   bool is_closed = false;                     // see Report
-  Withheld withheld;                          // from this member
+  Withheld withheld;                          // the entries whose text this member is not given
   Release finalised;                          // see Commons
 };
 
@@ -109,14 +112,17 @@ enum class Office : uint8_t {
   kNone,
   kStanding,  // it asks until it is elected or refused, or resigns
   kRefused,   // see refusal()
-  kElected,   // it has a certificate, and the listener has had every entry through base()
+  kElected,   // it has a certificate, and the listener has all entries up to base()
   kHosting,
   kUnseated,  // a later reign has a certificate, or standing() is no longer kAdmitted
 };
 
-// A member's side of the keeper. It hides the connections, retransmission, sealing, certificates
-// and "two servers of three". It has no socket or clock. Nothing is sent from the commands: call
-// poll() after any of them, after handle_datagram(), and at deadline().
+// A member's client for the keeper. It hides the connections, retransmission, sealing, certificates
+// and the rule of two servers out of three.
+//
+// A member can watch the record through view(), read its log, stand for election, and write while
+// it is the host. The client has no socket or clock, and its commands send nothing by themselves.
+// Call poll() after any command, after handle_datagram(), and at deadline().
 class Client {
  public:
   // Its methods must not call the client's non-const ones.
@@ -124,12 +130,14 @@ class Client {
    public:
     virtual ~Listener() = default;
     virtual void send(const Address& to, ByteView datagram) = 0;
-    // Comes first, if the reader has no log or the keeper's begins after it, and after each gap.
+    // Comes before the entries if the reader has no log or the keeper's begins after it, and again
+    // after each gap.
     virtual void on_snapshot(const Snapshot& snapshot) = 0;
-    // In order, as from a Raft leader: it may be uncommitted, and a read that begins again may
-    // replace it. A body that cannot be unsealed is empty.
+    // Entries come in order, as from a Raft leader. One may be uncommitted, and a read that starts
+    // again may replace it. If a body cannot be unsealed, it is empty.
     virtual void on_entry(Position position, Term term, ByteView body) = 0;
-    // Asked of a host that a quorum backs. `hears` is what the candidate gave to stand().
+    // Whether this host objects to the candidate. It is asked only while a quorum backs it. `hears`
+    // is the number of supporters that the candidate gave to stand().
     virtual bool objects_to(const Holder& candidate, uint32_t hears) = 0;
     virtual Duration date() const = 0;  // Unix time
   };
@@ -137,8 +145,8 @@ class Client {
   struct Candidacy {
     Purpose purpose = Purpose::kElect;
     Reign reign;              // to reopen, both parts must be above those of View::newest
-    Position after = 0;       // entries after this are read. One short of the commit shows a fork
-    uint32_t hears = 0;       // members
+    Position after = 0;       // the entries after this are read; starting one early reveals a fork
+    uint32_t hears = 0;       // how many members support the candidate
     bool is_meeting = false;  // see Ballot
     Duration patience{};      // likewise
     uint64_t follows = UINT64_MAX;       // likewise
@@ -153,8 +161,8 @@ class Client {
   void poll(Time now);
   Time deadline() const;
 
-  // Keeps connections up and view() fresh, as whoever may have to stand should. A client that
-  // stands, hosts or reads is connected anyway.
+  // Keeps the connections up and view() fresh, which a member that may have to stand needs. A
+  // client that stands, hosts or reads is connected anyway.
   void stay_connected(bool wanted);
   // Asks the servers for a new view() now.
   void refresh();
@@ -164,25 +172,28 @@ class Client {
   void set_servers(const std::vector<Address>& servers);
   void set_invite(const Secret& secret, const std::optional<Secret>& code);
   void set_earlier_secrets(const std::vector<Secret>& secrets);
-  // Nothing: whichever keeper answers, as when a call is reopened at a server with another key.
+  // With no key, the client accepts whichever keeper answers. That is for reopening a call at a
+  // server that has another key.
   void set_keeper(const std::optional<PublicKey>& keeper);
 
   const View& view() const;
-  // A quorum has left no request unanswered for long. A host's appends wait while this is false.
+  // A quorum has answered every request without a long delay. A host's appends wait while this is
+  // false.
   bool in_touch() const;
-  // A quorum still had this host in office then. While the servers answer, that is at most
-  // kConfirmedWithin ago.
+  // The latest time at which a quorum still had this host in office. While the servers answer, that
+  // is at most kConfirmedWithin ago.
   Time confirmed_at() const;
-  // Asks them all now, for a host that needs a later time.
+  // Asks all servers now, for a host that needs a later confirmed_at().
   void confirm(Time now);
   Duration round_trip() const;       // to a quorum
   Duration path_round_trip() const;  // without the wait for its disks
-  // Worth storing now and then: it exposes a server's old disk, and lets its holder reopen.
+  // The keeper's latest receipt, which should be stored now and then. It can prove that a server's
+  // disk has been set back, and lets its holder reopen the call.
   const Bytes& receipt() const;
 
-  // Reads as far as view().end, or for a host exactly to base(). Standing ends a read.
+  // Reads the log up to view().end, or for a host exactly up to base(). Standing ends a read.
   void read(Position after);
-  // Unlike that, it needs no quorum.
+  // Unlike read(), this needs no quorum.
   void read_without_text(Position after);
   bool is_reading() const;
   void read_whole_log();  // from now on: see ClientConfig
@@ -194,28 +205,30 @@ class Client {
   Refusal refusal() const;
   // From kElected on: the log that this reign must build on.
   LogEnd base() const;
-  // While kElected: how long the servers that voted had heard no host. view() may be older.
+  // While the office is kElected: for how long the servers that voted had heard no host. The figure
+  // in view() may be older.
   Duration vacancy() const;
-  // For a reopener that takes the record back: base() is then empty.
+  // Makes base() empty, for a reopener that takes the record back from someone else.
   void disown_base();
   // Takes office after kElect or kOverrule.
   void lead();
-  // The same, with a first write that says nothing. A base that only one server held is lasting
-  // once no bytes are unsaved, and whatever another server held beyond it is gone for good.
+  // Like lead(), but also writes an empty item. Once no bytes are unsaved, a base that only one
+  // server held is durable, and anything that another server held beyond it is gone for good.
   void claim();
   // Takes office after kCreate or kReopen.
   void open(Opening opening);
   // A server has voted in a later term, or cannot follow this one. The host should stand again.
   bool is_outbid() const;
 
-  // The next entry. Its term may be an earlier one than the reign's.
+  // Writes the next entry. Its term may be earlier than the reign's.
   void append(Entry entry);
-  // Changes of the kind kRecall, which need no entry. Not as a reign's first write.
+  // Writes changes of the kind kRecall, which need no entry. This must not be a reign's first
+  // write.
   void recall(std::span<const Change> guests);
-  // Of entries that were appended. It is sent behind them, and lets newcomers skip them.
+  // Writes a snapshot of entries that have already been appended, so that newcomers can skip them.
   void offer(Snapshot snapshot);
-  // Entries this far are synced at a quorum, and every later reign builds on them. It is 0 until
-  // that is so of something from this reign.
+  // The entries up to this position are synced at a quorum, so every later reign builds on them. It
+  // is 0 until something from this reign has been stored.
   Position stored() const;
   size_t unsaved_bytes() const;
 

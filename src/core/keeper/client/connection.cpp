@@ -93,7 +93,7 @@ void Connection::transmit(ByteView datagram) {
 
 void Connection::poll(bool can_wait, Alarm& alarm) {
   const Time now = context_.now;
-  // A server that is behind would put off a new handshake.
+  // A server that is overloaded gets more time, since it would put off a new handshake anyway.
   const Duration patience = unanswered_since_ < behind_until_ ? kBehindFor : kGiveUpAfter;
   if (session_ && silence() > patience + (can_wait && report_ ? context_.leisure : 0s)) close();
   if (report_) return;
@@ -102,7 +102,8 @@ void Connection::poll(bool can_wait, Alarm& alarm) {
     exchange_ = context_.suite.exchange_key(*secret_);
     began_ = now;
   }
-  // A whole fleet is calling a server that has died, and must not fall on it as it comes back.
+  // The members of every call are retrying a server that has died, so they spread their tries out
+  // and do not overwhelm it as it comes back.
   if (can_wait && !session_ && (is_silent() || (handshake_.tries > 0 && welcome_))) {
     const Time due = last_sent_ + context_.leisure * (128 + exchange_[1]) / 256;
     if (now < due) return alarm.no_later_than(due);
@@ -197,7 +198,8 @@ std::optional<Reply> Connection::on_datagram(const Header& header, ByteView data
   }
   if (!session_) return std::nullopt;
   if (header.type == Type::kReset) {
-    // A request may have overtaken the Enter, and the answer to the Enter may then overtake this.
+    // A request may have overtaken the Enter and caused this reset, which may in turn arrive after
+    // the answer to the Enter. So an early reset is ignored.
     if (context_.now - began_ > 4 * round_trip_ + 10 * kLeastWait) close();
     return std::nullopt;
   }

@@ -13,12 +13,12 @@ struct Retry {
 
 // How far one server has followed the host. Only Appender writes it.
 struct Following {
-  std::optional<Progress::State> state;  // nothing until it has answered in this reign
+  std::optional<Progress::State> state;  // empty until the server has answered in this reign
   Runs runs;
   Link reached;
   uint64_t stored = 0;
   uint64_t sent = 0;
-  uint64_t told_of = 0;  // the last item that there was when it was last sent any
+  uint64_t told_of = 0;  // the newest item that existed when it was last sent any
   Time confirmed_at = kLongAgo;
   Retry retry;
 };
@@ -30,62 +30,67 @@ class Connection {
       : context_(context), address_(address) {}
 
   const Address& address() const { return address_; }
-  // From the last handshake, even if the connection has ended since.
+  // The server's answer in the last handshake, even if the connection has ended since.
   const std::optional<Welcome>& welcome() const { return welcome_; }
-  // Of the protocol in which the server answers, or this one's if it does not.
+  // The version of the protocol in which the server answers, or this release's if it does not
+  // answer.
   uint8_t version() const;
   bool can_send() const { return session_.has_value(); }
-  // The last one did not count, and another would. See Request::sent.
+  // The last heartbeat did not count because it was undated, and a new one would. See
+  // Request::sent.
   bool owes_heartbeat() const { return was_undated_ && report_; }
-  // Since the handshake.
+  // The server's latest report since the handshake.
   const std::optional<Report>& report() const { return report_; }
-  // The server wrote that report no earlier. It may have lain long in a sleeper's socket since.
+  // The server wrote that report no earlier than this. It may have waited in the socket for long,
+  // if this peer has slept.
   Time reported_at() const { return reported_at_; }
-  // The key of the log that the report tells of.
+  // The key that seals the log which the report describes.
   std::optional<Secret> log_key() const;
-  // It showed the invite that the client has now.
+  // The handshake showed the invite that the client has now.
   bool shows_present_invite() const;
 
   Duration round_trip() const { return round_trip_; }
   // Without the wait for the server's disk.
   Duration path_round_trip() const { return round_trip_ - held_; }
-  // Since the first request that has had no answer.
+  // The time since the first request that has had no answer.
   Duration silence() const { return context_.now - std::min(unanswered_since_, context_.now); }
   bool is_silent() const;
   Time sent_at(uint64_t serial) const;
   Time last_sent() const { return last_sent_; }
   bool awaits_answer() const { return unanswered_since_ != kNever; }
 
-  // While servers drop requests, for a heartbeat that another's answer has made needless. It is not
-  // done twice in a row.
+  // Stops waiting for the answer to a heartbeat, because the servers are dropping requests and
+  // another server's answer is enough. This is never done twice in a row.
   void excuse();
   void close();
-  // Does the handshake, if it is needed. `can_wait`: the other servers answer. See Hello.
+  // Does the handshake if it is needed. `can_wait` says that the other servers answer: see Hello.
   void poll(bool can_wait, Alarm& alarm);
   std::optional<Reply> on_datagram(const Header& header, ByteView datagram);
   void send(decltype(Request::body) body);
-  // Sets when to try again. An urgent request is repeated before its answer is due, and so is any
-  // on a path that has lost some lately.
+  // Sets when to try again. An urgent request is repeated even before its answer is due, and so is
+  // any request on a path that has lost datagrams lately.
   void back_off(Retry& retry, bool urgent);
-  // The same for a request that can wait. Unless the path loses datagrams, each wait is twice the
-  // last, with jitter, so that clients who came back together do not go on asking together.
+  // Sets when to repeat a request that can wait. Unless the path loses datagrams, each wait is
+  // twice the last, with jitter, so that clients who came back together do not keep asking
+  // together.
   void back_off_at_once(Retry& retry);
-  // The same for a heartbeat or a keepalive. They are most of a server's load, which would
-  // multiply just as it began to lose or delay some.
+  // Sets when to repeat a heartbeat or a keepalive. Those are most of a server's load, and quick
+  // repeats would multiply it just when the server began to drop or delay some.
   void await_answer(Retry& retry);
-  // When a request may be repeated that no quorum waits for. A whole fleet has one for a server
-  // that has died, and would otherwise crowd out its own writes. So that one is asked no more often
-  // than one that answers.
+  // When a request that no quorum is waiting for may be repeated. When a server dies, every client
+  // has such a request, and they would crowd out the clients' own writes. So a dead server is asked
+  // no more often than one that answers.
   Time at_leisure() const { return last_sent_ + context_.leisure; }
 
-  // The first comes at a random time, so that a crowd which came together does not stay in step.
+  // The first keepalive comes at a random time, so that clients who came together do not stay in
+  // step.
   Time keepalive_due(Duration rest) const;
 
   Retry ping;
   Retry ballot;
   uint64_t probe = 0;  // the last that was answered
   Retry stance;
-  std::optional<Report> verdict;  // the last with a vote or a refusal, in this candidacy
+  std::optional<Report> verdict;  // the last report in this candidacy with a vote or a refusal
   Following following;
 
  private:
@@ -108,7 +113,7 @@ class Connection {
 
   ClientContext& context_;
   Address address_;
-  std::optional<Secret> secret_;  // of the exchange, from the first Hello on
+  std::optional<Secret> secret_;  // the secret half of the key exchange, from the first Hello on
   PublicKey exchange_{};
   uint8_t version_ = kProtocolVersion;
   Time version_told_at_ = kLongAgo;
@@ -117,12 +122,12 @@ class Connection {
   std::optional<Report> report_;
   Retry handshake_;
   Time began_;
-  Time server_started_;  // by its last report
+  Time server_started_;  // according to its last report
   Time reported_at_ = kLongAgo;
   Time last_sent_ = kLongAgo;
   Time unanswered_since_ = kNever;
   Time lossy_until_ = kLongAgo;
-  Time behind_until_ = kLongAgo;  // so it is the server that drops requests, and not the path
+  Time behind_until_ = kLongAgo;  // until then, losses are blamed on the server and not on the path
   Duration round_trip_ = 100ms;
   Duration held_{};
   bool has_timed_ = false;

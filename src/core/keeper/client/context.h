@@ -15,7 +15,7 @@ struct ClientContext {
   uint64_t fresh_number() { return Reader(fresh_secret()).fixed<uint64_t>(); }
   uint32_t date() const { return static_cast<uint32_t>(listener.date() / 1s); }
 
-  // Those that a server is told of, newest first.
+  // The secrets that a server is told of, newest first.
   std::vector<Secret> secrets() const {
     std::vector<Secret> all{config.secret};
     all.insert(all.end(), config.earlier_secrets.rbegin(), config.earlier_secrets.rend());
@@ -28,7 +28,7 @@ struct ClientContext {
   Client::Listener& listener;
   Time now = kLongAgo;
   Duration leisure{};            // see Connection::at_leisure()
-  Time behind_until = kLongAgo;  // any of the servers, which all have much the same load
+  Time behind_until = kLongAgo;  // some server is overloaded, and all have much the same load
   uint64_t draws = 0;
   Random random{fresh_number()};
   std::optional<Receipt> receipt = decode<Receipt>(config.receipt);

@@ -49,7 +49,8 @@ Connection* LogReader::choose_source() const {
   return able[failures_ % able.size()];
 }
 
-// Pages come in one burst, behind which this member's audio waits, or with which it is dropped.
+// Pages arrive in one burst, which delays this member's audio or causes it to be dropped. So the
+// burst is kept short.
 void LogReader::fit_pages_to_downlink() {
   const Burst burst = std::exchange(burst_, {});
   if (burst.pages == 0) return;
@@ -237,7 +238,8 @@ void LogReader::on_end(const Report& report, const ReadEnd& end) {
   };
   const bool awaits_second =
       !is_current(report).has_value() && std::ranges::any_of(quorum_.all(), may_yet_answer);
-  // The reader's owner takes what it is given to be the log that View describes.
+  // The read is not finished yet, since the caller assumes that it gets the whole log that View
+  // describes.
   if (is_at_its_end && (awaits_second || std::ranges::any_of(quorum_.members(), is_ahead))) {
     failures_ = 0;
     return;

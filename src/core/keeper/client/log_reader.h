@@ -13,11 +13,11 @@ class LogReader {
   LogReader(ClientContext& context, Quorum& quorum, Position after)
       : context_(context), quorum_(quorum), after_(after) {}
 
-  // From now on the read is of the chain that ends there.
+  // Makes the read follow the chain that ends at `target`.
   void aim_at(const Link& target);
   void leave_out_text() { takes_text_ = false; }
   bool is_done() const { return done_; }
-  // The listener has, or had, every entry so far.
+  // The listener has been given, or already had, every entry up to this position.
   Position reached() const { return reached_; }
   // The servers that answer keep saying that they lack the target.
   bool is_stuck() const { return denials_ > 8; }
@@ -32,7 +32,7 @@ class LogReader {
     Bytes body;
   };
 
-  // An answer with text, from a server that may have missed the deletion of that.
+  // An answer that has chat, from a server that may have missed the deletion of that chat.
   struct Doubted {
     Secret key;
     Report report;
@@ -40,7 +40,8 @@ class LogReader {
   };
 
   void note_reports();
-  // A second server, asked since this read began, had no newer log. Nothing if none has answered.
+  // Whether a second server, asked since this read began, had no newer log. Returns nothing if none
+  // has answered.
   std::optional<bool> is_current(const Report& report) const;
   void judge_doubted();
   void take_page(const Secret& key, Page page, Duration round_trip);
@@ -61,7 +62,7 @@ class LogReader {
   bool takes_text_ = true;
 
   uint32_t attempt_ = static_cast<uint32_t>(context_.random.below(1 << 20));
-  uint32_t first_attempt_ = attempt_ + 1;  // of those whose pages are still of use
+  uint32_t first_attempt_ = attempt_ + 1;  // the first attempt whose pages are still useful
   size_t failures_ = 0;
   size_t denials_ = 0;
   uint8_t pages_ = Read{}.pages;  // asked for at a time
@@ -75,15 +76,17 @@ class LogReader {
   bool awaits_answer_ = false;
 
   Time began_ = context_.now;
-  std::array<std::optional<Tip>, kMaxServers> first_tips_;  // since then
+  // Each server's first tip since `began_`.
+  std::array<std::optional<Tip>, kMaxServers> first_tips_;
   std::optional<Doubted> doubted_;
 
   std::optional<Link> cursor_;
-  std::map<Link, std::vector<Stamped>> early_;  // by what they follow
-  uint64_t snapshot_at_ = 0;                    // while a snapshot is awaited
+  // Pages that came early, by the link that they follow.
+  std::map<Link, std::vector<Stamped>> early_;
+  uint64_t snapshot_at_ = 0;  // while a snapshot is awaited
   Snapshot snapshot_;
   uint32_t next_part_ = 0;
-  std::vector<Waiting> waiting_;  // for the snapshot
+  std::vector<Waiting> waiting_;  // entries that wait until the snapshot is whole
 };
 
 }  // namespace lanternhall::keeper

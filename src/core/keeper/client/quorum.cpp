@@ -5,7 +5,8 @@
 namespace lanternhall::keeper {
 namespace {
 
-// A keeper that lacks the record is believed only once any other has had time to answer.
+// A keeper that has no record of the call is believed only once any other keeper has had this long
+// to answer.
 constexpr Duration kOthersWithin = 2s;
 
 constexpr size_t kMostConnections = 32;
@@ -157,7 +158,8 @@ void Quorum::review_log() {
     view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;
   }
-  // An idle host speaks to the servers in turn, and may have spoken last to that one.
+  // An idle host contacts the servers in turn, and may have been heard last by the one that has yet
+  // to answer.
   if (view_.host_silence < 24h && awaits_a_server())
     view_.host_silence = std::max(view_.host_silence - kHostsTurn, {});
   view_.is_dormant = dormant > 0 && dormant >= needed();

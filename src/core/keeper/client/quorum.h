@@ -6,7 +6,8 @@
 
 namespace lanternhall::keeper {
 
-// A client's connections, and what those to the call's keeper say together.
+// Holds a client's connections to all servers, and combines the reports of those that belong to the
+// call's keeper into one View.
 class Quorum {
  public:
   using Members = std::vector<Connection*>;
@@ -22,15 +23,16 @@ class Quorum {
   size_t needed() const { return quorum_of(view_.servers); }
   const View& view() const { return view_; }
   bool in_touch() const;
-  // Too many servers have left a request unanswered for long. A new client is neither.
+  // Too many servers have left a request unanswered for long. A new client is neither silent nor in
+  // touch.
   bool is_silent() const;
   Duration round_trip() const { return slowest(&Connection::round_trip); }
   Duration path_round_trip() const { return slowest(&Connection::path_round_trip); }
-  // Of the host, if no server has heard it since that server's last report.
+  // How long the host has been silent, if no server has heard it since that server's last report.
   Duration longest_possible_silence() const;
 
-  // The greatest value that a quorum has reached, among the members for which `runs_of` gives
-  // runs, if those agree.
+  // The greatest value that a quorum has reached. A server counts only if `runs_of` gives its runs,
+  // and two count together only if their runs agree.
   template <class T>
   T reached(T nothing, const auto& runs_of, const auto& value_of) const {
     T best = nothing;
@@ -45,7 +47,8 @@ class Quorum {
     return best;
   }
 
-  // After any input. `settles`: take whichever keeper answers, as for a new call.
+  // Must be called after any input. With `settles`, it accepts whichever keeper answers, as a new
+  // call does.
   void review(bool settles, Alarm& alarm);
   void forget();
 
@@ -64,7 +67,7 @@ class Quorum {
 
   ClientContext& context_;
   std::list<Connection> connections_;
-  std::vector<Address> former_;  // of those that still answered when they ceased to be named
+  std::vector<Address> former_;  // addresses that still answered when they stopped being listed
   Members members_;
   View view_;
   Time first_denial_ = kNever;

@@ -19,18 +19,18 @@ class ModelServer final : private Storage {
   void set_sync_time(Duration time) { least_sync_ = most_sync_ = time; }
   // The process is killed.
   void stop();
-  // The machine forgets what it has seen of the disk too.
+  // The process is killed, and the machine also forgets which writes it has seen.
   void lose_power();
-  // For a stopped server: its disk is as it was then. kLongAgo empties it.
+  // Sets a stopped server's disk back to what it held at that time. kLongAgo empties it.
   void roll_back_to(Time time);
   void replace_disk(const Batch& whole);
-  // While it is, every write fails.
+  // While this is set, every write fails.
   void set_disk_failing(bool failing) { failing_ = failing; }
-  // While it is, no write ends.
+  // While this is set, no write ever finishes.
   void set_disk_hung(bool hung) { hung_ = hung; }
   void set_pace(Pace pace) { pace_ = pace; }
   void shift_date(Time now, Duration step);
-  // For the next start.
+  // Changes to this take effect at the next start.
   ServerConfig& config() { return config_; }
 
   bool is_up() const { return server_.has_value(); }

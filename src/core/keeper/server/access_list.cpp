@@ -9,7 +9,7 @@ void push_within(std::vector<T>& items, const T& item, size_t most) {
   items.push_back(item);
 }
 
-// Who is forgotten first when the list is full.
+// When the list is full, the role with the lowest worth is forgotten first.
 int worth_of(Role role) {
   return role == Role::kModerator ? 3 : role == Role::kBanned ? 2 : role == Role::kGuest ? 1 : 0;
 }
@@ -58,7 +58,8 @@ Standing AccessList::standing_at_door(const PublicKey& secret,
 }
 
 std::optional<WrappedKey> AccessList::key_for(const Credentials& shown) const {
-  // The first, so that a host cannot spoil what an earlier one has wrapped.
+  // The first matching key is used, so that a host cannot spoil one that an earlier host has
+  // wrapped.
   const auto found = std::ranges::find_if(keys_, [&](const WrappedKey& key) {
     return shown.secret_tags.contains(Credentials::Tag{key.tag});
   });

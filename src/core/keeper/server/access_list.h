@@ -4,7 +4,8 @@
 
 namespace lanternhall::keeper {
 
-// Who may read a record and stand for its host, as the changes in its log have left it.
+// Says who may read a record and stand as its host. It is the result of applying the changes in the
+// record's log.
 class AccessList {
  public:
   // Twice what a call's members remember, so that the keeper forgets nobody before they do.
@@ -16,7 +17,7 @@ class AccessList {
                                        8 * kMostEndorsements + 16 * kMostKicks + 181;
 
   Role role_of(MemberId member) const;
-  // Of these keys' owner, if it is a stranger.
+  // What a stranger who holds these keys may do.
   Standing standing_at_door(const PublicKey& secret, const std::optional<PublicKey>& code) const;
   std::optional<WrappedKey> key_for(const Credentials& shown) const;
   // Where the meeting that first admitted that member began, if one has.
@@ -28,7 +29,8 @@ class AccessList {
   // Who signed that member's ban, unless this list knows of an earlier kick of the signer.
   MemberId kicker_of(MemberId member) const;
 
-  // Does nothing if it needs an endorsement, and has no good and unused one.
+  // Ignores a change that needs an endorsement, unless it has a valid one that has not been used
+  // before.
   void apply(const Change& change, Position position, const CipherSuite& suite,
              const RecordId& record);
   void recall(const Change& change, const CipherSuite& suite, const RecordId& record);
@@ -37,10 +39,10 @@ class AccessList {
   }
   // An unban also shows that there was a kick.
   void note_kick(const Change& order, const CipherSuite& suite);
-  // For an opening, which builds the list anew.
+  // Empties the list for an opening, which builds it anew.
   void clear();
   void apply_unchecked(const Change& change);
-  // False if it was used before.
+  // Marks the endorsement as used. Returns false if it already was.
   bool use_up(const Endorsement& endorsement, const CipherSuite& suite);
 
   static void fields(auto& self, auto& codec) {
@@ -51,7 +53,7 @@ class AccessList {
     list(codec, self.used_, kMostEndorsements);
   }
 
-  // What store 2 lacked, which therefore comes last in a Head.
+  // The fields that store format 2 lacked, which therefore come last in a Head.
   struct Additions {
     struct Kick {
       MemberId member = kNobody;

@@ -18,7 +18,8 @@ ActivityReader::ActivityReader(ServerContext& context, const std::deque<Partner>
                                                   : std::nullopt;
 }
 
-// What an old or empty disk copies from its partners may be years old, and they have reported it.
+// Rows that an old or empty disk copies from its partners are not reported. They may be years old,
+// and the partners have reported them.
 void ActivityReader::poll() {
   Meta& meta = context_.journal.edit_meta();
   const bool has_copied = std::exchange(is_refilling_, meta.distrusted) || meta.distrusted;
@@ -51,7 +52,8 @@ ActivityBatch ActivityReader::read() {
   return batch;
 }
 
-// It is stored with the next write, so a crash may have some rows reported again.
+// The position is stored only with the next write, so some rows may be reported again after a
+// crash.
 void ActivityReader::acknowledge(RowId through) {
   std::optional<RowId>& reported = context_.journal.edit_meta().reported;
   if (reported) reported = std::max(*reported, through);

@@ -21,7 +21,8 @@ class ActivityReader {
   ActivityReader(ServerContext& context, const std::deque<Partner>& partners);
 
   void poll();
-  // The next stretch of rows, however often it is asked, until that is acknowledged.
+  // Returns the activity in the next stretch of rows. It returns the same until that is
+  // acknowledged.
   ActivityBatch read();
   void acknowledge(RowId through);
 

@@ -77,9 +77,9 @@ void Calendar::drop_shortest_unstated_stop() {
       stops_, {}, [](const Stop& stop) { return std::pair(is_stated(stop), stop.seems); }));
 }
 
-// The earlier stop takes over the length of the later, so the rows between them lose that much of
-// their age. It picks the two whose lengths are the least share of those rows' age. The last stop
-// is left alone, since set_date() may still change it.
+// Merges two stops into the earlier one, so the rows between them lose the later stop's length from
+// their age. It picks the pair for which that is the smallest share of those rows' age. The last
+// stop is left alone, since set_date() may still change it.
 void Calendar::merge_two_stops() {
   Stop* later = nullptr;
   std::pair<Stop*, Stop*> best;

@@ -11,9 +11,9 @@ namespace lanternhall::keeper {
 struct Stop {
   static constexpr Duration kLongest = 36500 * 24h;
 
-  uint32_t id = 0;                 // the same in all shards. 0 for several that were merged
-  Duration seems{};                // by the date. It is only shown to the operator
-  std::optional<Duration> lasted;  // by the operator's word
+  uint32_t id = 0;   // the same in all shards. 0 for several that were merged
+  Duration seems{};  // its length according to the date, which is only shown to the operator
+  std::optional<Duration> lasted;  // its length as the operator has stated it
   RowId last_row = 0;              // it ages the rows up to this one
 
   static void fields(auto& self, auto& codec) {
@@ -21,43 +21,46 @@ struct Stop {
   }
 };
 
-// The clock by which a server ages chat and idle calls. What is erased cannot be brought back, and
-// any date may be wrong, so it counts only time that is proven: while the server runs, and through
-// a stop during which its machine's boot clock kept running. Any other stop counts for nothing
-// until the operator states its length. It then ages the rows that were stored before it. Stamps
-// would not do for that, since a line that is copied from a partner later has an earlier stamp, and
-// an age that already includes the stop.
+// The clock by which a server ages chat and idle calls.
+//
+// Erased chat cannot be brought back, and any date may be wrong. So this clock counts only proven
+// time: the time while the server runs, and any stop during which the machine's boot clock kept
+// running. Any other stop counts for nothing until the operator states its length.
+//
+// A stated stop ages the rows that were stored before it, going by their numbers. It cannot go by
+// their stamps, because a line that is copied from a partner later gets an earlier stamp, and its
+// age already includes the stop.
 class Calendar {
  public:
   static constexpr size_t kMostBytes = 2000;
 
   Calendar() = default;
-  // That of store 2, whose stamps were dates.
+  // Makes the calendar of a store in format 2, whose stamps were dates.
   explicit Calendar(Duration date) : now_(date), date_(date) {}
 
-  // A stamp. It never falls, and means nothing to another disk.
+  // The present stamp. It never falls, and means nothing on another disk.
   Duration now() const { return now_; }
-  // Without the stops that the operator has stated.
+  // The time since that stamp, not counting the stops that the operator has stated.
   Duration since(Duration stamp) const { return now_ - stamp; }
   Duration ago(Duration age) const { return std::max(now_ - age, {}); }
-  // All the proven age of what that row stored under that stamp.
+  // The whole proven age of what that row stored under that stamp, including stated stops.
   Duration age_of(Duration stamp, RowId row) const;
 
-  // Nothing for a stamp of this run, or of many runs ago.
+  // When the run that made that stamp ended. Returns nothing for this run, or for one of long ago.
   std::optional<Duration> end_of_run_at(Duration stamp) const;
-  // The boot clock has timed every stop since.
+  // Whether the boot clock has timed every stop since that stamp.
   bool has_timed(Duration stamp) const { return stamp > untimed_; }
   Duration date() const { return date_.value_or(Duration{}); }
 
   // Oldest first.
   const std::vector<Stop>& stops() const { return stops_; }
-  // Replaces any earlier word on that stop.
+  // Sets the length of that stop, replacing any earlier statement.
   void state_stop(uint32_t id, Duration length);
 
-  // `id` names the stop that this ends, if it must be listed.
+  // `id` names the stop that this start ends, in case it must be listed.
   void start(Duration date, Duration boot_clock, RowId last_row, uint32_t id);
   void advance(Duration time);
-  // False if the date is as expected.
+  // Returns false if the date is what the calendar expected.
   bool set_date(Duration date);
 
   static void fields(auto& self, auto& codec) {
@@ -97,9 +100,10 @@ class Calendar {
   std::optional<Duration> date_;
   Duration untimed_{};
   Duration boot_clock_{};
-  std::vector<Duration> ends_;  // of the latest runs, as far as they were written
+  std::vector<Duration> ends_;  // when the latest runs ended, as far as that was written
   Stops stops_;
-  // Of the stop before this run, if that is listed. It is negative if the date was behind.
+  // The apparent length of the stop before this run, if it is listed. It is negative if the date
+  // was behind.
   std::optional<Duration> last_stop_seems_;
 
   // These are set only in a store that release 0.5.1 has written.

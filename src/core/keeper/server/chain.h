@@ -3,18 +3,19 @@
 #include "core/keeper/server/access_list.h"
 #include "core/keeper/server/journal.h"
 
-// How a record's chain of items lies in the journal. Rows stay for good, and each item's row points
-// back to its parent's. So a log that is cut short, or replaced, is just another branch of a tree.
+// How a record's chain of items is stored in the journal. Rows are never removed, and each item's
+// row points back to its parent's. So a log that has been truncated or replaced is simply another
+// branch of a tree.
 namespace lanternhall::keeper {
 
 // An item's place in that tree. The one with row 0 is the empty chain.
 struct Node {
   RowId row = 0;
   Tip tip;
-  LogEnd end;  // of the call's log, so far
+  LogEnd end;  // where the call's log ends after this item
   RowId parent = 0;
-  // The ancestor whose index is this one's without its lowest bit. With these, any is found in a
-  // few dozen reads, though the journal has no index by record.
+  // The ancestor whose index is this item's index with its lowest set bit cleared. Following these
+  // finds any ancestor in a few dozen reads, although the journal has no index by record.
   RowId skip = 0;
   RowId notable = 0;  // the nearest ancestor that changed the Summary
   bool is_notable = false;
@@ -32,7 +33,7 @@ struct Summary {
   struct Snapshot {
     uint64_t index = 0;  // of its first part; 0 if there is none
     LogEnd covers;
-    uint32_t lacks = 0;  // parts
+    uint32_t lacks = 0;  // how many of its parts are still missing
 
     static void fields(auto& self, auto& codec) { codec(self.index, self.covers, self.lacks); }
   };
@@ -56,7 +57,7 @@ struct Branch {
   static void fields(auto& self, auto& codec) { codec(self.node, self.summary); }
 };
 
-// Who a server has promised a record to.
+// The votes that a server has given for a record, and the newest host that it knows of.
 struct Promises {
   struct Host {
     Reign reign;
@@ -71,10 +72,10 @@ struct Promises {
     }
   };
 
-  Reign promised;  // it takes nothing from earlier reigns
-  Holder voted;    // in that one, if it knows
-  // The newest that another server has promised. It becomes a promise at the next start, since this
-  // server may have given the second vote, and lost it with its disk.
+  Reign promised;  // the server accepts nothing from earlier reigns
+  Holder voted;    // whom it voted for in that reign, if it knows
+  // The newest reign that another server has promised. It becomes this server's promise at the next
+  // start, because this server may have given the second vote and then lost that with its disk.
   Reign heard;
   Host host;  // of the newest certificate
 
@@ -93,7 +94,7 @@ struct ItemRow {
   Bytes item;
   bool is_tip = false;  // the record's log ends here from now on
   Bytes text;           // see Stamped. It is all that can change in a row
-  uint64_t minute = 0;  // when that was stored. See Meta
+  uint64_t minute = 0;  // when the text was stored: see Meta
   RowId before = 0;     // the record's item before it in the journal, on whichever branch
 
   static void fields(auto& self, auto& codec) {
@@ -117,8 +118,8 @@ struct Deletion {
   static void fields(auto& self, auto& codec) { codec(self.through, self.before); }
 };
 
-// The operator has removed the record, or that is undone. A removal means the log that ended at one
-// tip, and is void if the call has gone on from there without this server.
+// The operator has removed the record, or that removal is undone. A removal applies to the log that
+// ended at one tip, and is void if the call has gone on from there without this server.
 struct Fate {
   std::optional<Tip> removed;
 
@@ -133,7 +134,8 @@ struct Removal {
 // What a removed record had promised in store 2.
 inline constexpr Reign kLastReign{uint64_t{1} << 56, uint64_t{1} << 56};  // the most that decodes
 
-// A host has begun to be heard, or has fallen silent. So heartbeats need not be written.
+// Records that a host has begun to be heard, or has fallen silent. That spares the server from
+// writing every heartbeat.
 struct Hosting {
   Duration heard{};                 // see Calendar. 0 if never
   bool goes_on = false;             // until another such row, or the end of the server's run
@@ -187,26 +189,27 @@ class Chain {
       : suite_(suite), journal_(journal), record_(record) {}
 
   ItemRow row_at(RowId row) const;
-  // `from` itself, if its index is no greater.
+  // The ancestor of `from` with that index, or `from` itself if its index is no greater.
   Node ancestor(Node from, uint64_t index) const;
-  // The last of `from` and its ancestors whose log ends no later.
+  // The newest among `from` and its ancestors whose log ends at or before that position.
   Node last_within(Node from, Position position) const;
   bool holds(const Node& from, const Link& link) const {
     return ancestor(from, link.index).tip.link == link;
   }
-  // The branch that ends at `node`. It is quick if that has the summary of `near`.
+  // The branch that ends at `node`. This is quick if that branch has the same summary as `near`.
   Branch branch_at(const Node& node, const Branch& near) const;
-  // The items after that index, in messages' worth. The result has at most `pages` of those.
-  // Entries up to `blank_through` go without their text, and so do expired ones. `ages` gets
-  // those of the other texts, in minutes, and then the pages leave room for them.
+  // Returns the items after that index, divided into at most `pages` pages that each fit in a
+  // message. Entries up to `blank_through` go without their text, and so do expired ones. If `ages`
+  // is given, it gets the ages of the other texts in minutes, and the pages leave room for those.
   std::vector<std::vector<Stamped>> pages(const Node& from, uint64_t after, size_t pages,
                                           Position blank_through,
                                           std::vector<uint32_t>* ages = nullptr) const;
 
   static bool accepts(const Branch& branch, const Reign& reign, const Item& item);
-  // Moves the branch on to an item that it accepts, and that is to be in the journal's next row.
+  // Extends the branch by an item that accepts() has allowed, and that will be the journal's next
+  // row.
   void grow(Branch& branch, const Tip& tip, const Item& item) const;
-  // The same for a row that was read back.
+  // Extends the branch by a row that was read back from the journal.
   void follow(Branch& branch, const ItemRow& row) const;
 
  private:

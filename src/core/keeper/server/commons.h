@@ -12,16 +12,16 @@ namespace lanternhall::keeper {
 
 // What the shards of one run of a server share.
 struct Commons {
-  // What one address may still ask.
+  // How much one address may still ask of the server.
   struct Ration {
     RateLimit calls;
     RateLimit bytes;
     RateLimit work;
   };
-  // There are many tables, so that two threads seldom want the same.
+  // There are many of these tables, so that two threads seldom need the same lock.
   struct Rations {
     Mutex mutex;
-    std::unordered_map<uint32_t, Ration> by_hash;  // so that their number is bounded
+    std::unordered_map<uint32_t, Ration> by_hash;  // keyed by a hash, which bounds their number
   };
 
   std::array<Rations, 4 * kShards> rations;
@@ -30,8 +30,8 @@ struct Commons {
   std::array<std::atomic<Run>, kShards> eras{};
   std::array<std::atomic<Run>, kShards> outlived{};
   std::atomic<bool> distrusted = false;
-  // The operator has given up going back to any release before this one, and the disk says so. A
-  // later release stores and sends nothing that this one could not read.
+  // The release at which the store was last finalised. The operator may still go back to it, so a
+  // later release must store and send nothing that this one could not read.
   std::atomic<Release> finalised;
 };
 

@@ -69,7 +69,8 @@ void Connections::on_hello(const Address& from, const Header& header, ByteView d
     ++context_.counters.malformed;
     return;
   }
-  // A Welcome costs little, but it brings an Enter, and this is the place to put that off.
+  // A Welcome is cheap, but the Enter that follows it is not. So an overloaded server sheds the
+  // Hello.
   if (context_.is_behind ||
       (hello->can_wait &&
        !welcomes_.take(context_.now, context_.config.limits.between_welcomes, kWelcomesSavedFor))) {
@@ -128,7 +129,8 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   }
   ++context_.counters.handshakes;
   by_record_.emplace(shown->record, id);
-  // A replayed Enter gives the same secrets again, so numbers go on from all that were ever used.
+  // A replayed Enter gives the same secrets again, so packet numbers continue above all that were
+  // ever used.
   const Connection connection{{.id = id,
                                .address = from,
                                .source = source,
@@ -149,7 +151,8 @@ std::optional<Connections::Heard> Connections::on_request(const Address& from, c
   // A server that was frozen reads its socket before poll() has dropped what is idle.
   if (found == table_.end() || found->second.visitor.address != from ||
       end_of(found->second) <= context_.now) {
-    // Its Enter may have been put off, and to begin again would only add to the load.
+    // An overloaded server sends no reset. The client's Enter may only have been put off, and a new
+    // handshake would add to the load.
     if (!context_.is_behind) context_.send(from, encode(Header{Type::kReset, header.connection}));
     return std::nullopt;
   }
@@ -219,7 +222,8 @@ void Connections::poll(Alarm& alarm) {
     Held& held = held_.begin()->second;
     if (auto* report = std::get_if<Report>(&held.reply))
       report->held_ms = static_cast<uint32_t>((context_.now - held.since) / 1ms);
-    // Partners have been told of all that is confirmed in the name of a run which counts no more.
+    // A reply is dropped if one of the runs that it names no longer counts, since the partners have
+    // already been told all that was confirmed in that run's name.
     if (held.runs.of == context_.runs.of) send(held.to, held.reply);
     held_.erase(held_.begin());
   }

@@ -14,24 +14,24 @@ struct Visitor {
   ConnectionId id{};
   Address address;
   Address source;
-  Credentials shown;  // its receipt is true, but its passes are yet to be checked
+  Credentials shown;  // its receipt has been verified, but its passes have not
   Holder holder;
   Duration round_trip{};
   std::optional<bool> has_true_passes;
-  // Both are from its ballots, and set only if it has shown an Authority.
+  // Both of these come from its ballots, and are set only if it has shown an Authority.
   std::optional<Title> title;
   std::optional<decltype(Authority::kicked)> kicked;
   Record* record = nullptr;  // once it has been found. It stays in memory while it has visitors
   Duration date{};           // of its last request
 };
 
-// A server's side of the handshake, and its table of connections. Those of outsiders, whom no
-// record admits, have a small table of their own, so that they cannot crowd members out.
+// A server's side of the handshake, and its table of connections. Clients whom no record admits
+// have a small table of their own, so that they cannot crowd out members.
 class Connections {
  public:
   struct Heard {
     Visitor& visitor;
-    const Request& request;  // a ping for an Enter
+    const Request& request;  // an Enter counts as a ping
     bool is_new = false;
   };
 
@@ -53,7 +53,7 @@ class Connections {
   // Holds the reply until that batch is synced.
   void send_after(BatchId batch, ConnectionId to, const Reply& reply);
   size_t held_replies() const { return held_.size(); }
-  // Once a server's address has changed.
+  // Must be called when a server's address has changed.
   void renew_welcome();
   void poll(Alarm& alarm);
 
@@ -95,7 +95,7 @@ class Connections {
   std::multimap<RecordId, ConnectionId> by_record_;
   std::array<Order, kKinds> orders_;  // the longest silent first
   std::multimap<BatchId, Held> held_;
-  RateLimit welcomes_;  // of those that can wait
+  RateLimit welcomes_;  // limits the welcomes of clients that can wait
   uint64_t sealed_ = 0;
   Request request_;  // the last one heard
 };

@@ -17,7 +17,7 @@ struct ServerContext {
   size_t servers() const { return std::max<size_t>(config.servers.size(), 1); }
   bool is_lone() const { return servers() == 1; }
   Run era() const { return journal.meta().era; }
-  // Whatever was read from a damaged journal may be wrong.
+  // Sends nothing once the journal is damaged, since anything that was read from it may be wrong.
   void send(const Address& to, ByteView datagram) {
     if (!journal.is_damaged() && is_known(to)) output.send(to, datagram);
   }

@@ -24,7 +24,7 @@ void Copier::want(const RecordId& id, const Tip& target, std::optional<RowId> ow
   const auto [found, is_new] = jobs_.try_emplace(id);
   Job& job = found->second;
   if (!job.owed_after) job.owed_after = owed_after;
-  // A log that has only grown is fetched on from where the job has got to.
+  // If the target log has only grown, the job goes on from where it is.
   if (!is_new && target.reign == job.target.reign && target > job.target) job.target = target;
   if (is_new || target != job.target) aim(job, record, target);
 }
@@ -77,7 +77,8 @@ void Copier::on(const Fetched& fetched) {
   const RowId last_use = record.head().last_use();
   if (const auto reached =
           record.copy(*job.draft, job.after, fetched.items, fetched.ages, job.target)) {
-    // The partner's age includes this server's stops, so it goes only with a row that follows them.
+    // The partner's idle time covers this server's stops too, so it is taken over only together
+    // with a row that was written after them.
     if (*reached == record.tip().link && record.head().last_use() != last_use)
       record.set_idle(int64_t{fetched.idle} * 1min);
     context_.records.tidy(record);
@@ -95,7 +96,7 @@ void Copier::on(const Unfetched& unfetched) {
   Job& job = found->second;
   if (asked.target != job.target.link || asked.after != job.after) return;
   Record& record = context_.records.find_or_make(asked.record, context_.now);
-  // What is owed is the partner's log, whichever that has become.
+  // The job is to copy the partner's log, whatever that has become meanwhile.
   if (!unfetched.has_target) return aim(job, record, unfetched.tip);
   const uint64_t index = job.after.index - std::min(job.after.index, job.step);
   job.after = record.chain().ancestor(record.log().node, index).tip.link;

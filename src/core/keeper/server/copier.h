@@ -6,12 +6,13 @@
 
 namespace lanternhall::keeper {
 
-// Fetches the logs that this server lacks from one other, and serves that one's fetches.
+// Fetches the logs that this server lacks from one partner, and answers that partner's fetches.
 class Copier {
  public:
   Copier(ServerContext& context, PartnerLink& link) : context_(context), link_(link) {}
 
-  // `owed_after`: the cursor must stay at that row until the log is here.
+  // If `owed_after` is given, the cursor in the partner's journal must not pass that row until the
+  // log has been copied.
   void want(const RecordId& record, const Tip& target, std::optional<RowId> owed_after);
   std::optional<RowId> first_owed() const;
   bool is_busy() const;
@@ -27,8 +28,8 @@ class Copier {
   struct Job {
     Tip target;
     std::optional<RowId> owed_after;
-    Link after;         // a guess, until a page has followed it
-    uint64_t step = 1;  // by which the next guess goes back
+    Link after;         // where to fetch from; a guess until a page has followed it
+    uint64_t step = 1;  // how far back the next guess goes
     std::shared_ptr<Record::Draft> draft;
     Time due = kLongAgo;
   };

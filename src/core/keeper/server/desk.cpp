@@ -33,7 +33,8 @@ bool Desk::may_take_back(const Visitor& visitor, const Record& record) const {
       access.role_of(founding.by) == Role::kBanned)
     return false;
   if (access.role_of(member) == Role::kModerator) return true;
-  // Each has kicked the other. If no receipt or backup orders that, the earlier appointed wins.
+  // Two moderators have kicked each other. If no receipt or backup shows which came first, the one
+  // who was appointed earlier wins.
   return access.kicker_of(member) == founding.by && !founding.proof &&
          visitor.title->seniority < founding.title->seniority;
 }

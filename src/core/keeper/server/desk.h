@@ -4,20 +4,22 @@
 
 namespace lanternhall::keeper {
 
-// By the record's list, or by a receipt for more than the record has left.
+// Whether the visitor is a moderator, by the record's access list or by a receipt for more of the
+// log than the record still has.
 bool moderates(const Visitor& visitor, const Record* record);
 
-// Judges what a visitor is to its record, and tells it what it may know. `record` is null if the
-// server has none.
+// Decides what access a visitor has to its record, and tells it what it may know. In all of these
+// functions, `record` is null if the server has none.
 class Desk {
  public:
   Desk(ServerContext& context, Connections& connections, const Quotas& quotas)
       : context_(context), connections_(connections), quotas_(quotas) {}
 
-  // A lone server that is shown more than its journal holds knows that it has forgotten.
+  // If a lone server is shown a receipt for more than its journal holds, it knows that it has lost
+  // data.
   void examine_receipt(const Visitor& visitor);
   Standing standing_of(Visitor& visitor, const Record* record) const;
-  // A moderator knows that whoever has begun the record again had been kicked.
+  // The visitor is a moderator who knows that whoever reopened the record had been kicked.
   bool may_take_back(const Visitor& visitor, const Record& record) const;
 
   void answer_read(Visitor& visitor, const Record* record, uint64_t serial, const Read& read);

@@ -8,7 +8,8 @@ constexpr size_t kMostBids = 256;
 constexpr Duration kShortestProbing = 90ms;
 constexpr Duration kLeastMargin = 40ms;  // beyond the round trip
 constexpr Duration kLongestProbing = 1500ms;
-// The losers all turn to a new host at once, and its answer may wait behind that.
+// All losing candidates turn to a new host at once, which may delay its answer to a probe by this
+// much.
 constexpr Duration kSettlingIn = 1s;
 constexpr Duration kHostReconnectsWithin = 1500ms;  // it calls about once a second
 constexpr Duration kOpenerIsGoneAfter = 3s;
@@ -210,7 +211,8 @@ std::optional<Time> Elections::hold(Contest& contest, const Bid& bid, const Reco
       purpose == Purpose::kReopen || (is_returning_ && purpose != Purpose::kCreate);
   if (bid.defers_to && now < contest.next_vote) return contest.next_vote;
   const Time receipts_by = context_.started + kReceiptsWithin;
-  // The host is asked meanwhile, since it gives way only to a part that has stood for some time.
+  // The host is probed during the wait, since it gives way only to a part of the call that has been
+  // standing for some time.
   const std::optional<Time> next_probe = probe(contest, bid, record);
   if (!context_.is_lone() || !awaits_receipts || now >= receipts_by || next_probe)
     return next_probe;
@@ -232,7 +234,8 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
   const std::vector<Visitor*> present = connections_.of(record->id());
   const auto found = std::ranges::find(present, host.holder, &Visitor::holder);
   if (found == present.end()) {
-    // After an outage of all the servers, its deputies may only have been quicker to reconnect.
+    // After an outage of all the servers, the host gets time to come back, since its deputies may
+    // only have been quicker to reconnect.
     const Time back_by = context_.started + kHostReconnectsWithin;
     const bool was_hosting = record->head().hosting.goes_on;
     return now < back_by && was_hosting && !context_.is_lone() ? std::optional(back_by)
@@ -328,7 +331,8 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
             std::max(kBetweenBallots, 2 * std::min(visitor->round_trip, kLongestProbing / 2));
       }
       record = context_.records.find(id, context_.now);
-      // A call without a host waits for this, and its candidate would ask again only a trip later.
+      // The vote is sent unasked, since a call without a host is waiting for it and the candidate
+      // would ask again only a round trip later.
       for (int copies = visitor == asker ? 0 : 2; copies > 0; --copies)
         desk_.report(*visitor, record, 0, verdict_on(bid, *visitor, record));
     }

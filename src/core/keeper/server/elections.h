@@ -6,10 +6,11 @@
 
 namespace lanternhall::keeper {
 
-// Decides a server's votes. Before it votes against a host it probes that host, which may object.
+// Decides how a server votes. Each ballot becomes a bid in its record's contest. Before the server
+// votes against a host, it probes that host, which may object.
 class Elections {
  public:
-  // `is_returning`: the disk has had an earlier run.
+  // `is_returning` says that an earlier run has used this disk.
   Elections(ServerContext& context, Connections& connections, Desk& desk, Quotas& quotas,
             bool is_returning);
 
@@ -18,7 +19,8 @@ class Elections {
   void poll(Alarm& alarm);
 
  private:
-  // A key's latest ballot. It is remembered for as long as the key may give no other.
+  // The latest ballot of one identity. It is remembered for as long as that identity may send no
+  // other.
   struct Bid {
     ConnectionId connection{};
     Holder holder;
@@ -26,7 +28,7 @@ class Elections {
     Time given;
     bool waits = true;
     Refusal refusal = Refusal::kNone;
-    std::optional<Reign> defers_to;  // a vote that was yet to be used when this bid came
+    std::optional<Reign> defers_to;  // a vote that was still unused when this bid came
   };
   struct Probing {
     uint64_t number = 0;
@@ -34,12 +36,13 @@ class Elections {
     Time until;
     Time again;
   };
-  // The host is asked about one bid at a time: the first that waits.
+  // The bids for one record. The host is asked about one at a time, which is the first that is
+  // waiting.
   struct Contest {
     std::vector<Bid> bids;
     std::optional<Probing> probing;
-    Time settled_at = kLongAgo;  // the winner of a vote for which several stood
-    Time next_vote = kLongAgo;   // unless the last is used sooner
+    Time settled_at = kLongAgo;  // when a vote for which several stood was last decided
+    Time next_vote = kLongAgo;   // when it may vote again, unless the last vote is used sooner
     Time due = kNever;
   };
 
@@ -47,12 +50,13 @@ class Elections {
   Refusal judge(Visitor& visitor, const Record* record, const Ballot& ballot);
   bool may_open(const Visitor& visitor, const Record* record) const;
   Verdict verdict_on(const Bid& bid, Visitor& visitor, const Record* record) const;
-  // Gives when to come back, or nothing if the bid can be decided.
+  // Returns when to look at the bid again, or nothing if it can be decided now.
   std::optional<Time> hold(Contest& contest, const Bid& bid, const Record* record);
-  // Gives when to come back, or nothing if the host need not be waited for.
+  // Returns when to look at the bid again, or nothing if the host's answer need not be awaited.
   std::optional<Time> probe(Contest& contest, const Bid& bid, const Record* record);
   void rank_rivals(Contest& contest) const;
-  // Decides all that can be. The asker is told by the caller, and others from here.
+  // Decides every bid that can be decided. The caller answers `asker`, and this function answers
+  // the others.
   void advance(const RecordId& id, const Visitor* asker);
   void decide(Bid& bid, Visitor& visitor, Refusal refusal);
 

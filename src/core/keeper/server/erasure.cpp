@@ -29,7 +29,8 @@ Copy Record::own_copy() const {
           false, head_.suspension, hears_host()};
 }
 
-// The order stands later than the last line that it erases. Nothing if only an opening tells of it.
+// The position of the order to delete, which is later than the last line that it erases. It is
+// empty if the deletion is known only from an opening.
 std::optional<Position> Record::position_of_deletion() const {
   for (RowId next = log().node.last_notable(); next != 0;) {
     const ItemRow row = chain().row_at(next);
@@ -43,8 +44,8 @@ std::optional<Position> Record::position_of_deletion() const {
   return std::nullopt;
 }
 
-// Two servers that held an item before either promised a later reign have put it in every later
-// base. This one's own sync comes no later than that of anything which follows from it.
+// If two servers held an item before either promised a later reign, it is part of every later base.
+// This server's own copy is synced no later than anything that depends on it.
 bool Record::is_committed(Position deleted_through) const {
   if (journal_.meta().servers == 1) return true;
   const Position position = position_of_deletion().value_or(deleted_through);
@@ -71,7 +72,8 @@ void Record::confirm_deletion() {
 }
 
 void Record::order_deletion(Position through) {
-  // An opening only tells of an earlier deletion, which meant no line that was written since.
+  // An opening only reports an earlier deletion, which does not cover any line that was written
+  // since.
   const uint64_t index = chain().last_within(log().node, through - 1).tip.link.index + 1;
   const RowId row = chain().ancestor(log().node, index).row;
   const Deletion deletion{through, position_of_deletion() ? row : 0};
@@ -177,7 +179,7 @@ void Record::take_stock(RowId last_item, uint64_t bytes) {
   head_.last_item = last_item;
   head_.to_erase = 0;
   head_.charged = head_.bytes = bytes;
-  // Each of these adds a row, so that a restart takes the erasing up again.
+  // Each of these adds a row, so that the erasing resumes after a restart.
   if (is_removed()) return set_fate({head_.removed});
   const Position through = access().deleted_through();
   if (through > 0 && through <= head_.deleted) order_deletion(through);

@@ -12,8 +12,8 @@ namespace lanternhall::keeper {
 
 using BatchId = uint64_t;
 
-// A place in one server's journal, as one of its runs had it. A disk that is put back to an earlier
-// state uses its rows' numbers again, but never a run's.
+// A place in one server's journal, as one of its runs had it. A disk that is set back to an earlier
+// state uses row numbers again, but never uses the number of a run again.
 struct Cursor {
   Run run = 0;
   RowId row = 0;
@@ -22,7 +22,8 @@ struct Cursor {
   static void fields(auto& self, auto& codec) { codec(self.run, self.row); }
 };
 
-// The last fields of a blob. False if it ends before them, as those of store 2 do.
+// Reads or writes the last fields of a blob. Returns false if the blob ends before them, as those
+// of store format 2 do.
 bool added(Encoder& codec, const auto&... values) { return codec(values...), true; }
 bool added(Decoder& codec, auto&&... values) {
   ByteView rest;
@@ -47,7 +48,8 @@ struct EarlierRuns {
   }
 };
 
-// The highest with which each server has met a partner. See ServerConfig::placement.
+// For each server, the highest placement with which it has met a partner. See
+// ServerConfig::placement.
 struct Placements {
   std::array<uint64_t, kMaxServers> of{};
 
@@ -59,8 +61,8 @@ struct Meta {
   static constexpr size_t kMostRuns = 128;
 
   struct Partner {
-    Cursor copied;  // this disk has all that the partner's had by then
-    Cursor seen;    // the furthest that the partner's has been
+    Cursor copied;  // this disk has everything that the partner's had at that cursor
+    Cursor seen;    // the furthest that the partner's journal has been seen to go
 
     static void fields(auto& self, auto& codec) { codec(self.copied, self.seen); }
   };
@@ -92,9 +94,10 @@ struct Meta {
 
   uint8_t server = 0;
   uint8_t servers = 0;       // 0 on an empty disk
-  std::vector<Cursor> runs;  // the latest, each with the last row before it
-  // Changes when the keeper learns that it may have lost something. Histories that were founded in
-  // any other era have no seat. It rises on one disk, but an empty disk has only the date to go by.
+  std::vector<Cursor> runs;  // the latest runs, each with the last row before it
+  // The era changes when the keeper learns that it may have lost something. A call whose history
+  // was founded in any other era must be reopened. On one disk the era only rises, but an empty
+  // disk can only derive it from the date.
   Run era = 0;
   bool distrusted = false;  // the disk was found old or empty, and has yet to catch up
   RowId last = 0;
@@ -102,23 +105,23 @@ struct Meta {
   uint64_t bytes = 0;
   uint64_t records = 0;
   uint64_t minute = 0;  // of `calendar`
-  RowId expired = 0;    // no row so far has any text
+  RowId expired = 0;    // no row up to this one has any text left
   std::array<Partner, kMaxServers> partners;
   Calendar calendar;
   RowId earlier_runs = 0;
   Run unlisted_before = 0;  // store 2 kept no note of runs before this one
   Run outlived = 0;         // eras up to this one, but for the present, came before the present
   RowId backdated = 0;      // the last row whose text is older than that of rows before it
-  std::array<bool, kMaxServers> pledges{};  // those of partners that it holds
+  std::array<bool, kMaxServers> pledges{};  // whether this server holds each partner's pledge
   Custodies custodies;
   Placements placements;
   uint64_t placed = 0;            // this server's placement, once both partners have stored it
   std::optional<RowId> reported;  // see ActivityReader. Nothing without a webhook
-  // Until it has served beside a partner.
+  // Set from a restore until this server has served beside a partner.
   bool is_restored = false;
   bool began_alone = false;  // so its era is no sign of a loss
   bool left_three = false;
-  bool went_on_alone = false;  // and a call has had a host here since
+  bool went_on_alone = false;  // it left three servers, and a call has had a host here since
   bool is_superseded = false;  // a partner went on alone
   bool is_of_store_2 = false;
 
@@ -137,8 +140,9 @@ struct Meta {
   }
 };
 
-// A server's disk, written behind in groups. Every blob carries a checksum. Once one fails that, or
-// cannot be read, the journal is damaged: it writes no more, and the server must fall silent.
+// A server's disk. Changes take effect in memory at once, and are written in the background, in
+// batches. Every blob carries a checksum. Once a checksum fails or a blob cannot be read, the
+// journal counts as damaged: it writes no more, and the server must stop answering.
 class Journal {
  public:
   Journal(const CipherSuite& suite, Storage& storage);
@@ -151,13 +155,14 @@ class Journal {
   bool meta_is_durable() const { return durable_ >= meta_batch_; }
   BatchId meta_batch() const { return meta_batch_; }
 
-  // Without `step`, two runs from one backup could get the same number, if the date was set back.
+  // `step` is random. Without it, two runs from one backup could get the same number if the date
+  // had been set back.
   void begin_run(Duration date, uint32_t step);
   Run run() const { return meta_.runs.back().run; }
   bool lists_run(Run run) const { return std::ranges::count(meta_.runs, run, &Cursor::run) > 0; }
-  // The journal holds all that it held then.
+  // The journal still holds everything that it held at that cursor.
   bool covers(const Cursor& cursor) { return common_with(cursor) == cursor.row; }
-  // The last row that is sure to be as it was then.
+  // The last row that is certain to be the same as it was at that cursor.
   RowId common_with(const Cursor& cursor);
 
   // The least proven age of what that row has stored under the stamp of that minute.
@@ -171,7 +176,8 @@ class Journal {
   uint32_t chat_days = 0;  // see Limits
 
   RowId append(const RecordId& record, ByteView row);
-  // Of one of the latest rows, which spares a partner's question a read of the disk.
+  // The record of one of the latest rows. This lets a partner's question be answered without
+  // reading the disk.
   std::optional<RecordId> record_of(RowId id) const;
   void rewrite(RowId id, ByteView row, size_t freed);
   void save_head(const RecordId& record, ByteView head);
@@ -195,7 +201,7 @@ class Journal {
 
   std::optional<RecordId> record_after(const RecordId& id) { return storage_.record_after(id); }
 
-  // The batch that what is changed now will be in.
+  // The batch that will contain a change made now.
   BatchId open_batch() const { return durable_ + (writing_ ? 2 : 1); }
   BatchId durable_batch() const { return durable_; }
   RowId durable_row() const { return writing_ ? writing_->after : open_.after; }

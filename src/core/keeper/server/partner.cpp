@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration kFollowEvery = 500ms;
 constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up or pledges
-// By then the host's own copy has usually arrived, and nothing need be fetched.
+// A partner is told of a new row only after this long. By then the host's own copy has usually
+// reached it, and it need not fetch anything.
 constexpr Duration kTellAfter = 50ms;
 constexpr Duration kSaveCursorsWithin = 1s;
 constexpr size_t kMostNoticesAtOnce = 32;
@@ -59,7 +60,8 @@ bool Partner::has_copied(const std::optional<RowId>& through) const {
   return through && copied.run == run() && copied.row >= *through;
 }
 
-// What its former machine has told this run may lack what the new one has confirmed.
+// If the partner has moved, this server catches up with it again, since its former machine may not
+// have told all that the new one has confirmed.
 void Partner::follow_move() {
   const Meta& meta = context_.journal.meta();
   if (std::exchange(placement_, meta.placements.of[index()]) == meta.placements.of[index()]) return;
@@ -97,7 +99,8 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
   if (message.era > context_.era()) {
     if (message.posture.began_alone && !context_.journal.meta().distrusted) return;
     context_.journal.commit_meta().era = message.era;
-    // A disk that is being filled has only learnt the era in which its partners are.
+    // A disk that is being refilled has not forgotten anything. It has only learnt its partners'
+    // era.
     if (!context_.journal.meta().distrusted) ++context_.counters.times_forgotten;
   }
   const auto* notices = std::get_if<Notices>(&message.body);
@@ -185,8 +188,8 @@ void Partner::take(const Notices::Notice& notice) {
   Record& record = context_.records.find_or_make(notice.record, context_.now);
   record.hear(link_.partner(), notice.copy);
   Promises promises = record.promises();
-  // A server that took up every term at once would pass one server's vote on to the others, and so
-  // past the host's objection.
+  // A working server does not promise a term just because a partner has. That would pass one
+  // server's vote on to the others, and so bypass the host's objection.
   const bool answers = caught_up_ && context_.is_trusted;
   if (notice.promised > std::max(promises.promised, answers ? promises.heard : Reign{})) {
     promises.heard = std::max(promises.heard, notice.promised);
@@ -218,7 +221,8 @@ void Partner::follow(Alarm& alarm) {
     const bool is_pledging = is_heard() && pledge().binds() &&
                              !(pledge().is_given() && pledge().is_held() && third().is_silent());
     follow_at_ = context_.now + (is_behind || is_pledging ? kFollowAgainAfter : kFollowEvery);
-    // The two are asked in turn, so that one's word is always fresh. See Progress::seconded.
+    // The two partners are asked in turn, so that there is always a fresh answer from one. See
+    // Progress::seconded.
     Partner& next = third().is_heard() ? third() : *this;
     if (is_heard()) next.follow_at_ = std::min(next.follow_at_, context_.now + kFollowEvery / 2);
     alarm.no_later_than(next.follow_at_);

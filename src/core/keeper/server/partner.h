@@ -8,9 +8,12 @@ namespace lanternhall::keeper {
 
 inline constexpr Duration kHostsReturnWithin = 7s;  // of a server's start
 
-// Another server of the keeper. Each follows the other's journal from a cursor on its own disk, and
-// copies what it lacks. A cursor passes a row only with all that the row's record then held, so an
-// old disk has an old cursor, and reads again whatever it may have lost.
+// This server's view of one of its two partners.
+//
+// Each server follows its partners' journals, from a cursor that it keeps on its own disk, and
+// copies what it lacks. The cursor passes a row only once this server has everything that the row's
+// record held at that time. So an old disk has an old cursor, and the server reads again whatever
+// it may have lost.
 class Partner {
  public:
   // `all` will hold the third server too.
@@ -24,33 +27,34 @@ class Partner {
 
   Time heard_at() const { return link_.heard_at(); }
   Time silent_at() const { return link_.silent_at(); }
-  // Just after a start it is neither.
+  // Just after this server has started, the partner is neither silent nor heard.
   bool is_silent() const { return context_.now >= silent_at(); }
   bool is_heard() const { return run() != 0 && !is_silent(); }
   const Posture& posture() const { return link_.their_posture(); }
   bool serves() const { return posture().serves && era_ == context_.era(); }
-  // Nothing until its present run has said.
+  // Empty until the partner's present run has stated them.
   const std::optional<Releases>& releases() const { return releases_; }
-  // It has calls of its own, which this server's era would cost their seats.
+  // The partner has calls of its own, which would all have to be reopened under this server's era.
   bool refuses_this_disk() const;
   void set_own_posture(const Posture& posture);
   void hurry() { follow_at_ = kLongAgo; }
-  // After anything that may have hurried it.
+  // Must be called after anything that may have called hurry().
   void follow(Alarm& alarm);
 
   // This run has all that the partner had confirmed when it first heard of this run.
   bool is_caught_up() const { return caught_up_; }
-  // And all that makes up for the third server.
+  // The partner has attested that it holds all that this server confirmed with the third, and this
+  // run has copied that.
   bool has_vouched() const { return examined_ && has_copied(vouched_through_); }
   // This server's records show every vote that the partner had given by then.
   Time known_at() const { return known_at_; }
-  // It has met no run of this server on another machine, or since a reboot.
+  // The partner has met no run of this server on another machine, or since a reboot.
   bool knows_custody() const { return examined_ && known_custody_ == context_.config.custody; }
   void note_custody(uint64_t custody);
-  // For the partner's present run.
+  // Attests for the partner's present run. See Trust.
   void vouch() { vouches_ = true; }
 
-  // This server's, to the partner.
+  // This server's pledge to the partner.
   Pledge& pledge() { return link_.pledge; }
   const Pledge& pledge() const { return link_.pledge; }
   // Frees the partner of its pledge to this server.
@@ -89,15 +93,15 @@ class Partner {
   uint64_t placement_ = context_.journal.meta().placements.of[link_.partner()];
   std::optional<Releases> releases_;
   uint64_t known_custody_ = 0;
-  bool is_relayed_ = false;  // the last message
+  bool is_relayed_ = false;  // the last message came through a call's host
   Pledge::Number told_pledge_ = 0;
 
-  // Of the partner's journal.
-  Cursor taken_;  // its notices so far are acted on, or being
+  // These describe the partner's journal.
+  Cursor taken_;  // its notices up to here have been, or are being, acted on
   Cursor asked_;
   std::optional<RowId> catch_up_through_;
-  // How far it must be copied to have what the partner vouched with, what it had confirmed when it
-  // gave its pledge, and what it had confirmed when it heard of `third_`.
+  // How far the partner's journal must be copied to have, in turn, what it attested with, what it
+  // had confirmed when it gave its pledge, and what it had confirmed when it heard of `third_`.
   std::optional<RowId> vouched_through_;
   std::optional<RowId> pledged_through_;
   std::optional<RowId> third_through_;
@@ -107,11 +111,12 @@ class Partner {
   Time follow_at_ = kLongAgo;
   Time save_at_ = kNever;
 
-  // Of this server's.
-  bool examined_ = false;  // the partner has told how far it has ever seen it
+  // These describe this server's journal.
+  bool examined_ = false;  // the partner has said how far it has ever seen this journal go
   bool vouches_ = false;
-  std::optional<Follow> unanswered_;  // while nothing may be sent
-  std::optional<RowId> told_;  // while the partner is at its end, and is told of new rows unasked
+  std::optional<Follow> unanswered_;  // held while nothing may be sent
+  // Set while the partner is up to date, and is told of new rows unasked.
+  std::optional<RowId> told_;
   Time tell_at_ = kNever;
 };
 

@@ -126,7 +126,8 @@ std::optional<PartnerMessage> PartnerLink::open(const Address& from, const Heade
 }
 
 void PartnerLink::send(PartnerMessage::Body body, uint64_t echo, const RecordId* through) {
-  // Nobody may learn of a run, or lose what shows this disk to be old, before the disk has that.
+  // Nothing is sent before the disk holds this run. Otherwise a partner could learn of a run that a
+  // crash erases, or discard its evidence that this disk is old.
   if (!context_.journal.meta_is_durable()) return;
   const Bytes datagram = seal(std::move(body), echo, through != nullptr);
   if (through) return context_.send_to_host(*through, datagram);

@@ -7,12 +7,12 @@
 // What the three servers of a keeper say to each other.
 namespace lanternhall::keeper {
 
-// It only answers a challenge.
+// A message that has no purpose but to answer a challenge.
 struct Greeting {
   static void fields(auto& /*self*/, auto& /*codec*/) {}
 };
 
-// Asks what the journal has after a cursor.
+// Asks a partner what its journal has after a cursor.
 struct Follow {
   Cursor after;
   Cursor seen;  // see Meta::Partner
@@ -20,9 +20,10 @@ struct Follow {
   Run third = 0;
   uint64_t custody = 0;  // see ServerConfig
   uint64_t your_custody = 0;
-  bool is_resuming = false;  // so it may be on a machine that the server had left
-  Release release;           // that the asker runs
-  Release finalised;         // see Commons
+  // The asker resumes a run, so it may be on a machine that the server has left.
+  bool is_resuming = false;
+  Release release;    // that the asker runs
+  Release finalised;  // see Commons
 
   static void fields(auto& self, auto& codec) {
     codec(self.after, self.seen, self.third, self.is_resuming);
@@ -31,7 +32,7 @@ struct Follow {
   }
 };
 
-// How the records of some rows stand now.
+// The answer to Follow. It gives the present state of the records that some rows belong to.
 struct Notices {
   struct Notice {
     RecordId record{};
@@ -43,7 +44,7 @@ struct Notices {
   static constexpr size_t kMost = 12;
 
   Cursor asked;
-  RowId after = 0;  // short of `asked` if the journal has lost that row
+  RowId after = 0;  // before `asked` if the journal has lost that row
   RowId through = 0;
   RowId synced = 0;  // the journal's end on disk
   RowId last = 0;    // and in memory
@@ -84,7 +85,7 @@ struct Fetched {
 
 struct Unfetched {
   Fetch asked;
-  bool has_target = false;  // then it lacks only `after`
+  bool has_target = false;  // if so, the sender lacks only `after`
   Tip tip;
 
   static void fields(auto& self, auto& codec) { codec(self.asked, self.has_target, self.tip); }
@@ -129,7 +130,7 @@ struct PartnerMessage {
   uint64_t placement = 0;  // the sender's
   Placements placements;   // on its disk
 
-  // The others have no room for them.
+  // Only these messages have room for the placements.
   bool has_placements() const {
     return std::holds_alternative<Greeting>(body) || std::holds_alternative<Follow>(body);
   }

@@ -5,8 +5,9 @@
 
 namespace lanternhall::keeper {
 
-// A server's promise to one partner that it confirms nothing together with the third. The partner
-// catches up with it and then holds the pledge on disk, and so can vouch for its later runs.
+// A server's promise to one partner that it will confirm nothing together with the third server.
+// The partner catches up with it and then stores the pledge. From then on, the partner has
+// everything that this server has confirmed, and so can attest that to this server's later runs.
 class Pledge {
  public:
   // Each change has the next number, so that late datagrams undo nothing. A run begins at 0, which
@@ -18,7 +19,7 @@ class Pledge {
   Number number() const { return number_; }
   bool is_given() const { return gives(number_); }
   bool is_held() const { return held_ == number_; }
-  // The partner may hold it.
+  // The partner may be holding the pledge, so this server must keep it.
   bool binds() const { return binds_; }
 
   void give() {
@@ -28,7 +29,7 @@ class Pledge {
   void withdraw() {
     if (!withdraws(number_)) number_ += is_given() ? 1 : 2;
   }
-  // It is known in another way that the partner holds none.
+  // Ends the pledge at once, because it is known in some other way that the partner holds none.
   void annul() {
     withdraw();
     binds_ = false;

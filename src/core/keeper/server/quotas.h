@@ -14,7 +14,7 @@ class Quotas {
   void set_tokens(std::vector<std::string> tokens) { tokens_ = std::move(tokens); }
 
   Refusal take_new_call(const Address& source, const RecordId& record, uint64_t permit);
-  // These are false if the request must wait.
+  // These return false if the request must wait.
   bool take_bytes(const Address& source, size_t bytes);
   bool take_handshake(const Address& source);
   bool take_read(const Address& source);

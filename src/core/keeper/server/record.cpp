@@ -112,8 +112,8 @@ bool Record::host_may_add(const Link& previous, const Item& item) const {
   const Promises::Host& host = promises().host;
   if (item.kind == Item::Kind::kSpent) return false;
   const bool is_first = tip().reign != host.reign && !hosts_draft_;
-  // A claim may go ahead of the entry that closes the backlog. A candidate whom members must elect
-  // too can write nothing else until they have.
+  // A claim may come before the entry that closes the backlog, since a candidate that the members
+  // must also elect can write nothing else until they have.
   const bool follows_claim =
       !is_first && !hosts_draft_ && previous.index == host.base.link.index + 1 &&
       chain().ancestor(head_.log.node, host.base.link.index).end == head_.log.node.end;
@@ -158,8 +158,9 @@ Position Record::withheld_from(MemberId member) const {
 
 bool Record::wants(const Tip& other) const {
   if (is_removed()) return false;
-  // A certificate's base has all that was acknowledged before it, and its host needs just that log.
-  // One that ranks higher but is older than the certificate can never be acknowledged.
+  // A certificate's base holds everything that was acknowledged before it, and its host needs
+  // exactly that log. A log that ranks higher but is older than the certificate can never be
+  // acknowledged.
   const Promises::Host& host = promises().host;
   if (std::max(other.reign, tip().reign) >= host.reign) return other > tip();
   return (other == host.base || other > tip()) && !holds(host.base.link);

@@ -10,7 +10,7 @@ struct Head {
   struct Sweep {
     RowId before = 0;  // see Deletion
     RowId next = 0;
-    RowId done = 0;  // no item so far has any text
+    RowId done = 0;  // no item up to this row has any text left
 
     static void fields(auto& self, auto& codec) { codec(self.before, self.next, self.done); }
   };
@@ -33,10 +33,10 @@ struct Head {
   Branch log;
   Position deleted = 0;  // the log's last deletion that is known to be committed
   uint64_t minute = 0;   // when its log last grew, at any server. See Meta
-  RowId to_erase = 0;    // of a removed log, the last item that is left
+  RowId to_erase = 0;    // of a removed log, the last item that is not erased yet
   RowId last_item = 0;   // on any branch
-  // What counts toward its limit: the rows since the last deletion, but for expired lines. The rest
-  // is the call's record, which nothing could free.
+  // The bytes that count toward the record's limit, which are the rows since the last deletion
+  // without expired lines. The rest is not charged, because nothing could free it.
   uint64_t charged = 0;
   Sweep sweep;
   std::optional<Tip> removed;  // see Fate
@@ -64,11 +64,12 @@ struct Head {
   }
 };
 
-// How one server holds a record, as it tells the others.
+// The state of one server's copy of a record, as it reports that to its partners.
 struct Copy {
   Tip tip;
   Position deleted = 0;  // see Head
-  bool counts = false;   // toward a quorum: it is synced, and no later reign was promised
+  // It counts toward a quorum, because it is synced and no later reign has been promised.
+  bool counts = false;
   bool is_removed = false;
   Suspension suspension;
   bool hears_host = false;
@@ -79,7 +80,8 @@ struct Copy {
   }
 };
 
-// One call, at one server. Each change is a row of the journal.
+// One call, as one server stores it. Every change to it is a row of the journal, and its Head is
+// what those rows add up to.
 class Record {
  public:
   // A branch that is not the log yet. It is only in memory, so a restart forgets it.
@@ -99,7 +101,7 @@ class Record {
   bool holds(const Link& link) const { return chain().holds(head_.log.node, link); }
   // The newest reign that is known to have had a host.
   Reign certified() const { return std::max(promises().host.reign, tip().reign); }
-  // Whatever is said of the record must wait for this one.
+  // Nothing may be said about the record until this batch is on disk.
   BatchId batch() const { return batch_; }
 
   void replay(RowId id, const Row& row);
@@ -107,46 +109,51 @@ class Record {
   void honour_what_was_heard() { head_.promises.raise_to(head_.promises.heard); }
   void set_promises(const Promises& promises);
 
-  // For the certified host. Takes what follows the base and all that the host has written since.
-  // `ages` are in minutes, and the items beyond them are new.
+  // Stores the certified host's items, if they follow its base and everything that it has written
+  // since. `ages` are in minutes, and items that have no age there are new.
   void write(const Link& previous, std::span<const Stamped> items, std::span<const uint32_t> ages);
   // Where the host's next item must follow. Nothing if the server lacks the base.
   std::optional<Link> reached() const;
 
-  // A heartbeat that was sent so long ago.
+  // Notes a heartbeat that was sent that long ago.
   void hear_host(Duration age);
   bool hears_host() const { return host_heard_ && head_.hosting.goes_on; }
-  // A day, if no host was heard, or the server has since had a stop that it could not time.
+  // Returns a day if no host was ever heard, or if the server has since had a stop that it could
+  // not time.
   Duration host_silence() const;
   // For these two, see Report.
   bool is_dormant(Duration uptime) const;
   bool is_long_vacant(Duration uptime) const;
-  // Notes a silence. True while the host is heard.
+  // Records it if the host has fallen silent. Returns true while the host is heard.
   bool review_hosting();
 
   // No host has ever admitted that member.
   bool is_stranger(MemberId member) const { return !access().reads_after(member); }
-  // It gets the entries up to here without their text. A stranger gets no text at all, since only
-  // the host that admits it can know whether the meeting that wrote it is still there.
+  // That member gets the entries up to this position without their text. A stranger gets no text at
+  // all, because only the host that admits it can know whether the meeting that wrote the text is
+  // still going on.
   Position withheld_from(MemberId member) const;
 
   Copy own_copy() const;
   const Copy& copy_at(size_t server) const { return copies_[server]; }
   // A quorum is known to hold that item of the log, or a later host has built on it.
   bool is_committed(const Tip& item) const;
-  // Follows that server's removal, or takes back one that its log disproves.
+  // Notes a partner's copy. It follows that partner's removal, or undoes one that the partner's log
+  // disproves.
   void hear(size_t server, const Copy& theirs);
-  // Has the text of the log's last deletion erased, if a quorum is known to hold that.
+  // Starts erasing the text that the log's last deletion covers, if a quorum is known to hold that
+  // deletion.
   void confirm_deletion();
   void erase_text(const ItemRow& row);
   bool has_more_to_erase() const;
-  // Its head must be saved in the same batch, so that no erased row is ever replayed.
+  // Erases a few rows. The head must be saved in the same batch, so that no erased row is ever
+  // replayed.
   void erase_some();
 
   // A removed record's id stays taken, or whoever was kicked could begin the call again.
   void set_fate(const Fate& fate);
   bool is_removed() const { return head_.removed.has_value(); }
-  // Nobody may learn of it yet, since it is taken back if the disk fails.
+  // The removal is not on disk yet. Nobody may learn of it, since it is undone if the write fails.
   bool awaits_removal() const { return is_removed() && fate_batch_ > journal_.durable_batch(); }
   bool is_removed_by_quorum() const;
   void set_suspension(Suspension suspension);
@@ -158,15 +165,17 @@ class Record {
   // Whether another server's log should replace this one.
   bool wants(const Tip& other) const;
   void set_idle(Duration time) { head_.minute = journal_.meta().calendar.ago(time) / 1min; }
-  // For copying a log of that reign. Both partners may send it, and it must be stored only once.
+  // The draft into which a log of that reign is copied. Both partners may send that log, and it
+  // must be stored only once.
   std::shared_ptr<Draft> draft_of(const Reign& reign);
-  // Takes items on the way to `target`. Gives how far it has come, or nothing if it lacks
-  // `previous`. For `ages`, see Fetched.
+  // Copies items of the chain that ends at `target`. Returns how far it has come, or nothing if it
+  // lacks `previous`. For `ages`, see Fetched.
   std::optional<Link> copy(Draft& draft, const Link& previous, std::span<const Stamped> items,
                            std::span<const uint32_t> ages, const Tip& target);
 
  private:
-  // The branch that ends at `link`: the log, or else the draft, begun there if need be.
+  // The branch that ends at `link`. That is the log, or else the draft, which is started there if
+  // necessary.
   Branch* branch_to_grow(Draft& draft, const Link& link, const Item& next);
   bool host_may_add(const Link& previous, const Item& item) const;
   void add(Branch& branch, Draft& draft, const Tip& tip, const Stamped& stamped, const Item& item,
@@ -196,7 +205,7 @@ class Record {
   std::optional<Duration> host_heard_;  // a stamp of the calendar, since the record was loaded
   BatchId batch_ = 0;
   BatchId fate_batch_ = 0;
-  std::array<Copy, kMaxServers> copies_;  // as the others last told
+  std::array<Copy, kMaxServers> copies_;  // as the partners last reported them
 };
 
 }  // namespace lanternhall::keeper

@@ -85,8 +85,9 @@ void Records::save(const RecordId& id) {
   loaded.saved_in = journal_.open_batch();
 }
 
-// Replayed rows are dated by the end of the last run, so a second replay would make them young.
-// After a short stop that hardly matters, and live calls must not wait for so many heads.
+// Replayed rows are dated at the end of the last run, so a second replay would make them seem
+// young. The heads of idle records are therefore saved. After a short stop the error is small, and
+// live calls must not wait for so many writes.
 void Records::save_the_idle() {
   for (const auto& [id, loaded] : loaded_) {
     const Head& head = loaded.record.head();

@@ -17,27 +17,27 @@ class Records {
   // Replays the journal.
   Records(const CipherSuite& suite, Journal& journal, Time now, uint64_t seed);
 
-  // Null if there is none. Both results are valid until poll().
+  // find() returns null if there is no such record. Both results are valid until poll().
   Record* find(const RecordId& id, Time now);
   Record& find_or_make(const RecordId& id, Time now);
-  // In the order of their ids.
+  // The next record, in the order of their ids.
   std::optional<RecordId> after(const RecordId& id);
-  // Without loading its record.
+  // Reads a head without loading its record.
   Head head_of(const RecordId& id);
   size_t loaded() const { return loaded_.size(); }
 
   void poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use);
-  // After its log has grown. Does a little of the erasing that follows, and leaves the rest to
-  // poll().
+  // Call this after a record's log has grown. It does a little of the erasing that is due, and
+  // leaves the rest to poll().
   void tidy(Record& record);
-  // While any host is heard the calendar is written often, so that a crash can be dated.
+  // While any host is heard, this writes the calendar often, so that the time of a crash is known.
   void review_hosting(Time now, Alarm& alarm);
-  // Of one that is loaded, with the next batch.
+  // Saves a loaded record's head with the next batch.
   void save(const RecordId& id);
-  // At a start, once the calendar has counted the stop.
+  // Call this at a start, once the calendar has counted the stop.
   void save_the_idle();
   void expire(Time now, Alarm& alarm);
-  // For when rows have become older at a stroke.
+  // Call this when rows have suddenly become older, as when a stop's length is stated.
   void hurry_expiry() {
     expire_at_ = look_ahead_at_ = kLongAgo;
     expiring_ = 0;

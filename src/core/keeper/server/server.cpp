@@ -12,7 +12,8 @@
 namespace lanternhall::keeper {
 namespace {
 
-// An idle server's time would otherwise count as a stop.
+// The calendar is saved this often. Otherwise the time that an idle server ran before a crash would
+// count as a stop.
 constexpr Duration kSaveCalendarEvery = 1h;
 constexpr RowId kRowsUnderWay = 512;
 // While the disk is this far behind, requests are dropped. Clients send them again.
@@ -211,7 +212,8 @@ class Server::Parts {
       journal.commit_meta().distrusted = true;
   }
 
-  // A call that is under way needs neither to be created nor to be read from its start.
+  // Under overload, requests to create a call or to read one from its start wait. A call that is
+  // under way needs neither.
   bool must_wait(const Visitor& visitor, const Request& request) {
     if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
         connections.held_replies() > kMostHeldReplies)
@@ -280,8 +282,9 @@ class Server::Parts {
     desk_.report(visitor, record, request.serial, answer);
   }
 
-  // An opening builds on nothing, so it would fit three servers that have since lost all that came
-  // of it. Their era cannot show that. A server that knows nothing of the vote waits for a partner.
+  // An opening depends on no earlier item, so its certificate would also be accepted by three
+  // servers that have since lost all that followed it, and their era cannot show that. So a server
+  // that does not remember the vote waits for a partner.
   bool may_be_outlived(const Certificate& certificate, const Record* record) const {
     const auto is_remembered = [this](const Vote& vote) {
       return journal.lists_run(vote.runs.of[context.config.server]);
@@ -344,11 +347,13 @@ class Server::Parts {
                            record->access().role_of(visitor.holder.member) == Role::kBanned;
     if (is_banned || host.founding.era != context.era()) return {reign, kUnseated};
     const bool is_outbid = record->promises().promised > reign;
-    // A host that cannot mark a new meeting must not revive the last.
+    // An outbid host cannot mark a new meeting, so its heartbeat must not make the last one seem to
+    // go on.
     if (sent && (!is_outbid || record->host_silence() < kMeetingEndsAfter))
       record->hear_host(std::max(context.now - context.started - *sent, {}));
     if (is_outbid) return {reign, kOutbid};
-    // A host that a quorum tells so gives way, or no moderator could get in to make room.
+    // A host that is out of quota gives way when a quorum tells it so. Otherwise no moderator could
+    // get in to make room.
     const bool has_room = quotas.has_room(*record, visitor.holder.member);
     const auto could_host = [&](const Visitor* one) {
       return quotas.has_room(*record, one->holder.member);
@@ -366,7 +371,8 @@ class Server::Parts {
       ++context.counters.shed;
       ++context.counters.shed_writes;
     }
-    // No partner tells it what it lacks, and the host keeps only the latest items.
+    // No partner can tell this server what it lacks, and the host keeps only the latest items. So
+    // it asks for them through the host.
     if (std::ranges::all_of(partners_, &Partner::is_silent) &&
         append.previous.index > std::max(record->tip().link.index, host.base.link.index)) {
       for (Partner& partner : partners_)

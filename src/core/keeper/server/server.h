@@ -26,8 +26,8 @@ struct Limits {
   // What one address may use. A school or an office has many calls behind one.
   uint64_t new_calls_per_hour = 1200;
   uint64_t bytes_per_second = 512'000;
-  // After a restart a whole fleet connects again. A shard lets in those that can wait this far
-  // apart.
+  // After a restart, every client connects again at once. A shard lets in those that can wait one
+  // at a time, this far apart.
   Duration between_welcomes = 250us;
   std::vector<std::string> tokens;  // a new call needs one of them, if there are any
   uint32_t chat_days = 0;           // after which the text of a line is erased. 0: never
@@ -43,30 +43,33 @@ struct ServerConfig {
   uint32_t run_step = 0;         // random, and the same for all shards. See Journal::begin_run()
   std::vector<Address> servers;  // all three, in the same order at each; empty for a lone one
   size_t server = 0;             // this one, among those
-  // It rises each time that the server moves to another machine. Once the partners have met the
-  // new machine, they refuse lower ones for good. models/keeper_moves.pml checks it.
+  // This must rise each time that the server moves to another machine. Once the partners have met
+  // the new machine, they refuse lower placements for good. models/keeper_moves.pml checks that.
   uint64_t placement = 0;
-  // The operator's word that this disk is the best that is left, though it may lack something.
+  // The operator has stated that this disk is the best that is left, although it may lack
+  // something.
   bool restore = false;
   // One of three may go on alone only under a new key, or members would take it and its former
   // partners for one keeper. With the former secret it can still hear those, and tell them to stop.
   bool has_new_key = false;
   std::optional<Secret> former_secret;
-  bool is_copy = false;  // and the operator has not said whether it is a backup
-  // It is the last run's only if this machine has seen every write since, and the disk has them
-  // all. 0 if the machine cannot tell.
+  // The folder is a copy, and the operator has not said whether it is a backup.
+  bool is_copy = false;
+  // This equals the last run's value only if this machine has seen every write since, and the disk
+  // has them all. It is 0 if the machine cannot tell.
   uint64_t custody = 0;
-  // How long a server is missed before the others pledge. Until then its return makes up for the
-  // loss of another, and afterwards another may lose power. See journal/pledges.md.
+  // How long a server must be missing before the other two pledge. Until then, its return can make
+  // up for the loss of another. Afterwards, another may lose power without stopping the group. See
+  // journal/pledges.md.
   Duration pledge_after = 1min;
   Limits limits;
   bool reports_activity = false;  // see ActivityReader
-  // A server may be kShards of these, each with its own journal and entropy. All must be
-  // constructed before any is used.
+  // A server may consist of kShards instances, each with its own journal and entropy. All of them
+  // must be constructed before any is used.
   std::optional<size_t> shard;
   std::shared_ptr<Commons> commons;
 
-  // Of the stop that this run ends.
+  // The id of the stop that this run ends.
   uint32_t stop_id() const { return run_step + 1; }
 };
 
@@ -74,7 +77,7 @@ struct ServerConfig {
 struct Counters {
   uint64_t datagrams = 0;
   uint64_t malformed = 0;
-  uint64_t of_other_versions = 0;  // of those, the ones from a server of another release
+  uint64_t of_other_versions = 0;  // the malformed ones that came from a server of another release
   uint64_t handshakes = 0;
   uint64_t votes = 0;
   uint64_t objections = 0;
@@ -85,17 +88,17 @@ struct Counters {
   uint64_t pages_read = 0;
   uint64_t pages_copied = 0;
   uint64_t denied = 0;          // requests of those who are banned or shut out
-  uint64_t refused_calls = 0;   // new ones
-  uint64_t refused_tokens = 0;  // of those
+  uint64_t refused_calls = 0;   // new calls that were refused
+  uint64_t refused_tokens = 0;  // those of them that lacked a token
   uint64_t shed = 0;            // requests that a full queue or a ration has put off
-  uint64_t shed_writes = 0;     // of those
+  uint64_t shed_writes = 0;     // those of them that were hosts' writes
   uint64_t times_forgotten = 0;
   uint64_t records = 0;
   uint64_t loaded_records = 0;
   uint64_t connections = 0;
   uint64_t journal_bytes = 0;
 
-  // Another shard's.
+  // Adds another shard's counters.
   void add(const Counters& other);
 };
 
@@ -140,7 +143,7 @@ enum class Condition : uint8_t {
   kStarting,
   kCatchingUp,
   kServing,
-  // It does nothing in these.
+  // In the following conditions, the server does nothing.
   kDamaged,
   kMisplaced,  // the disk is that of another of three servers. A lone server needs `restore` for it
   kNeedsNewKey,  // the disk is that of one of three, and it is to go on alone under their key
@@ -170,7 +173,8 @@ class Server {
   void handle_datagram(Time now, const Address& from, const Address& source, ByteView datagram,
                        Pace pace = Pace::kKeepingUp);
   void handle_write_done(Time now, bool durable);
-  // Unix time. Give it every second or so, since the clock may have been set. True if it was.
+  // `date` is Unix time. Call this every second or so, because the clock may have been set. Returns
+  // true if it was.
   bool handle_date(Time now, Duration date);
   void poll(Time now);
   Time deadline() const;
@@ -178,29 +182,32 @@ class Server {
   // While the disk is nearly full it takes no new calls, and little from the largest old ones.
   void set_short_of_room(bool is_short);
 
-  // In place of Limits::tokens, which must have had some. With none, nobody may start a call.
+  // Replaces Limits::tokens, which must not have been empty. If the new list is empty, nobody may
+  // start a call.
   void set_tokens(std::vector<std::string> tokens);
 
   // That server's name has come to stand for another address.
   void move_server(size_t server, const Address& address);
   bool hears(size_t partner) const;
-  // Nothing unless it hears that one.
+  // Returns nothing unless this server hears that partner.
   std::optional<Releases> releases_of(size_t partner) const;
 
   // The next record by its id.
   std::optional<Listing> listing_after(Time now, const RecordId& record);
-  // For good, and at the other servers too, unless the call has gone on there.
+  // Removes the record for good, here and at the other servers, unless the call has gone on there.
   void remove(Time now, const RecordId& record);
   bool is_removed_by_quorum(Time now, const RecordId& record);
-  // Takes back a removal that the disk has not confirmed. False if it is too late for that.
+  // Undoes a removal that the disk has not confirmed yet. Returns false if it is too late for that.
   bool withdraw_removal(Time now, const RecordId& record);
-  // Here and at the other servers. False if it holds no such call. See Suspension.
+  // Takes effect here and at the other servers. Returns false if there is no such call. See
+  // Suspension.
   bool set_suspended(Time now, const RecordId& record, bool is_suspended);
   bool has_quorum_for_suspension(Time now, const RecordId& record);
-  // Writes a batch, though it may have nothing to say.
+  // Writes a batch, even an empty one, to find out whether the disk works.
   uint64_t try_disk();
   bool has_synced(uint64_t batch) const;
-  // A server that has just started, or is cut off, would take live calls for idle ones.
+  // False for a server that has just started or is cut off, which would mistake live calls for idle
+  // ones.
   bool knows_what_is_idle(Time now) const;
   // See Calendar.
   std::vector<Stop> stops() const;
@@ -210,12 +217,13 @@ class Server {
   ActivityBatch read_activity(Time now);
   void acknowledge_activity(RowId through);
 
-  // Call this before a stop, and give it a moment. It can then start again beside one partner.
+  // Call this before a stop, and wait for has_retired(). The server can then start again with only
+  // one partner.
   void retire(Time now);
   bool has_retired() const;
 
   Condition condition() const;
-  // The highest that this server is known to have had.
+  // The highest placement that this server is known to have had.
   uint64_t placement() const;
   Counters counters() const;
 
@@ -224,7 +232,7 @@ class Server {
   std::unique_ptr<Parts> parts_;
 };
 
-// What clients know the keeper by.
+// The public key by which clients know the keeper.
 PublicKey key_of(const CipherSuite& suite, const Secret& keeper_secret);
 
 }  // namespace lanternhall::keeper

@@ -16,9 +16,10 @@ using RowId = uint64_t;
 struct Batch {
   RowId after = 0;  // the last row before these
   std::vector<Bytes> rows;
-  std::vector<std::pair<RecordId, Bytes>> heads;   // replace the stored ones
-  std::vector<std::pair<RowId, Bytes>> rewritten;  // likewise, leaving no trace of them
-  Bytes meta;                                      // likewise
+  std::vector<std::pair<RecordId, Bytes>> heads;  // replace the stored ones
+  // Replace stored rows, leaving no trace of the old.
+  std::vector<std::pair<RowId, Bytes>> rewritten;
+  Bytes meta;  // likewise
 };
 
 class Storage {
@@ -31,8 +32,8 @@ class Storage {
   virtual std::optional<Bytes> head(const RecordId& record) = 0;
   // The next record that has a stored head, in the order of their ids.
   virtual std::optional<RecordId> record_after(const RecordId& record) = 0;
-  // Answered later by Server::handle_write_done. One is under way at a time, and one that has
-  // failed is given again.
+  // Server::handle_write_done reports the outcome later. Only one write is under way at a time, and
+  // a batch that has failed is written again.
   virtual void write(std::shared_ptr<const Batch> batch) = 0;
 };
 

@@ -19,7 +19,8 @@ void Trust::start() {
   if (config.restore) grant();
 }
 
-// Copies and empty disks may together lack what was confirmed.
+// Whether no server has its original disk. Restored copies and empty disks together may lack
+// something that was confirmed.
 bool Trust::lacks_original() const {
   const auto is_copied = [](const Partner& one) { return one.posture().is_copy; };
   const auto is_original = [&](const Partner& one) {
@@ -52,7 +53,8 @@ bool Trust::has_retired() const {
          });
 }
 
-// An empty server may be waiting for that one to grow to three again.
+// A server with an empty disk ignores a dismissal, since it may be waiting for that lone server to
+// grow into a group again.
 void Trust::on_dismissal(ByteView datagram) {
   if (partners_.empty() || !context_.notary.accepts_dismissal(partners_[0].own_salt(), datagram))
     return void(++context_.counters.malformed);
@@ -60,8 +62,9 @@ void Trust::on_dismissal(ByteView datagram) {
   if (!meta.distrusted && !meta.is_superseded) context_.journal.commit_meta().is_superseded = true;
 }
 
-// A restored server that has restarted since may be on an old disk itself. Its word then stands
-// only for a partner that cannot have answered beside it.
+// Trusts a partner that the operator has restored. If that partner has restarted since, it may be
+// on an old disk itself, and its word then counts only for a server that cannot have answered
+// clients beside it.
 void Trust::take_operators_word(Partner& partner) {
   Journal& journal = context_.journal;
   if (may_answer() || !partner.is_caught_up() || !partner.posture().is_restored) return;
@@ -112,7 +115,8 @@ void Trust::grant() {
   }
 }
 
-// While a pledge stands, the loss of its holder stops all calls. So none is given for one bad link.
+// While a pledge is in force, the loss of its holder stops all calls. So none is given merely
+// because one link is bad.
 void Trust::review_pledge(Partner& partner) {
   Partner& third = partner.third();
   const bool is_needed =
@@ -127,7 +131,8 @@ void Trust::review_pledge(Partner& partner) {
   }
 }
 
-// A holder whose disk fails could never release it.
+// A server takes a pledge only after a trial write, since a holder whose disk fails could never
+// release it.
 bool Trust::takes_pledge_of(const Partner& partner) {
   Journal& journal = context_.journal;
   std::optional<BatchId>& trial = trial_batches_[partner.index()];

@@ -6,36 +6,42 @@
 
 namespace lanternhall::keeper {
 
-// Whether this run may answer, and with whose answers its own count. Its disk may be old, so it
-// first catches up with both partners, or with one that vouches: that one has all that this server
-// ever confirmed together with the third. If the machine has seen every write since a run that was
-// trusted, it resumes that run beside either partner. models/keeper_pledges.pml checks it.
+// Decides whether this run of a server may answer clients, and with which partner's answers its own
+// count as a quorum.
+//
+// Its disk may be old, so it first catches up with both partners. One partner is enough if it
+// attests, which means that it holds everything that this server ever confirmed together with the
+// third. If this machine has seen every write since a run that was trusted, the disk cannot be old,
+// and the server resumes that run with either partner. models/keeper_pledges.pml checks these
+// rules.
 class Trust {
  public:
   Trust(ServerContext& context, std::deque<Partner>& partners);
-  // Once the partners are there.
+  // Call this once the partners have been constructed.
   void start();
 
   bool may_answer() const {
     return context_.is_trusted && !context_.journal.meta().distrusted && is_placed();
   }
-  // Its answers wait for that.
+  // The decision to trust this run is on disk. Its answers must wait for that.
   bool is_stored() const { return context_.journal.durable_batch() >= stored_in_.value_or(0); }
-  // The one partner that it hears answers too, but a pledge to the third keeps the two apart.
+  // This server and the one partner that it hears both answer, but a pledge to the third keeps them
+  // from forming a quorum.
   bool is_stranded() const;
-  // Before a stop, so that the next run needs only one partner.
+  // Call this before a stop, so that the next run needs only one partner.
   void retire() { is_retiring_ = true; }
   bool has_retired() const;
   // See Notary::dismissal_of().
   void on_dismissal(ByteView datagram);
 
-  // After each message from a partner, and in each poll.
+  // Must be called after each message from a partner, and in each poll.
   void review(Alarm& alarm);
 
  private:
-  // Its folder may be a backup, and no partner has yet made up for that.
+  // The state folder may be a backup, and no partner has made up for that yet.
   bool is_copy() const { return context_.config.is_copy && !context_.is_trusted; }
-  // Until both partners refuse its former machine, one of them could go on with that.
+  // Both partners have stored this server's placement. Until then, one of them could still form a
+  // quorum with its former machine.
   bool is_placed() const {
     return context_.is_lone() || context_.journal.meta().placed >= context_.config.placement;
   }

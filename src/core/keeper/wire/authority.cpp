@@ -5,7 +5,8 @@
 namespace lanternhall::keeper {
 namespace {
 
-// An owned record's id ends with this. An earlier, random one does so once in four billion.
+// The id of a record that has an owner ends with these bytes. An older, random id does so once in
+// four billion.
 constexpr std::array<uint8_t, 4> kOwnedMark{0x6c, 0x68, 0x6f, 0x31};
 
 uint64_t seniority_of(const CipherSuite& suite, const RecordId& record, MemberId holder,
@@ -20,7 +21,7 @@ uint64_t seniority_of(const CipherSuite& suite, const RecordId& record, MemberId
   promotion.endorsement = own;
   if (sponsors == Title::kUnproven || !is_endorsed(suite, record, promotion))
     return Title::kUnproven;
-  // A sponsor can backdate a promotion, but not to before its own.
+  // The moderator who signs a promotion can backdate it, but not to before its own.
   return std::max({sponsors + 1, uint64_t{2}, std::min(own.nonce, Title::kUnproven / 2)});
 }
 

@@ -11,7 +11,8 @@ namespace lanternhall::keeper {
 DeedId id_of(const CipherSuite& suite, const Deed& deed);
 // `salt` tells one owner's calls apart. With no deed, the id is the salt itself.
 RecordId owned_record(const CipherSuite& suite, DeedId deed, const RecordId& salt);
-// The id itself says so, or a guest could pass a call off as one of an earlier release.
+// The id itself shows whether the call has an owner. Otherwise a guest could pass the call off as
+// one of an earlier release.
 bool has_owner(const RecordId& record);
 
 // A promotion's nonce begins with how much of the log its author had applied.
@@ -23,7 +24,8 @@ inline uint64_t promotion_nonce(Position applied, uint64_t unique) {
 struct Authority {
   RecordId salt{};
   Deed deed;
-  // The holder's own, then that of whoever signed it, and so on to the owner or the founder.
+  // The holder's own promotion, then that of whoever signed it, and so on to the owner or the
+  // founder.
   ShortList<Endorsement, 8> promotions;
   // Former moderators whom the holder's log has kicked. It needs no proof, since the holder could
   // sign such a kick at any time.
@@ -39,7 +41,8 @@ struct Title {
   static constexpr uint64_t kUnproven = UINT64_MAX;
 
   MemberId owner = kNobody;
-  // The lower was appointed earlier: 0 is the owner, and 1 another founder.
+  // A lower number means an earlier appointment. The owner has 0, and a founder who is not the
+  // owner has 1.
   uint64_t seniority = kUnproven;
 
   bool is_moderator() const { return seniority != kUnproven; }
@@ -47,7 +50,7 @@ struct Title {
   static void fields(auto& self, auto& codec) { codec.fixed(self.owner, self.seniority); }
 };
 
-// Nothing unless the deed is that record's.
+// Returns nothing unless the deed belongs to that record.
 std::optional<Title> title_of(const CipherSuite& suite, const RecordId& record, MemberId holder,
                               const Authority& authority);
 

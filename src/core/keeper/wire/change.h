@@ -5,7 +5,7 @@
 
 namespace lanternhall::keeper {
 
-// A moderator's consent to one change. It counts once.
+// A moderator's signature on one change. A server accepts each endorsement only once.
 struct Endorsement {
   PublicKey moderator{};
   uint64_t nonce = 0;
@@ -39,8 +39,8 @@ struct Presence {
   }
 };
 
-// The part of an entry that servers can read: what it does to the call's access list. A server
-// stores the entry but ignores a change that lacks the endorsement which it needs.
+// The part of an entry that servers can read, which says what it does to the call's access list. If
+// a change lacks an endorsement that it needs, a server stores the entry but ignores the change.
 struct Change {
   enum class Kind : uint8_t {
     kAdmit,    // a join
@@ -52,7 +52,7 @@ struct Change {
     kLink,     // a new secret. Endorsed
     kCode,     // a new code, which strangers need beside the secret
     kMeeting,  // whoever is first admitted from here on gets no earlier text
-    kDelete,   // the text through its position, or with none all so far. Endorsed
+    kDelete,   // deletes the text up to `position`, or all if that is 0. Endorsed
     kForget,   // a guest of long ago, who is a stranger again
     kRecall,   // a former guest whom an opening of release 0.5.0 left out, or at last nobody.
                // Endorsed by any member, whose word counts only as far back as it may read itself

@@ -17,8 +17,8 @@ namespace lanternhall::keeper {
 
 inline constexpr uint8_t kProtocolVersion = 3;
 
-// A datagram's second byte, whose upper half is its version. A Hello is the same in all, so that
-// any server answers it, and a client can say that they differ.
+// A datagram's second byte, whose upper half is the protocol's version. A Hello is the same in
+// every version, so that any server answers it, and a client can report that their versions differ.
 enum class Type : uint8_t {
   kHello = 0x10,
   kWelcome = kProtocolVersion << 4 | 1,
@@ -70,7 +70,7 @@ struct Welcome {
   uint8_t servers = 0;
   Signature signature{};
   uint64_t cookie = 0;
-  // Of all three servers, since an invite may be from when there was one.
+  // The addresses of all three servers, since an invite may date from when there was only one.
   ShortList<Address, kMaxServers> addresses;
 
   Bytes signed_part() const;
@@ -99,7 +99,7 @@ class Sealer {
   Sealer(const CipherSuite& suite, const Secret& secret, uint64_t first_number)
       : suite_(&suite), secret_(secret), next_(first_number) {}
 
-  // `datagram` is what goes before, in the clear.
+  // `datagram` is the part that goes before the sealed text, and is not encrypted.
   Bytes seal(Bytes datagram, ByteView text);
   uint64_t next_number() const { return next_; }
 
@@ -118,7 +118,7 @@ class Opener {
 
   Opener(const CipherSuite& suite, const Secret& secret) : suite_(&suite), secret_(secret) {}
 
-  // Nothing if it is forged or replayed. `clear` bytes come before the number.
+  // Returns nothing if the datagram is forged or replayed. It has `clear` bytes before its number.
   std::optional<Opened> open(ByteView datagram, size_t clear = Header::kBytes);
 
  private:

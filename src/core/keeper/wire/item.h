@@ -58,9 +58,9 @@ struct Item {
     kEntry,
     kSnapshotPart,
     kBegin,    // of an opening. It empties the access list
-    kListing,  // within one, where an endorsed change is only shown. Elsewhere it only recalls
-    kOpened,   // its end. Until then the chain is a draft
-    kClaim,    // says nothing. Once it is stored, every later reign builds on what it follows
+    kListing,  // part of an opening's access list; outside an opening, only recalls count
+    kOpened,   // the end of an opening, before which the chain is only a draft
+    kClaim,    // empty; once it is stored, every later reign builds on what came before it
     kGap,      // within an opening: nobody had the entries up to its end. A snapshot follows
     kSpent,    // stands in for a part of a snapshot that a later one has replaced
   };
@@ -100,7 +100,7 @@ struct Stamped {
   }
 };
 
-// What a message's items may take, of which each takes at most cost_of().
+// The bytes that a message has for items. Each item takes at most cost_of() of them.
 inline constexpr size_t kItemsBudget = kMaxItemBytes + 20;
 inline size_t cost_of(const Stamped& stamped) {
   return stamped.item.size() + stamped.text.size() + 20;

@@ -11,8 +11,9 @@ struct Runs {
   uint8_t server = 0;
   std::array<Run, kMaxServers> of{};
 
-  // Two replies count together only then. Otherwise one of the servers has restarted between them,
-  // and may have lost what it said before the other could tell it.
+  // Two replies count together only if they agree on each other's runs. Otherwise one of the
+  // servers has restarted between the replies, and may have lost what it said before the other
+  // could tell it.
   bool agree_with(const Runs& other) const {
     return server != other.server && of[server] == other.of[server] &&
            of[other.server] == other.of[other.server];
@@ -46,7 +47,7 @@ struct Certificate {
   // The newest of the voters' logs, which holds all that any earlier host has acknowledged.
   Tip base() const;
   Founding founding(MemberId holder) const;
-  // Its holder is a stranger to that log, and must first close the chat so far to all newcomers.
+  // The holder is a stranger to that log, so it must first close the chat so far to all newcomers.
   bool closes_backlog() const;
 
   static void fields(auto& self, auto& codec) {
@@ -64,7 +65,7 @@ struct BanFilter {
   static void fields(auto& self, auto& codec) { codec(self.bits); }
 };
 
-// A server's word for what it had synced, and for what its holder then was.
+// A server's signed statement of how much it had synced, and of the holder's role at that time.
 struct Receipt {
   Run run = 0;
   uint64_t row = 0;  // of that server's journal
@@ -119,9 +120,9 @@ struct Ballot {
   Reign reign;
   uint32_t hears = 0;
   uint64_t permit = 0;      // see permit_for()
-  bool is_meeting = false;  // the candidate has gone on meeting with others, and so goes first
-  Duration patience{};      // for so long, the call's bursts of loss may hide a living host
-  bool has_a_vote = false;  // of another server
+  bool is_meeting = false;  // the candidate has kept meeting with others, and so goes first
+  Duration patience{};      // for how long the call's bursts of loss may hide a living host
+  bool has_a_vote = false;  // another server has already voted for it
   // To reopen: the newest history that the candidate has looked at, and so may follow.
   uint64_t follows = UINT64_MAX;
   std::optional<Authority> authority;  // to create or reopen a call that has an owner
@@ -142,7 +143,7 @@ struct Append {
   std::optional<Certificate> certificate;  // until the server has it
   Link previous;
   std::vector<Stamped> items;
-  std::vector<uint32_t> written;  // of the first so many items. See Entry
+  std::vector<uint32_t> written;  // for the first items: see Entry::written
 
   static void fields(auto& self, auto& codec) {
     codec(self.reign, self.certificate, self.previous);
@@ -180,8 +181,8 @@ struct Request {
   Duration round_trip{};  // as the client measures it, without the wait for the disk
   std::variant<Ping, Ballot, Append, Read, Stance> body;
   uint32_t date = 0;  // the client's, in seconds
-  // The server's uptime as it was sent, since it may lie long in the socket of one that is frozen.
-  // Without this it is no sign of a host.
+  // The server's uptime at the moment of sending, as the client reckons it. A request may wait for
+  // long in the socket of a frozen server, so one without this does not prove that a host is alive.
   std::optional<Duration> sent;
 
   static void fields(auto& self, auto& codec) {
@@ -214,7 +215,8 @@ struct Progress {
   Reign reign;
   State state = State::kUnclaimed;
   Link reached;  // perhaps in a draft. Only Report::tip counts as stored
-  // So long ago, another server had promised no later reign either. The two are a quorum.
+  // This long ago, another server had promised no later reign either. That server and the sender
+  // are a quorum.
   std::optional<Duration> seconded;
 
   static void fields(auto& self, auto& codec) {
@@ -231,8 +233,8 @@ struct ReadEnd {
   static void fields(auto& self, auto& codec) { codec(self.attempt, self.lacks_it); }
 };
 
-// A server's answer to any request but a stance. It is sent once all that it tells of is synced.
-// One who is shut out learns nothing but that.
+// A server's answer to any request except a Stance. It is sent only once everything that it
+// describes has been synced. A client that is shut out learns nothing else from it.
 struct Report {
   using Answer = std::variant<Ping, Verdict, Progress, ReadEnd>;
 
@@ -242,8 +244,8 @@ struct Report {
   Reign promised;
   Reign certified;
   Holder host;
-  MemberId founder = kNobody;  // of the history
-  MemberId kicker = kNobody;   // of one who is banned
+  MemberId founder = kNobody;  // who began the history
+  MemberId kicker = kNobody;   // who kicked the client, if it is banned
   Duration host_silence{};     // a day, if the server has not timed it
   Tip tip;
   LogEnd end;
@@ -254,15 +256,16 @@ struct Report {
   Answer answer;
   Duration uptime{};
   uint32_t chat_days = 0;       // see Limits
-  uint32_t minutes_behind = 0;  // is the client's date
+  uint32_t minutes_behind = 0;  // how far the client's date is behind the server's
   uint32_t minutes_ahead = 0;
-  bool may_take_back = false;   // the record, from whoever reopened it
+  bool may_take_back = false;   // the client may take the record back from whoever reopened it
   bool is_dormant = false;      // the server has run for kOrdersEndAfter since it last heard a host
   bool is_long_vacant = false;  // the same, since the log last ended a meeting
   bool is_closed = false;       // nobody has joined since the log ended a meeting
   bool wants_recalls = false;   // see Change::Kind::kRecall
   Withheld withheld;
-  // For one who is shut out: its link was the call's once, and is not just newer than this log.
+  // Set for a client that is shut out if its link once was the call's, and is not merely newer than
+  // this log.
   bool link_was_replaced = false;
   Release finalised;     // see Commons
   uint32_t held_ms = 0;  // while it waited for the disk

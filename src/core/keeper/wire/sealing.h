@@ -2,8 +2,9 @@
 
 #include "core/keeper/wire/item.h"
 
-// What keeps a call's entries from the servers. One key seals all of a record's log. The record
-// holds that key wrapped under each secret that the call has had, so any member can get it.
+// The encryption that keeps a call's entries from the servers. One key seals all of a record's log.
+// The record holds that key wrapped under each secret that the call has had, so any member can
+// unwrap it.
 namespace lanternhall::keeper {
 
 inline constexpr size_t kSealBytes = sizeof(uint64_t) + kTagBytes;
@@ -17,7 +18,7 @@ void seal(const CipherSuite& suite, const Secret& key, uint64_t salt, ByteView t
 std::optional<Bytes> unseal(const CipherSuite& suite, const Secret& key, const Item& item);
 // The same for the text that goes with a sealed item.
 Bytes seal_text(const CipherSuite& suite, const Secret& key, ByteView text, const Item& item);
-// Empty if it was withheld, or is not that item's.
+// Returns nothing if the text was withheld, or does not belong to that item.
 Bytes unseal_text(const CipherSuite& suite, const Secret& key, Bytes text, const Item& item);
 
 }  // namespace lanternhall::keeper

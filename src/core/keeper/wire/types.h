@@ -6,12 +6,12 @@
 // The words that the keeper's servers and their clients share. docs/keeper.md has the design.
 namespace lanternhall::keeper {
 
-// What a keeper knows a call by. It outlasts every change of the invite.
+// The id by which a keeper knows a call. It outlasts every change of the invite.
 using RecordId = std::array<uint8_t, 16>;
 using Digest = std::array<uint8_t, 16>;
 using Position = uint64_t;
 
-// One start of one server. Those of one disk rise.
+// Numbers one start of one server. The runs of one disk have rising numbers.
 using Run = uint64_t;
 
 // A keeper is one server or three.
@@ -38,7 +38,7 @@ struct LogEnd {
   static void fields(auto& self, auto& codec) { codec(self.term, self.position); }
 };
 
-// The entries that a server gives to one reader without their text, though it may have that.
+// The range of entries that a server gives one reader without their text, even if it has the text.
 struct Withheld {
   Position after = 0;
   Position through = 0;
@@ -83,7 +83,7 @@ enum class Purpose : uint8_t {
 };
 constexpr bool opens(Purpose purpose) { return purpose >= Purpose::kCreate; }
 
-// What a server makes of a client, going by the list at the end of its own log.
+// The access that a server gives a client, according to the access list at the end of its own log.
 enum class Standing : uint8_t {
   kUnknown,  // too few servers have answered
   kNoRecord,
@@ -91,8 +91,8 @@ enum class Standing : uint8_t {
   kLockedOut,  // not listed, and the door is locked
   kMustWait,   // not listed, and a moderator must admit it
   kBanned,
-  kRemoved,    // by the operator
-  kSuspended,  // likewise, but nothing is erased
+  kRemoved,    // the operator has removed the call
+  kSuspended,  // the operator has suspended the call
   kInDoubt,    // kept out by a list that may be out of date, until the call is reopened
   kForgotten,  // it may read, but the keeper may have lost events, so the call must be reopened
   kAdmitted,
@@ -107,11 +107,11 @@ enum class Refusal : uint8_t {
   kTermTooHigh,
   kOtherHistory,
   kMustReopen,
-  kMayNotReopen,  // it is no moderator, or a host has a receipt for its kick
-  kExists,        // it was to be created
+  kMayNotReopen,  // the candidate is no moderator, or a host has a receipt for its kick
+  kExists,        // the candidate wanted to create a record that already exists
   kServerFull,
   kTooManyNewCalls,  // from this address, for now
-  kNeedsToken,       // the operator's, to create a call
+  kNeedsToken,       // creating a call needs the operator's token
   kRecordFull,
 };
 
