@@ -8,15 +8,17 @@ namespace {
 
 // Long enough for the slots given up in one round to drain before the next.
 constexpr Duration kRoundPause = kDrain + 4 * kHeartbeatInterval;
-// A return any sooner would be a flap.
+// For this long, a member is not advised to move to a parent that it has just left or has failed to
+// reach. That would be flapping.
 constexpr Duration kShunFor = 11 * kReportInterval;
 // A member that is alive has reported by then, and an orphan has settled.
 constexpr Duration kReportDue = 3 * kReportInterval / 2;
-// Once nobody has come or gone for a while, what still changes on the map is mostly noise. A move
-// must then cure a cramped parent or late audio, or help a whole subtree.
+// Once nobody has come or gone for this long, what still changes on the map is mostly noise. A move
+// must then relieve an overloaded parent, cure late audio, or help a whole subtree.
 constexpr Duration kSettlingTime = 8 * kReportInterval;
 constexpr int kSettledMoveCost = 4 * kMoveCost;
-// Each member brings this many moves to the ration, which is also the most saved for each.
+// Moves are rationed. Each member adds this many to the ration, and no more than that can be saved
+// up for each.
 constexpr double kMovesPerMember = 2;
 constexpr double kMovesPerMemberHour = 6;
 
@@ -70,8 +72,8 @@ void Advisor::note_changes(const TreeMap& map) {
   }
 }
 
-// A relay that has just lost all its room is giving its children away by itself. Advice from this
-// map would cross their moves.
+// A relay that has just lost all its room is giving its children away by itself. Advice that is
+// based on this map would conflict with their moves.
 bool Advisor::newly_emptying(const TreeMap& map) {
   const std::vector<MemberId> known = std::exchange(emptying_, {});
   for (int node = 0; node < map.size(); ++node) {
@@ -120,7 +122,8 @@ void Advisor::follow_up(const TreeMap& map) {
   }
 }
 
-// A move takes the advice, three round trips, its easing and a report.
+// A move lasts for the advice, three round trips, its easing and a report. It counts as under way
+// until then.
 bool Advisor::moves_under_way() const {
   return std::ranges::any_of(pending_, [&](const Pending& pending) {
     const auto& [child, from, to] = pending.move;

@@ -7,16 +7,17 @@
 
 namespace lanternhall::tree {
 
-// The root's advice on optional moves: one round at a time, out of a ration for the whole call.
-// A child is free to ignore it, and still does the whole handshake itself.
+// The root's planner for optional moves. It plans one round of moves at a time, within a ration for
+// the whole call, and sends each as advice. A child is free to ignore the advice, and does the
+// whole handoff itself.
 class Advisor {
  public:
   Advisor(Surroundings& around, const Survey& survey) : around_(around), survey_(survey) {}
 
   void on_became_root();
-  // Only while this peer is the root, and is not handing over.
+  // May be called only while this peer is the root, and is not handing over.
   void tick();
-  // Advice that may still be acted on, and that the map does not show yet.
+  // Whether some advice may still be acted on, and the map does not show its result yet.
   bool moves_under_way() const;
 
  private:

@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kAskEvery = 150ms;
 constexpr int kTurnsOfGuidance = 4;
 
-// For one seat to feed this peer, and for the root to answer. A page is slower to connect.
+// The time that one proposed parent has to feed this peer, and that the root has to answer. A page
+// is slower to connect.
 Duration turn(const Transport& transport) {
   return transport.self().profile.page ? 2500ms : 1000ms;
 }
@@ -43,7 +44,8 @@ bool Arrival::is_guided() const {
 MemberId Arrival::tick() {
   const Time now = around_.now();
   const bool is_met = around_.path_to(seat_) == Path::kDirect;
-  // The root may not have known this peer's kind of NAT.
+  // The root may have proposed a parent that this peer cannot reach, since it may not have known
+  // this peer's kind of NAT.
   const Contact* contact = around_.transport.find(seat_);
   if (!is_met && contact != nullptr &&
       !can_meet(contact->profile, around_.transport.self().profile))

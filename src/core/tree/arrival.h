@@ -4,15 +4,16 @@
 
 namespace lanternhall::tree {
 
-// A newcomer to a large call knows only the members that all newcomers know, and those are full. So
-// it goes where the root refers it, and opens that link while its join is being committed.
+// Finds a newcomer's first parent in a large call. The only members that it knows are those that
+// all newcomers know, and they are full. So it asks the root for a referral, and opens a link to
+// that member while its join is being committed.
 class Arrival {
  public:
   explicit Arrival(Surroundings& around) : around_(around) {}
 
   void on(MemberId from, const Referral& referral);
   void on_failed(MemberId candidate);
-  // False until the root has answered, and again if its referrals bring nothing.
+  // False until the root has answered, and false again if its referrals lead nowhere.
   bool is_guided() const;
   // The member to ask now, or kNobody.
   MemberId tick();

@@ -25,7 +25,8 @@ void Departure::tick(bool retiring, MemberId successor) {
   exit.successor = successor;
   if (!succeeded && slots_.active_count() == 0) return;
   around_.alarm.no_later_than(now + kHeartbeatInterval / 2);
-  // The heir has the slot above. A rescue would only take the others somewhere deep.
+  // The heir has taken this peer's slot at its parent. The remaining children go where the plan
+  // says, since a rescue would only put them somewhere deep.
   if (!succeeded && upstream_.parent() == kNobody) {
     if (exit.plan && (exit.plan->heir != kNobody || now >= exit.overdue_at)) close_all(*exit.plan);
     return;
@@ -118,8 +119,8 @@ bool Departure::is_ready(const Plan& plan, const PlannedMove& move) const {
   return true;
 }
 
-// Children move as their parents get ready. Those that are to go below the heir can only book
-// their slots, which open when the heir has taken this peer's, last of all.
+// Children move as their new parents become ready. Those that are to go below the heir can only
+// book their slots. These open last of all, when the heir has taken this peer's slot.
 void Departure::advise(Exit& exit) {
   const Plan& plan = *exit.plan;
   const bool overdue = around_.now() >= exit.overdue_at;

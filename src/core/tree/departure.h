@@ -7,26 +7,28 @@
 
 namespace lanternhall::tree {
 
-// For moves with their easing. A peer that is leaving is gone two seconds after it says so.
+// The time allowed for the children's moves, including their easing. A peer that is leaving is gone
+// two seconds after it says so.
 inline constexpr Duration kTimeForMoves = 3 * media::kPlayable;
 
-// Gives up this peer's place: that of a relay that is going, or of a root whose successor has
-// begun. It plans the tree without it and sends each child there, while the feed goes on.
+// Gives up this peer's place in the tree, when it is a relay that is leaving or a root whose
+// successor has taken over. It plans the tree without this peer, and sends each child to its new
+// parent while the feed goes on.
 class Departure {
  public:
   Departure(Surroundings& around, const Upstream& upstream, Slots& slots, const Survey& survey)
       : around_(around), upstream_(upstream), slots_(slots), survey_(survey) {}
 
-  // `retiring`: this peer is leaving, or about to sleep or to be kicked. `successor` reigns in
-  // this root's stead, or is kNobody.
+  // `retiring` says that this peer is leaving, or is about to sleep or to be kicked. `successor` is
+  // the member that has taken over from this root, or kNobody.
   void tick(bool retiring, MemberId successor);
 
-  // For a root: no child is left that the plan moves.
+  // For a root: every child that the plan moves has gone.
   bool emptied() const;
-  // For a root: where it goes itself, or kNobody.
+  // For a root: the parent that it should take itself, or kNobody.
   MemberId own_seat() const;
 
-  // The survey's map, with what this peer knows better: its own edges, and who has left.
+  // The survey's map, corrected by what this peer knows better: its own edges, and who has left.
   TreeMap present_map() const;
 
  private:
@@ -34,7 +36,7 @@ class Departure {
     Time overdue_at;
     MemberId successor = kNobody;
     std::optional<Plan> plan;
-    std::vector<PlannedMove> made;  // by children, which the map may not show yet
+    std::vector<PlannedMove> made;  // moves that children have made, which the map may not show yet
     MemberId planned_under = kNobody;
     Time advise_at = kLongAgo;
   };

@@ -6,13 +6,13 @@
 
 namespace lanternhall::tree {
 
-// A kick waits a moment for its target's children to move, so that they notice nothing.
-// The wait is bounded, so a target gains nothing by keeping them.
+// Delays a kick for a moment, so that its target's children can move to other parents first and
+// notice nothing. The delay is bounded, so a target gains nothing by keeping its children.
 class Dismissal {
  public:
   Dismissal(Surroundings& around, const Survey& survey) : around_(around), survey_(survey) {}
 
-  // For the host, each time that the kick is offered to the log.
+  // The host calls this each time that the kick is offered to the log.
   bool may_kick(MemberId target) {
     const Time now = around_.now();
     std::erase_if(waits_, [&](const auto& each) { return !is_target(each.first); });

@@ -13,14 +13,16 @@ constexpr Duration kProbation = 500ms;
 constexpr Duration kQuickResend = 15ms;
 constexpr Duration kSlowResend = 200ms;
 constexpr Duration kStaleAnswerInterval = 20ms;
-// A difference this small is within the beacon's own grain.
+// Beacons are too far apart to measure a lag smaller than this.
 constexpr Duration kUnnoticedLag = 2 * kBeaconInterval;
 // Of the time that media has left to be played, this much is kept for jitter and repair.
 constexpr Duration kSpareSlack = 40ms;
-// A candidate that falls behind as fast as we do is below us, or is easing too.
+// If the lag grows by this much more than was first measured, the candidate is falling behind as
+// fast as this peer. It is then below this peer, or is easing too.
 constexpr Duration kLagOvershoot = 100ms;
 constexpr uint32_t kCommitsWorthEasing = 6;
-// Asks are repeated at least eight times in this, so the candidate is gone.
+// An ask is repeated at least eight times within this, so a candidate that has not answered is
+// gone.
 constexpr Duration kGrantWait = 400ms;
 constexpr int kGrantRoundTrips = 4;
 
@@ -60,7 +62,8 @@ void Handoff::begin(MemberId candidate, const Plea& plea) {
                  .generation = attempt.generation,
                  .detail = static_cast<uint64_t>(kind),
                  .lease = less_drift(attempt.lease)});
-  // A root that goes under a relay will hear two hops later, which it need not wait to measure.
+  // A root that moves below a relay will hear everything two hops later. It knows that without
+  // measuring, and begins to ease at once.
   if (planned && upstream_.is_root() && candidate != upstream_.rival()) {
     const Duration lag =
         std::min(around_.round_trip(candidate), around_.media.slack() - kSpareSlack);
@@ -109,7 +112,8 @@ void Handoff::transmit(Attempt& attempt) {
 
 void Handoff::send_commit(Attempt& attempt) {
   const std::vector<Bytes> pages = around_.media.cursor_pages();
-  // After a swap on a standby's audio, this peer's own position is the candidate's.
+  // After a swap that a standby's audio caused, this peer's position is already the candidate's, so
+  // it is not updated.
   if (attempt.generation != upstream_.generation()) attempt.position = upstream_.position();
   const uint32_t last = std::min<uint32_t>(pages.size(), Page::kMost) - 1;
   for (uint32_t number = 0; number <= last; ++number) {
@@ -132,7 +136,8 @@ void Handoff::send_page(const Attempt& attempt, ByteView cursors, Page page) {
   }
 }
 
-// A rescue is repeated well within a round trip: a lost ask would otherwise add one to the gap.
+// A rescue is repeated well within a round trip, since a lost ask would otherwise add a round trip
+// to the gap.
 Duration Handoff::resend_interval(const Attempt& attempt) const {
   if (attempt.phase == Attempt::Phase::kProbing && attempt.most_lag) return kUnnoticedLag;
   if (attempt.planned()) return around_.round_trip(attempt.candidate) / 2 + 2 * kQuickResend;
@@ -210,7 +215,8 @@ bool Handoff::try_swap(MemberId from, const FeedHeader& header, bool stands_in) 
     reject_stale(from, header.generation);
     return false;
   }
-  // Checked here as well as by the timer, which a peer that has slept has not yet run.
+  // The lease is checked here as well as by the timer, because a peer that has just woken has not
+  // run its timers yet.
   if (around_.now() >= attempt->lease_end()) {
     abort(header.generation, AbortReason::kLeaseEnded);
     return false;
@@ -219,7 +225,8 @@ bool Handoff::try_swap(MemberId from, const FeedHeader& header, bool stands_in) 
   const bool is_feasible = stands_in ? upstream_.may_follow_stand_in(label)
                                      : label.better_than(upstream_.position().label);
   if (attempt->phase != Attempt::Phase::kCommitting || !is_feasible) {
-    // A candidate that opens the slot at once sends no grant, though our own feed may stay ahead.
+    // A candidate that opens the slot at once sends no grant, so its feed counts as its answer even
+    // while this peer's old feed is still ahead.
     if (!attempt->planned() && !std::exchange(attempt->answered, true)) around_.run_soon();
     return false;
   }
@@ -255,7 +262,8 @@ void Handoff::swap(const Attempt& winner) {
   listener_.on_swapped(winner);
 }
 
-// Answering the sender's own traffic makes a lost Release cost one round trip, not a lease.
+// Stale traffic is answered with a Release, so that a lost Release costs one round trip and not a
+// whole lease.
 void Handoff::reject_stale(MemberId from, Generation generation) {
   ++around_.context.counters.stale_dropped;
   answer_stale(from, Release{generation, from == rollback_parent()});
@@ -267,7 +275,8 @@ void Handoff::answer_stale(MemberId from, const Release& release) {
   around_.send(from, release);
 }
 
-// So that a candidate that is deeper, or still a little behind, can pass our label.
+// While a move is committing, this peer stops advancing its label, so that a candidate that is
+// deeper or still a little behind can overtake it.
 bool Handoff::holding_label() const {
   const Attempt* move = planned_attempt();
   return move != nullptr && move->phase == Attempt::Phase::kCommitting &&
@@ -305,14 +314,15 @@ void Handoff::on(MemberId from, const ProbeEcho& echo) {
   const Duration near_enough = kUnnoticedLag + around_.round_trip(from) / 2;
   const Duration eased = easing_.applied() + held;
   const Duration lag = eased + behind;
-  // Between two roots the lag is only a bound, so the peer eases what it can afford, and goes.
+  // Between the trees of two roots the lag is known only as an upper bound. So the peer eases as
+  // much as it can afford, and then commits.
   const bool crosses = echo.position.label.epoch > upstream_.epoch();
   if (!crosses && behind > kUnnoticedLag && lag > *attempt->most_lag + kBeaconInterval) {
     return abort(attempt->generation, AbortReason::kTooFarBehind);
   }
   upstream_.expect_lag(behind);
   if (behind >= kUnnoticedLag) ease(std::min(lag, *attempt->most_lag));
-  // A root whose speakers have all gone over has nothing left to ease.
+  // A root whose speakers have all gone over to its successor has nothing left to ease.
   const bool deserted = upstream_.is_root() && around_.now() - around_.media.active_at() > kScan;
   if (behind <= near_enough || deserted || (crosses && eased + near_enough >= *attempt->most_lag)) {
     enter(*attempt, Attempt::Phase::kCommitting);
@@ -333,7 +343,8 @@ void Handoff::on(MemberId from, const Refusal& refusal) {
 bool Handoff::admit(MemberId from, const Pulse& pulse) {
   const FeedHeader& header = pulse.header;
   if (claiming() && from == upstream_.parent()) {
-    // Pulses alone are no feed. If none follows they stop counting, and the search goes on.
+    // Pulses alone are not a feed. If no feed follows them in time they stop counting, and the
+    // search for a parent goes on.
     const bool overdue = around_.now() > upstream_.attached_at() + 2 * around_.answer_time(from);
     return !overdue && header.generation == upstream_.generation() && admit(from, header);
   }
@@ -355,7 +366,8 @@ bool Handoff::admit(MemberId from, const Pulse& pulse) {
   return true;
 }
 
-// A new root has already waited out the silence.
+// A pulse from a new root needs no further wait, since that root has already waited out the old
+// one's silence.
 Time Handoff::swap_due(const Pulse& pulse) const {
   if (upstream_.parent() == kNobody) return kLongAgo;
   if (pulse.stands_in) {
@@ -383,7 +395,8 @@ void Handoff::tick() {
       continue;
     }
     if (around_.now() >= attempt.resend_at) transmit(attempt);
-    // A commit that brings nothing has probably met the loop rule, and the lag only does harm.
+    // A commit that brings no feed has probably been stopped by the loop rule, so the added delay
+    // only does harm.
     if (attempt.planned() && attempt.phase == Attempt::Phase::kCommitting && is_stuck(attempt)) {
       stop_easing();
     }

@@ -8,7 +8,7 @@
 
 namespace lanternhall::tree {
 
-// One try at one candidate, under a generation of its own.
+// One attempt to get one candidate as the parent, under a generation of its own.
 struct Attempt {
   enum class Phase : uint8_t { kPreparing, kProbing, kCommitting };
 
@@ -16,18 +16,18 @@ struct Attempt {
   Generation generation;
   Plea plea;
   Phase phase = Phase::kPreparing;
-  Position position;  // the child's, as it last told the candidate
+  Position position;  // the child's position, as it last told the candidate
   bool answered = false;
   std::optional<Duration> most_lag;  // set by the first echo
   Time began;
   Duration lease{};
   Time resend_at;
-  uint32_t sends = 0;  // in this phase
+  uint32_t sends = 0;  // how often this phase's message has been sent
   uint64_t their_nonce = 0;
   uint64_t our_nonce = 0;
 
   bool planned() const { return plea.planned(); }
-  // Its slot opens by itself, once the candidate's media is ahead.
+  // The candidate holds a slot, which opens by itself once the candidate's media is ahead.
   bool holds_slot() const { return !planned() && answered; }
   // A commit is repeated twice in a little over a round trip.
   bool is_commit_overdue() const { return phase == Phase::kCommitting && sends > 2; }
@@ -47,12 +47,17 @@ class HandoffListener {
   virtual void on_swapped(const Attempt& attempt) = 0;
   // `refusal` is set if the candidate said no.
   virtual void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) = 0;
-  // The parent has ended the edge, and knows of a seat that the map does not show yet.
+  // The parent has ended the edge, and names another parent that the map may not show yet.
   virtual void on_sent_away(MemberId parent, MemberId seat) = 0;
 };
 
-// The child's side of prepare, probe, commit and drain, and the fence on arriving media.
-// Several attempts may be open. The first to deliver a feasible datagram wins, and ends the rest.
+// The child's side of a handoff, and the fence on arriving media.
+//
+// An attempt prepares a slot at a candidate, probes the path both ways, and commits. The child then
+// swaps parents on the first datagram of the new feed, and releases the old parent, which drains.
+// Several attempts may be open at once. The first to deliver a datagram with a better label wins,
+// and ends the others. admit() lets media through only from the active parent, under the active
+// generation.
 class Handoff {
  public:
   Handoff(Surroundings& around, Upstream& upstream, Standby& standby, FeedEasing& easing,
@@ -63,22 +68,23 @@ class Handoff {
         easing_(easing),
         listener_(listener) {}
 
-  // For the seeker alone.
+  // Only Seeker may call this.
   void begin(MemberId candidate, const Plea& plea);
   void abort(Generation generation, AbortReason reason, const Refusal* refusal = nullptr);
   void abort_unplanned(AbortReason reason);
   // Ends every attempt, and the active edge.
   void detach();
-  // It may still hear this peer, and would keep from others a slot that carries nothing.
+  // Releases a parent that this peer no longer hears. It may still hear this peer, and would
+  // otherwise keep a useless slot from others.
   void release_unheard_parent();
   void on_member_gone(MemberId member);
 
-  // Whether the datagram's media may be used. May swap parents first.
+  // Whether the datagram's media may be used. This may first swap to its sender as the new parent.
   bool admit(MemberId from, const FeedHeader& header, bool stands_in = false);
-  // The same for a standby's audio. The swap needs no answer to the claim, which is then repeated
-  // until the feed comes.
+  // The same for a standby's audio. The swap does not wait for an answer to the claim, which is
+  // then repeated until the feed comes.
   bool admit(MemberId from, const Pulse& pulse);
-  // Until then a pulse is refused, since the parent may yet speak.
+  // A standby's pulse is refused until this time, because the parent may still be heard.
   Time swap_due(const Pulse& pulse) const;
   bool claiming() const { return claim_ && claim_->generation == upstream_.generation(); }
   void on_claim_honoured();
@@ -91,10 +97,10 @@ class Handoff {
   std::span<const Attempt> attempts() const { return attempts_; }
   const Attempt* attempt_at(MemberId candidate) const;
   const Attempt* planned_attempt() const;
-  // Its next step is long overdue, though its lease may have time left.
+  // The move's next step is long overdue, although its lease may have time left.
   bool is_stuck(const Attempt& move) const;
-  // The parent before a planned move, until the new one has fed this peer for as long as the old
-  // one keeps the slot.
+  // The parent before the last planned move. It is returned only until the new parent has fed this
+  // peer for as long as the old one keeps the slot.
   MemberId rollback_parent() const;
 
  private:

@@ -9,9 +9,11 @@
 namespace lanternhall::tree {
 
 inline constexpr Duration kBeaconInterval = 20ms;
-// Siblings of a dead root's child are a beacon ahead of it by chance, and are no rescue.
+// How many beacons ahead a member must be to count as a rescue. When the root dies, one of its
+// children can be a single beacon ahead of another by chance.
 inline constexpr uint64_t kRescueLead = 2;
-// Centuries, so only a count from a broken peer is cut short, and no time overflows.
+// This is centuries of beacons, so it limits only a count from a broken peer, and no time
+// overflows.
 inline constexpr uint64_t kMostBeaconsApart = uint64_t{1} << 40;
 
 // Babel's feasibility distance (RFC 8966). A peer's label only ever improves, and a parent's is
@@ -26,8 +28,8 @@ struct Label {
   }
 };
 
-// Where a peer stands. The label may be held still for a move; the pulse never is, so it is the
-// pulse that tells whether the root's packets arrive.
+// How recent a peer's feed is. The label may be held still during a move, but the pulse never is,
+// so only the pulse shows whether the root's packets are arriving.
 struct Position {
   Label label;
   uint64_t pulse = 0;  // newest beacon of label.epoch
@@ -42,8 +44,8 @@ struct Position {
     later.label.beacon = std::min(label.beacon, later.pulse);
     return later;
   }
-  // How much later media gets here. A root goes on with the count that it last heard, so across a
-  // transfer this is the most that any speaker's can be later.
+  // How much later media arrives here than at `other`. A new root continues the count of beacons
+  // that it last heard, so across a transfer this is an upper bound for every speaker.
   Duration behind(const Position& other) const {
     if (pulse >= other.pulse) return {};
     return kBeaconInterval * std::min(other.pulse - pulse, kMostBeaconsApart);

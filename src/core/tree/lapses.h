@@ -19,7 +19,7 @@ class Lapses {
     lapses_.push_back({root, contact->boot, now});
   }
 
-  // Of that member, or of anyone for kNobody.
+  // Counts the recent lapses of that member, or of all members if it is kNobody.
   int count(Time now, MemberId member = kNobody) const {
     return static_cast<int>(std::ranges::count_if(lapses_, [&](const Lapse& lapse) {
       if (now - lapse.at > kMemory || (member != kNobody && lapse.root != member)) return false;

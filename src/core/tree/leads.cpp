@@ -41,10 +41,12 @@ void Leads::hail(const Hail& hail, std::span<const Candidate> ranked, bool widel
   const Path worst_path = widely ? Path::kRelayed : Path::kDirect;
   std::vector<MemberId> due;
   for (const Candidate& candidate : ranked) {
-    // Everyone is called twice in a row, in case of loss, and then gives up its turn.
+    // Each member is hailed twice in a row, in case of loss, and then waits while others get their
+    // turn.
     const Lead lead = of(candidate.id);
     const Duration rest = (is_silent(lead) ? 4 : 1) * media::kPlayable;
-    // A newcomer has a map to go by, and a crowd's hails would all pass the root.
+    // A new page hails only members to which it already has a direct path. It has a map to go by,
+    // and the relayed hails of a crowd would all pass through the root.
     if (hail.position.label.epoch == Epoch{} && around_.transport.self().profile.page &&
         around_.is_in_reach(candidate.id) && around_.path_to(candidate.id) != Path::kDirect) {
       continue;
@@ -56,7 +58,8 @@ void Leads::hail(const Hail& hail, std::span<const Candidate> ranked, bool widel
   }
   const auto others = due.begin() + std::min(std::ssize(due), kHailsInARound);
   std::ranges::stable_sort(others, due.end(), {}, [&](MemberId id) { return of(id).hailed_at; });
-  // Where a whole round has met only silence, many have died, and the dead are not burdened.
+  // If a whole round has met only silence, many members have died. Twice as many are then hailed,
+  // which costs the dead nothing.
   const bool many_dead = std::ssize(silent()) >= kHailsInARound;
   due.resize(std::min(std::ssize(due), (widely || many_dead ? 2 : 1) * kHailsInARound));
   for (const MemberId member : due) {

@@ -9,8 +9,9 @@
 
 namespace lanternhall::tree {
 
-// What a peer has lately learnt of other members as parents, by asking them or by hailing them.
-// A hail takes no slot, and in one round trip sorts the dead, the unfed and the full.
+// What this peer has recently learned about other members as possible parents, by asking them for a
+// slot or by hailing them. A hail takes no slot, and shows within one round trip who is dead, who
+// has no feed and who is full.
 class Leads {
  public:
   struct Lead {
@@ -20,18 +21,19 @@ class Leads {
     Time asked_at = kLongAgo;
     Time rests_until = kLongAgo;
     uint32_t hails = 0;
-    HailReply reply;  // its last, until that has been acted on
+    HailReply reply;  // its last reply, until that has been acted on
   };
 
   explicit Leads(Surroundings& around) : around_(around) {}
 
-  // A blank one for a member that has not been tried.
+  // Returns a blank lead for a member that has not been tried.
   Lead of(MemberId member) const;
   bool rests(MemberId member) const { return around_.now() < of(member).rests_until; }
   // Those that have had time to answer, and have said nothing.
   std::vector<MemberId> silent() const;
 
-  // Hails the best few that are due, and if `widely` as many of those neglected longest.
+  // Hails the few best candidates that are due. With `widely`, it also hails as many of those that
+  // have gone unhailed for longest.
   void hail(const Hail& hail, std::span<const Candidate> ranked, bool widely);
   void on_reply(MemberId member, const HailReply& reply) { entry(member).reply = reply; }
   void forget_the_living();

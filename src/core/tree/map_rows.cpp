@@ -8,7 +8,8 @@ namespace {
 
 constexpr size_t kMostRowBytes = 10;
 constexpr size_t kBytesOfChanges = 950;
-// A new root sends the rows that it has not changed at this pace, beside the repair that it leads.
+// A new root sends the rows that it has not changed only this many at a time, since it is busy
+// repairing the tree.
 constexpr size_t kRepeatedAtOnce = 40;
 constexpr uint8_t kPinned = 0x80;
 
@@ -72,7 +73,7 @@ bool MapRows::read_whole(uint64_t number, ByteView bytes) {
   return true;
 }
 
-// The rows of a map that was small share a number, and so must share a message.
+// The rows of a map that was sent whole share one change number, and so must go in one message.
 uint64_t MapRows::write_changes(uint64_t since, Writer& out) const {
   std::vector<std::pair<uint64_t, size_t>> changes;
   for (size_t row = 0; row < rows_.size(); ++row) {

@@ -17,7 +17,7 @@ inline constexpr uint32_t kLargestCount = UINT16_MAX;
 inline constexpr Duration kAgeUnit = 10ms;
 inline constexpr Duration kUnheardUnit = 50ms;
 
-// What silence a child should expect of its parent.
+// Tells a child how long a silence to expect from its parent.
 struct Rhythm {
   static constexpr uint8_t kMostPatience = 63;
   static constexpr Duration kPatienceUnit = 20ms;
@@ -53,8 +53,8 @@ enum class Approach : uint8_t {
 // What a child asks of a candidate.
 struct Plea {
   Approach approach = Approach::kMove;
-  bool desperate = false;          // a slot without video will do
-  MemberId parent_gone = kNobody;  // or going, so that its slot at the candidate may be had
+  bool desperate = false;          // the child will accept a slot without video
+  MemberId parent_gone = kNobody;  // its parent is gone or going, so it may take that parent's slot
   uint32_t spare = 0;              // children that the asker could still take
 
   bool planned() const { return approach == Approach::kMove; }
@@ -81,7 +81,7 @@ struct Grant {
 
 enum class RefusalReason : uint8_t { kFull, kAncestor, kUnfed, kStale, kNoSlot };
 
-// The generation has no slot here, and never will have.
+// Says that this generation has no slot at the sender, and never will have.
 struct Refusal {
   Generation generation;
   RefusalReason reason = RefusalReason::kFull;
@@ -118,7 +118,8 @@ struct ProbeEcho {
   }
 };
 
-// A relay of many cameras sends its cursors in several asks, and the feed opens once all have come.
+// A relay of many cameras needs several messages for its cursors. The feed opens once all have
+// come.
 struct Page {
   static constexpr uint32_t kMost = 4;
 
@@ -157,8 +158,8 @@ struct Rescue {
   }
 };
 
-// The same from a child that has one, but must leave it without the time for a probe. The slot
-// waits until the candidate's media is ahead of the child's, and need not have video.
+// Like Rescue, but from a child that still has a feed and must leave it with no time for a probe.
+// The slot waits until the candidate's media is ahead of the child's, and need not have video.
 struct Booking {
   Generation generation;
   Duration lease{};
@@ -180,8 +181,8 @@ struct Hail {
 };
 
 struct HailReply {
-  bool ahead = false;   // has packets from the root that the asker has not
-  bool rooted = false;  // the same, or has them from another root
+  bool ahead = false;   // the sender has packets from the root that the asker lacks
+  bool rooted = false;  // it is ahead, or has packets from another root
   bool has_room = false;
   bool has_audio_room = false;
   bool retiring = false;  // so it will let its turn to be the root pass
@@ -203,7 +204,7 @@ struct Reserve {
   MemberId covers = kNobody;  // the asker's parent
   Epoch epoch;
   bool wants_audio = false;
-  bool lossy = false;    // its feed or its pulses are, so it wants one for each beacon
+  bool lossy = false;    // its feed or its pulses are lossy, so it wants a pulse for each beacon
   bool sparing = false;  // it takes sound alone, and wants a pulse only in answer to this
   static void fields(auto& self, auto& codec) {
     codec(self.generation, self.ask, self.covers, self.epoch, self.wants_audio, self.lossy,
@@ -211,10 +212,10 @@ struct Reserve {
   }
 };
 
-// From a standby, once for each beacon or for every few.
+// A standby's sign of life to the child, sent for each beacon or for every few.
 struct Pulse {
   FeedHeader header;
-  uint32_t ask = 0;  // the latest that it has granted
+  uint32_t ask = 0;  // the latest request that the standby has granted
   ByteView audio;    // what has come since the last pulse
   // The sender is the backup and misses the root, so the audio is straight from the speakers.
   bool stands_in = false;
@@ -226,9 +227,9 @@ struct Pulse {
 
 // From a child of the root to the backup: the root of this epoch has fallen silent.
 struct Accuse {
-  Position position;          // the last that it gave
+  Position position;          // the last position that the root gave
   Duration limit{};           // the silence at which this child would take over
-  Duration lost_in_bursts{};  // of its feed, in the last moments
+  Duration lost_in_bursts{};  // how much of its feed bursts of loss have taken lately
   static void fields(auto& self, auto& codec) {
     codec(self.position, self.limit, self.lost_in_bursts);
     codec.require(self.limit <= kLongestLease && self.lost_in_bursts <= kLongestLease);
@@ -238,7 +239,7 @@ struct Accuse {
 // From a root to each member that does not follow it.
 struct Proclaim {
   Epoch epoch;
-  Epoch overrules;  // whose root must yield, however many members it has
+  Epoch overrules;  // the root of this epoch must yield, however many members it has
   uint32_t members = 0;
   std::optional<MemberId> root;  // set if a member passes it on to its own root
   static void fields(auto& self, auto& codec) {
@@ -253,17 +254,17 @@ struct Summons {
   static void fields(auto& self, auto& codec) { codec(self.epoch, self.members); }
 };
 
-// The successor has all of those links that can be had.
+// The successor's answer to Summons, once it has opened all of those links that can be opened.
 struct Linked {
   Epoch epoch;
   static void fields(auto& self, auto& codec) { codec(self.epoch); }
 };
 
-// From the root of this epoch to its successor: take over now.
+// The root of this epoch tells its successor to take over now. This is called crowning it.
 struct Crown {
   Epoch epoch;
   std::optional<control::TransferTicket> ticket;  // if the transfer was asked for
-  bool last_resort = false;                       // the root is going, and all the others rest
+  bool last_resort = false;  // the root is leaving, and all other members are about to sleep
   static void fields(auto& self, auto& codec) { codec(self.epoch, self.ticket, self.last_resort); }
 };
 
@@ -277,7 +278,8 @@ struct CrownRefusal {
   }
 };
 
-// To a root: a member has followed this higher epoch, and can come back only under one above it.
+// Tells a root that a member has followed this higher epoch, and so can return only if the root
+// takes an epoch above it.
 struct Stranded {
   Epoch epoch;
   static void fields(auto& self, auto& codec) { codec(self.epoch); }
@@ -304,11 +306,11 @@ struct Renew {
   }
 };
 
-// What speaks against making a member the root.
+// The reasons against making a member the root.
 struct Reluctance {
   Intent intent : 5;
   bool stays : 1;   // it hosts, and keeps that role for now though another is the root
-  bool apart : 1;   // it hears nobody who is near
+  bool apart : 1;   // it hears no member that is near it
   bool capped : 1;  // it limits what it receives, and a root receives every camera
   friend bool operator==(const Reluctance&, const Reluctance&) = default;
 };
@@ -349,8 +351,9 @@ struct MapUpdate {
   }
 };
 
-// The same in a large call, with only the rows that have changed. `update.version` is the newest of
-// which the sender has heard, and `update.entries` has the changes after `since` up to `through`.
+// A MapUpdate for a large call, with only the rows that have changed. `update.version` is the
+// newest version that the sender has heard of. `update.entries` has the changes after `since`, up
+// to `through`.
 struct MapChanges {
   MapUpdate update;
   uint64_t since = 0;
@@ -367,18 +370,19 @@ struct Referral {
   static void fields(auto& self, auto& codec) { codec(self.seat); }
 };
 
-// The newcomer still wants its seat, or another if that is the one which has failed.
+// The newcomer still needs a referral. `failed` names the last one if that did not work.
 struct SeatAsk {
   MemberId failed = kNobody;
   static void fields(auto& self, auto& codec) { codec(self.failed); }
 };
 
-// A plan's word to one member, from the root or from a peer above it. Its feed goes on meanwhile.
+// Advises one member to move. It comes from the root or from a peer above that member, whose feed
+// goes on meanwhile.
 struct Advice {
   enum Kind : uint8_t {
     kOptional,
-    kPressed,  // `from` is going
-    kBook,     // and `to` can feed the member only once it has gone
+    kPressed,  // `from` is leaving
+    kBook,     // `from` is leaving, and `to` has room only once it has gone
     kMakeWay,  // `from` is to be the root, and needs the slot
   };
   MemberId from = kNobody;
@@ -399,14 +403,14 @@ struct Dismiss {
   }
 };
 
-// The way of an ask that goes up the tree, which its refusal takes back.
+// The route of a request that goes up the tree. A refusal takes the same route back.
 struct Detour {
   control::Seat asker;
-  ShortList<MemberId, 17> way;  // those who have had it, and so at last the host
+  ShortList<MemberId, 17> way;  // the members that have passed it on, ending with the host
   static void fields(auto& self, auto& codec) { codec(self.asker, self.way); }
 };
 
-// Only the host of its term starts a transfer for it, so a late copy can start nothing.
+// Asks the host for a transfer. Only the host of `term` acts on it, so a late copy starts nothing.
 struct TransferAsk {
   Term term = 0;
   uint64_t number = 0;
@@ -428,7 +432,7 @@ enum class TransferFailure : uint8_t {
   kTimedOut
 };
 
-// It holds unless the log, up to `as_of`, says that the request was carried out.
+// The refusal is final unless the log, up to `as_of`, says that the request was carried out.
 struct TransferRefusal {
   uint64_t number = 0;
   TransferFailure why = TransferFailure::kBusy;

@@ -61,7 +61,7 @@ void MoveRequest::shut_down() {
   if (requested_) answer(kNoLongerInCall);
 }
 
-// Of two that ask for each other, one must give way.
+// If two members each ask to move below the other, one must give way.
 bool MoveRequest::would_be_crossed_by(MemberId member) const {
   if (!requested_ || requested_->named == kNobody) return false;
   if (requested_->gave_way && !requested_->begun) return false;
@@ -108,7 +108,8 @@ void MoveRequest::on_swapped(const Attempt& attempt) {
 
 void MoveRequest::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
   if (!attempt.planned() || !begun()) return;
-  // The new parent's map may be a move behind, too. At the commit it is that parent who has moved.
+  // The new parent's map may be one move out of date, so the first such refusal is retried. At the
+  // commit, the refusal means that this parent has really moved.
   if (refusal != nullptr && refusal->reason == RefusalReason::kAncestor &&
       attempt.phase != Attempt::Phase::kCommitting && !std::exchange(requested_->gave_way, true)) {
     requested_->begun = false;

@@ -19,7 +19,7 @@ class MoveRequest {
   void tick();
   void shut_down();
   bool begun() const { return requested_ && requested_->begun; }
-  // The member would bring the parent that is asked for below this peer, were it to move here.
+  // Whether moving that member under this peer would also put the requested parent below this peer.
   bool would_be_crossed_by(MemberId member) const;
 
  private:
@@ -28,7 +28,7 @@ class MoveRequest {
     MemberId named;  // kNobody for the best other parent
     Time give_up_at;
     bool begun = false;
-    bool gave_way = false;  // it is tried once more, at `give_up_at`
+    bool gave_way = false;  // it gave way to another move, and is tried once more at `give_up_at`
   };
 
   void start_requested();

@@ -26,7 +26,7 @@ class NameWait {
     held_at_ = around_.now();
   }
 
-  // Gives the request once. Refuses it if its time is up.
+  // Returns the request, once, when its member is known. Refuses it if its time is up.
   std::optional<Named> take() {
     if (!request_) return std::nullopt;
     const Member* member = around_.call.roster().find(request_->target);

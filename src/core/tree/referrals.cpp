@@ -10,8 +10,9 @@ constexpr Duration kMapServesFor = 100ms;
 constexpr Duration kArrivesWithin = 1s;
 constexpr ptrdiff_t kCrowd = 10;
 
-// So many newcomers would all pick the same seats from the map, and ask for them through the root.
-// A few do better by themselves, since they try first where they are connected already.
+// This many newcomers would all pick the same parents from the map, and ask for them through the
+// root. So the root assigns them. A few do better by themselves, since they first try the members
+// to which they are already connected.
 bool is_crowded(const Transport& transport, const Survey& survey) {
   const auto waits = [&](const Contact& contact) {
     return contact.profile.page && contact.path != Path::kNone &&
@@ -22,7 +23,8 @@ bool is_crowded(const Transport& transport, const Survey& survey) {
 
 }  // namespace
 
-// The second best now and then, so that those refused together do not meet again.
+// Sometimes names the second best parent, so that children who were refused together do not compete
+// again.
 MemberId Referrals::refer(MemberId child) {
   const TreeMap map = survey_.map();
   const int node = map.index_of(child);
@@ -58,8 +60,8 @@ void Referrals::on(MemberId from, const SeatAsk& ask) {
   around_.send(from, Referral{seat});
 }
 
-// A hundred newcomers may ask before the map shows the first, so the root counts the seats that it
-// has given away.
+// A hundred newcomers may ask before the map shows the first of them, so the root counts the slots
+// that it has promised.
 MemberId Referrals::seat_for(MemberId newcomer, MemberId failed) {
   const Time now = around_.now();
   std::erase_if(promised_, [&](const Promised& old) {

@@ -13,7 +13,7 @@ class Referrals {
   Referrals(Surroundings& around, const Upstream& upstream, const Survey& survey)
       : around_(around), upstream_(upstream), survey_(survey) {}
 
-  // Or kNobody.
+  // Returns kNobody if it knows of no parent with room.
   MemberId refer(MemberId child);
   void on(MemberId from, const Hail& hail);
   void on(MemberId from, const SeatAsk& ask);
@@ -31,8 +31,8 @@ class Referrals {
   Surroundings& around_;
   const Upstream& upstream_;
   const Survey& survey_;
-  std::vector<Promised> promised_;  // to newcomers
-  std::optional<TreeMap> map_;      // as it will be once they have arrived
+  std::vector<Promised> promised_;  // the parents that newcomers have been referred to
+  std::optional<TreeMap> map_;      // the map as it will be once they have arrived
   Time map_read_at_ = kLongAgo;
 };
 

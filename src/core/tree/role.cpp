@@ -5,25 +5,28 @@
 namespace lanternhall::tree {
 namespace {
 
-// Longer than a Wi-Fi stall. A root that hears nobody for this long falls silent, so that it is
-// replaced: its children could not tell that it no longer hears the speakers.
+// A root that hears nobody for this long stops sending, so that it is replaced. Its children could
+// not otherwise tell that it no longer hears the speakers. The time is longer than a Wi-Fi stall.
 constexpr Duration kDeafAfter = 700ms;
-// For the children of a root that stalled to say whom they follow.
+// The time that the children of a root that has stalled need to say whom they now follow.
 constexpr Duration kCountSettles = 300ms;
-// Two roots that hear each other have decided by then.
+// Two roots that can hear each other have decided within this time which of them stays.
 constexpr Duration kMeetWithin = 1s;
 // Once the servers answer, the members that they list have been reached by then.
 constexpr Duration kFoundWithin = 1500ms;
-// Then it stops without a parent. What it still sends may be what keeps its asks from getting out.
+// A root that has lost stops after this long even if it has found no parent. What it still sends
+// may be what keeps its asks from getting out.
 constexpr Duration kYieldFor = 1500ms;
 static_assert(kTimeForMoves + kYieldFor < kLongestOverlap);
-// Of the uplink. Maps go ahead of video, and would leave it nothing.
+// The share of the uplink for telling members of a transfer. Maps are sent ahead of video, and
+// would otherwise leave it nothing.
 constexpr double kShareForTelling = 0.1;
 constexpr size_t kMapBytes = 100;
 constexpr size_t kMapBytesForAMember = 8;
 // Those who talk come first. The other cameras link to the successor during the transfer.
 constexpr size_t kSpeakersLinkedFirst = 3;
-// Than the rest of a transfer's preparation. Two phones need up to 2 s to connect.
+// How much longer the preparation of a transfer may take while links are still opening. Two phones
+// need up to 2 s to connect.
 constexpr Duration kLinksTakeLonger = 1s;
 constexpr size_t kMostProclaimedTo = 40;  // in one round, in a large call
 
@@ -60,7 +63,8 @@ void Role::become(State next, const Epoch& overrules) {
     take_epoch(overrules);
     listener_.on_became_root();
   } else if (reigning() && resumes) {
-    // Above the epoch that a successor may have taken unheard.
+    // The new epoch must be above the one that the successor may have taken without this root
+    // hearing of it.
     highest_ = std::max(highest_, upstream_.epoch());
     ++highest_.count;
     take_epoch();
@@ -82,7 +86,8 @@ void Role::take_epoch(const Epoch& overrules) {
 }
 
 void Role::tick() {
-  // Not before its children have gone, who would wait for it to find a parent.
+  // A root that hears nobody steps down only once its children have gone, since they would wait for
+  // it to find a parent.
   if (cannot_serve()) unable_at_ = around_.now();
   if (unable_at_ == around_.now() && slots_.active_count() == 0) step_down();
   root_failure_.tick();
@@ -117,7 +122,8 @@ bool Role::is_all_that_is_left() const {
          around_.now() - unable_at_ >= kFoundWithin;
 }
 
-// A host needs a root even if it feeds nobody, but one that departs leaves that to its successor.
+// Whether this peer may become the root. A host may even if it feeds nobody, since it needs a root.
+// A departing host leaves that to its successor, if it has one.
 bool Role::eligible() const {
   const CallView& call = around_.call;
   if (!call.is_present() || cannot_serve()) return false;
@@ -148,7 +154,7 @@ void Role::on(MemberId from, const HailReply& reply) {
 
 void Role::on(MemberId from, const Summons& summons) {
   if (from != upstream_.root() || summons.epoch != upstream_.epoch()) return;
-  // Each question opens a link, so all are asked.
+  // Asking about a member opens a link to it, so all of them are asked about.
   const auto is_connecting = [this](MemberId member) { return around_.is_connecting_to(member); };
   if (std::ranges::count_if(summons.members, is_connecting) == 0)
     around_.send(from, Linked{summons.epoch});
@@ -183,13 +189,14 @@ void Role::on(MemberId from, const CrownRefusal& refusal) {
 // ---- Reigning, and meeting another root ----
 
 void Role::step(const Reigning& /*reigning*/) {
-  // It was the root only as the host. Its calls would keep any member that can feed from starting.
+  // This peer was the root only because it was the host. Its proclamations would keep a member that
+  // can feed others from taking over.
   if (!takes_children() && !around_.call.hosting) return become(Following{});
   if (loses_meeting()) become(Yielding{kNobody, around_.now() + kYieldFor});
 }
 
-// Only the lower epoch decides, and a root that is overruled does not answer back. So a meeting
-// ends after one raise at most.
+// When two roots meet, only the one with the lower epoch decides, and a root that is overruled does
+// not answer back. So they settle it with one new epoch at most.
 bool Role::loses_meeting() {
   const MemberId rival = upstream_.rival();
   if (rival == kNobody || !reign_.challenge) {
@@ -213,7 +220,7 @@ void Role::on(MemberId sender, const Proclaim& proclaim) {
     return;
   }
   highest_ = std::max(highest_, proclaim.epoch);
-  // Its members need a moment to follow it, and may then say that they are fed.
+  // The rival's members need a moment to follow it, and may then say that they are fed.
   if (upstream_.note_rival(from, proclaim.epoch)) root_failure_.reassure();
   if (!upstream_.is_root() || from != upstream_.rival()) return;
   if (!reign_.challenge) reign_.challenged_at = reign_.proclaim_at = around_.now();
@@ -221,8 +228,9 @@ void Role::on(MemberId sender, const Proclaim& proclaim) {
   around_.run_soon();
 }
 
-// Two roots may have no path to each other. A member that goes on hearing the larger one brings
-// about what their meeting would have: that one's epoch is the higher, and its own root yields.
+// Two roots may have no path to each other. A member that keeps hearing the root of the larger tree
+// then brings about what their meeting would have: that root gets the higher epoch, and the
+// member's own root yields.
 void Role::introduce(MemberId other, Proclaim proclaim) {
   const Time now = around_.now();
   if (other == upstream_.root()) return;
@@ -241,8 +249,8 @@ void Role::introduce(MemberId other, Proclaim proclaim) {
   around_.send(upstream_.root(), proclaim);
 }
 
-// The same for a member whose own tree is the larger, if it could feed the other root. Of two equal
-// trees, one waits longer, so that they do not outbid each other.
+// Does the same for a member whose own tree is the larger, if it could feed the other root. If the
+// trees are equal, one side waits longer, so that they do not outbid each other.
 void Role::invite(MemberId other, const Proclaim& proclaim, uint32_t own) {
   if (slots_.room().audio_only == 0) return;
   const bool defers = own == proclaim.members && upstream_.root() < other;
@@ -267,8 +275,8 @@ void Role::on(MemberId /*from*/, const Stranded& stranded) {
   around_.run_soon();
 }
 
-// A root that can feed nobody loses to any that can. A deaf one feeds nobody, whatever slots it
-// has.
+// The size of this root's tree, by which two roots are compared. A root that can feed nobody loses
+// to any that can. One that hears nobody counts as feeding nobody, whatever slots it has.
 uint32_t Role::members() const {
   if (around_.transport.budget().deaf) return 0;
   uint32_t count = takes_children() ? 1 : 0;
@@ -292,7 +300,8 @@ Audience Role::audience() const {
   return hears && !around_.transport.budget().deaf ? Audience::kCall : Audience::kUnheard;
 }
 
-// In every state of a root: its beacon, and its call to those who do not follow it.
+// Runs in every state of a root. It sends the beacon, and proclaims the root to members that do not
+// follow it.
 void Role::originate() {
   const Time now = around_.now();
   const MemberId rival = upstream_.rival();
@@ -300,8 +309,8 @@ void Role::originate() {
   if (upstream_.beat() && now >= reign_.proclaim_at) {
     reign_.proclaim_at = now + std::clamp<Duration>((now - reign_.began) / 2, kHeartbeatInterval,
                                                     kLongestProclaimInterval);
-    // The rival first, since a full link drops the end of a burst. Speakers who have gone over to
-    // it must know that some members have not.
+    // The rival comes first, since a full link drops the end of a burst. Speakers who have gone
+    // over to the rival must learn that some members have not.
     std::vector<MemberId> speakers;
     if (rival != kNobody) {
       proclaim_to(rival);
@@ -320,7 +329,7 @@ void Role::originate() {
 }
 
 // Most members of a large call learn of a new root from their feed. Speakers and orphans cannot
-// wait for that, and the lot picks among the rest.
+// wait for that, so they are told first, and the rest are picked at random.
 void Role::keep_most_concerned(std::vector<MemberId>& members) {
   if (!around_.transport.is_large_call() || members.size() <= kMostProclaimedTo) return;
   const std::vector<MemberId> speakers = around_.media.uploaders();
@@ -360,7 +369,8 @@ void Role::call_off(MemberId successor) {
 Role::HandingOver Role::phase(MemberId successor, TransferPhase phase) const {
   Duration length = kReportInterval + 6 * around_.round_trip(successor);
   if (phase == TransferPhase::kProbe) {
-    // Ahead of the crown, each speaker must hear of the successor, and be asked by it for video.
+    // Before the successor is crowned, each speaker must have time to hear of it, and to be asked
+    // by it for video.
     Duration farthest{};
     for (const MemberId speaker : around_.media.uploaders()) {
       farthest = std::max(farthest, around_.round_trip(speaker));
@@ -402,7 +412,8 @@ void Role::step(HandingOver& transfer) {
 
 void Role::prepare(HandingOver& transfer) {
   const Time now = around_.now();
-  // The last root must have gone first, or transfers in a row would keep two roots for good.
+  // The previous root must have stepped down first, or a series of transfers would leave the call
+  // with two roots for good.
   if (survey_.predecessor() != kNobody) {
     transfer.ends = std::max(transfer.ends, now + kReportInterval);
     return;
@@ -437,7 +448,8 @@ bool Role::has_its_links(HandingOver& transfer) {
   return false;
 }
 
-// Once the successor reigns, its children cannot come back to the old tree to make room.
+// Makes room at the successor before it is crowned, since its children cannot move back to the old
+// tree once it is a root.
 bool Role::clears_the_way(HandingOver& transfer) {
   if (around_.now() < transfer.repeat_at) return false;
   transfer.repeat_at = around_.now() + 2 * kHeartbeatInterval;
@@ -449,8 +461,8 @@ bool Role::clears_the_way(HandingOver& transfer) {
   return !move;
 }
 
-// The map may come down the tree too late, so it goes to those concerned. It only smooths the
-// change, which the crown makes, so it takes no room in a queue.
+// Sends the map directly to those whom the transfer concerns, since it may come down the tree too
+// late. The map only smooths the change, which the crown makes, so it is never queued.
 void Role::tell_of(HandingOver& transfer) {
   if (around_.now() < transfer.repeat_at || upstream_.rival() != kNobody) return;
   transfer.repeat_at = around_.now() + kHeartbeatInterval;
@@ -505,7 +517,8 @@ void Role::step(const Yielding& yielding) {
   if (around_.now() >= yielding.ends) become(Following{});
 }
 
-// The next run's datagrams would pass for the winner's. A transfer begins again with that run.
+// If the winner restarts, its next run's datagrams would be mistaken for signs that it still
+// reigns. A transfer to it begins again with that run.
 void Role::on_restart(MemberId member) {
   if (!has_lost() || member != upstream_.rival()) return;
   upstream_.forget_rival();
@@ -513,9 +526,10 @@ void Role::on_restart(MemberId member) {
   become(Reigning{});
 }
 
-// A root that has lost takes the call back only from the dead. The winner's proclamations prove
-// too little by their absence: taking on a tree is what fills its link, and to outbid it then
-// starts a duel. Any word from it counts, and so does any member that it feeds.
+// A root that has lost takes the call back only if the winner is dead. Missing proclamations do not
+// prove that, because taking on a tree is just what fills the winner's link, and outbidding it then
+// would start a duel. So any datagram from the winner counts as a sign of life, and so does any
+// member that it feeds.
 bool Role::winner_lives() {
   if (const Contact* winner = around_.transport.find(upstream_.rival())) {
     upstream_.confirm_rival(winner->last_heard);

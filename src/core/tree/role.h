@@ -10,10 +10,11 @@
 
 namespace lanternhall::tree {
 
-// The life of a root, from taking over to having a parent again. docs/protocol.md draws it.
+// The state machine of the root's role, from taking over until this peer has a parent again.
+// docs/protocol.md has a diagram.
 //
-// Nobody votes, so two roots may live at once. The epoch fences the older at each peer that has
-// followed the newer, and when two meet, the one with more members stays.
+// Nobody votes for a root, so two roots may exist at once. At each peer that has followed the newer
+// one, the epoch fences off the older. When two roots meet, the one with more members stays.
 //
 // Each state holds its own deadline and has one step(). Only become() changes the state.
 class Role {
@@ -22,7 +23,8 @@ class Role {
    public:
     virtual ~Listener() = default;
     virtual void on_became_root() = 0;
-    // A transfer was called off. A successor that was crowned may have taken over unheard.
+    // A transfer was called off. If the successor had been crowned, it may have taken over without
+    // this peer hearing of it.
     virtual void on_transfer_failed(MemberId successor, bool crowned) = 0;
   };
 
@@ -51,10 +53,11 @@ class Role {
   void on_restart(MemberId member);
   void tick();
 
-  // Only while reigning(). `at_once` does not wait for the successor's seat or for moves.
+  // May be called only while reigning(). With `at_once`, it waits neither for the successor's seat
+  // in the council nor for moves.
   void hand_over(MemberId successor, bool at_once,
                  const std::optional<control::TransferTicket>& ticket = {});
-  // Ends a transfer to this member, unless it may have been crowned.
+  // Cancels a transfer to this member, unless it may already have been crowned.
   void call_off(MemberId successor);
   // This peer is about to swap to a parent, or to end.
   void step_down();
@@ -63,11 +66,11 @@ class Role {
   bool reigning() const { return std::holds_alternative<Reigning>(state_); }
   bool seeks_parent() const { return !upstream_.is_root() || yielding(); }
   bool may_soon_take_over() const { return root_failure_.may_soon_take_over() && eligible(); }
-  // A transfer cannot wait for the best moment.
+  // This root must hand over now, and cannot wait for the best moment.
   bool hurried() const { return departing() || around_.host_role.must_hand_over(); }
-  // Of a transfer that is under way, or kNobody.
+  // The successor in a transfer that is under way, or kNobody.
   MemberId successor() const;
-  // The same, once it is known to have taken over.
+  // The successor, but only once it is known to have taken over.
   MemberId reigning_successor() const;
 
  private:
@@ -80,30 +83,30 @@ class Role {
     MemberId successor;
     TransferPhase phase;  // up to kCommit, in which the successor is crowned
     Time ends;
-    bool crowned;  // this run of the successor, or an earlier one
+    bool crowned;  // this or an earlier run of the successor has been crowned
     Time repeat_at = kLongAgo;
     Time summon_at = kLongAgo;
-    bool linked = false;  // the successor has said so
+    bool linked = false;  // the successor has reported that its links are open
   };
   // The successor reigns, and this root's children cross to its tree.
   struct Draining {
     MemberId successor;
     Time ends;
   };
-  // It feeds whoever is left, and looks for a parent in the other tree.
+  // This former root still feeds its remaining children, and looks for a parent in the other tree.
   struct Yielding {
     MemberId successor;  // kNobody unless it has crowned one
     Time ends;
   };
   using State = std::variant<Following, CallingRoll, Reigning, HandingOver, Draining, Yielding>;
 
-  // What belongs to one epoch of this peer's own.
+  // The state that belongs to one of this peer's own epochs as the root.
   struct Reign {
     Epoch overrules;
     Time began;
     Time proclaim_at = began;
-    std::optional<Proclaim> challenge;  // the latest from a root of a higher epoch
-    Time challenged_at = kNever;        // the first
+    std::optional<Proclaim> challenge;  // the latest message from a root with a higher epoch
+    Time challenged_at = kNever;        // when the first such message came
   };
 
   void become(State next, const Epoch& overrules = {});
@@ -154,8 +157,8 @@ class Role {
   State state_;
   Reign reign_;
   Time unable_at_ = kLongAgo;
-  Epoch highest_;                    // that this peer has heard of, without following it
-  Time overheard_since_ = kLongAgo;  // a member has heard another root than its own
+  Epoch highest_;                    // the highest that this peer has heard of without following it
+  Time overheard_since_ = kLongAgo;  // since when a member has heard another root than its own
   std::optional<control::TransferTicket> ticket_;  // of the last transfer that it began
 };
 

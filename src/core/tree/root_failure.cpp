@@ -7,8 +7,8 @@ namespace {
 
 // A member takes over after this long without a root, even if others ahead of it are alive.
 constexpr Duration kLastTurn = 1500ms;
-// Bursts that strike several members at once are likely to strike the root too, and it takes each
-// member some seconds to learn their length.
+// Bursts of loss that strike several members at once are likely to strike the root too, and each
+// member takes some seconds to learn how long they last.
 constexpr Duration kUsuallyLost = 3ms;
 constexpr int kWaitForTimeLost = 20;
 constexpr Duration kUnknownBurst = 560ms;
@@ -17,7 +17,8 @@ constexpr size_t kWitnesses = 3;
 
 }  // namespace
 
-// Early, and often in case of loss, since the backup still waits for the limit itself.
+// Tells the backup that the root is silent. This begins early and repeats often in case of loss,
+// since the backup still waits for the full limit itself.
 void RootFailure::tick() {
   const Time now = around_.now();
   if (around_.call.is_present()) joined_at_ = std::min(joined_at_, now);
@@ -51,7 +52,7 @@ void RootFailure::accuse_as_only_child() {
 }
 
 void RootFailure::on(MemberId from, const Accuse& accusation) {
-  // One that has heard the root since this peer did is a witness for it.
+  // An accuser that has heard the root more recently than this peer shows that the root is alive.
   if (accusation.position.label.epoch != upstream_.epoch() || survey_.backup() != around_.self() ||
       accusation.position.leads(upstream_.position(), kRescueLead + 1)) {
     return;
@@ -73,8 +74,8 @@ void RootFailure::note_accuser(const Accuser& accuser) {
   }
 }
 
-// This peer's own gauge may have been raised by its own link, or by the relay above it. The
-// margin keeps it from being overruled by those whose gauges merely err low.
+// This peer's own silence limit may have been raised by its own link, or by the relay above it, so
+// the accusers' median limit can override it. The margin allows for limits that are merely too low.
 void RootFailure::count_accusers() {
   if (accusers_.size() < 2) return;
   const TreeMap map = survey_.map();
@@ -83,7 +84,8 @@ void RootFailure::count_accusers() {
   agreed_limit_ = accusers_[accusers_.size() / 2].limit * 3 / 2;
 }
 
-// Runs that joined later than this one have had no root either, and would wait for each other.
+// Runs that joined after this one have had no root either. Unless the first to return takes over,
+// they would all wait for each other.
 bool RootFailure::is_first_to_return() const {
   const auto was_here_before = [this](const Contact& contact) {
     return around_.call.joined_before({contact.id, contact.boot}, around_.self());
@@ -96,8 +98,9 @@ bool RootFailure::must_take_over() {
   if (around_.call.hosting && (around_.call.roster().members().size() == 1 || is_first_to_return()))
     return true;
   if (accused_at_ <= upstream_.fed_at() || upstream_.rival() != kNobody) return false;
-  // Where losses come in bursts, this peer's own may just have ended, and the root needs a moment
-  // to be heard again. A needless takeover also costs far more than a needless swap.
+  // Where losses come in bursts, a burst on this peer's own link may just have ended, and the root
+  // needs a moment to be heard again. A needless takeover also costs far more than a needless
+  // change of parent.
   const Duration limit = upstream_.silence_limit();
   const auto after_doubt = [this](Time suspected, Duration waited) {
     return std::max(suspected, accused_since_) + std::max(waited - kScan, Duration{}) / 8;
@@ -123,7 +126,8 @@ bool RootFailure::may_soon_take_over() const {
          now < due + 2 * upstream_.silence_limit();
 }
 
-// By the median, since one member's bursts may be those of its own link.
+// Uses the median of what the members have lost, since one member's bursts may be those of its own
+// link.
 Time RootFailure::bursts_sat_out_at() const {
   const Duration least = upstream_.forbearance();
   if (accused_at_ <= upstream_.fed_at()) return upstream_.fed_at() + least;
@@ -138,13 +142,14 @@ Time RootFailure::root_suspected_at() const {
   const Time unfed = upstream_.fed_at() + upstream_.silence_limit();
   const Time silent =
       upstream_.parent() == upstream_.root() ? std::min(unfed, upstream_.suspect_at()) : unfed;
-  // A hiccup should not move a whole call. A lossy feed cannot spare the wait, since repair adds to
-  // its gaps.
+  // A short pause of the root should not move a whole call. But a lossy feed cannot afford the
+  // extra wait, since repair already adds to its gaps.
   if (upstream_.lossy()) return silent;
   // The root cannot have stopped later than its next packet or heartbeat was due.
   const Time voice = around_.media.audio_age().heard_at();
   const bool talk = upstream_.fed_at() - voice < kHeartbeatInterval;
-  // A takeover moves nobody who hears the root again before the first packet from here.
+  // The wait can be shorter by half a round trip, since a member that hears the old root again
+  // before this peer's first packet does not move.
   const Duration soonest = kAlwaysBorne - around_.round_trip(upstream_.root()) / 2;
   return std::max(silent,
                   (talk ? voice : upstream_.fed_at()) + std::max(upstream_.hiccup(), soonest));
@@ -204,10 +209,11 @@ bool RootFailure::wins(RollCall& roll) {
   if (roll.round && now >= roll.round->ends) {
     // An elected host has been heard by a majority, which may be itself.
     const bool witnessed = roll.round->witnessed || around_.call.hosting;
-    // Those who are heard but do not answer cannot take this peer along.
+    // Members that are heard but do not answer cannot take this peer into their tree.
     const auto answering = std::ranges::count_if(
         ahead, [&](MemberId id) { return std::ranges::count(roll.answered, id) > 0; });
-    // When all have returned together, the others wait as newcomers do, and so the host must not.
+    // When all members have returned together, the others wait as newcomers do, so the host must
+    // not wait for them.
     const bool opens = around_.call.hosting && upstream_.epoch() == Epoch{};
     if (witnessed && (opens || !one_ahead_lives() || now >= turn + kLastTurn + answering * limit))
       return true;
@@ -229,7 +235,8 @@ bool RootFailure::wins(RollCall& roll) {
     }
     if (!round.witnessed) {
       hail_witnesses();
-      // Each round needs a witness, and on a small island the lot seldom finds the same one again.
+      // Each round needs one answer to show that this peer's link works. Among a few members that
+      // are cut off together, a random choice would seldom find the same one again.
       if (!roll.answered.empty()) around_.send(roll.answered.back(), upstream_.hail());
     }
   }

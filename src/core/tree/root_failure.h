@@ -6,7 +6,8 @@
 
 namespace lanternhall::tree {
 
-// Asking those who are ahead in the line whether they are alive, in rounds.
+// A member that has lost the root asks those who are ahead of it in the line of succession whether
+// they are alive. It does so in rounds.
 struct RollCall {
   struct Round {
     Time began;
@@ -20,29 +21,32 @@ struct RollCall {
   std::vector<MemberId> retiring;  // of those, and so not waited for
 };
 
-// How a member finds that the root is gone, and that it is its own turn. The backup needs one
-// child of the root to agree, or any witness if it is the only child. Anyone else first makes sure
-// that those ahead of it are silent too. Each question sets the alarm for when its answer may
-// change.
+// Decides when the root is gone, and whether it is this peer's turn to take over.
+//
+// The backup takes over once one of the root's children agrees that the root is silent. If it is
+// the only child, it is enough that it hears any other member. Anyone else first calls the roll, to
+// make sure that those ahead of it are silent too. Each query sets the alarm for the time at which
+// its answer may change.
 class RootFailure {
  public:
   RootFailure(Surroundings& around, const Upstream& upstream, const Survey& survey)
       : around_(around), upstream_(upstream), survey_(survey) {}
 
   void on(MemberId from, const Accuse& accusation);
-  // Somebody has a root.
+  // Notes that some other member still has a root.
   void reassure() { reassured_at_ = around_.now(); }
   void on_answer(RollCall& roll, MemberId from, bool retiring) const;
   // Tells the backup if the root, as this peer's parent, has fallen silent.
   void tick();
 
-  // As the backup, or as a host that is alone.
+  // Whether this peer must become the root now: as the backup, or as a host that is alone or is the
+  // first to return.
   bool must_take_over();
   // As the backup, it would within about a round trip, if the root's children agreed.
   bool may_soon_take_over() const;
   // Neither this peer nor anyone whom it has asked has a root.
   bool starved();
-  // Goes on with the roll call. True once this peer should be the root.
+  // Continues the roll call. Returns true once this peer should become the root.
   bool wins(RollCall& roll);
   void hail_witnesses();
 
@@ -67,10 +71,10 @@ class RootFailure {
   const Upstream& upstream_;
   const Survey& survey_;
   Time joined_at_ = kNever;
-  Time accused_since_ = kLongAgo;  // a child of the root has said that it has lost it
+  Time accused_since_ = kLongAgo;  // since when a child of the root has reported losing it
   Time accused_at_ = kLongAgo;
   std::vector<Accuser> accusers_;         // since the root was last heard
-  std::optional<Duration> agreed_limit_;  // once they are half of its children
+  std::optional<Duration> agreed_limit_;  // set once half of the root's children are accusers
   Time next_accusation_ = kLongAgo;
   Time reassured_at_ = kLongAgo;
 };

@@ -6,12 +6,14 @@
 namespace lanternhall::tree {
 namespace {
 
-// On average. Jitter then already takes packets past their deadline.
+// Audio counts as late from this average age on, since jitter then already takes packets past their
+// deadline.
 constexpr Duration kLateAge = media::kPlayable - kHeartbeatInterval;
-// The map understates a very slow path, so that no seat might seem to gain all that is needed.
+// The map understates a very slow path, so no parent might seem to gain all that is needed. One
+// that gains this much is tried anyway.
 constexpr Duration kGainWorthATry = media::kPlayable / 2;
 constexpr uint32_t kRefusalsToDespair = 3;
-// A claim in vain costs the standby's lease, so two lost datagrams must not start one.
+// A needless claim of the standby uses up its lease, so two lost datagrams must not cause one.
 constexpr Duration kSoonestClaim = scaled(kBriskInterval, 3.2);
 constexpr Duration kPlannedGap = 300ms;
 // A new parent may still be a little behind the old one, or be easing.
@@ -26,7 +28,8 @@ Duration backoff(uint32_t failures) {
 
 void Seeker::start(MemberId seat, const Plea& plea) {
   if (seat == kNobody) return;
-  // Whoever wants an optional move asks again, and the link is open by then.
+  // An optional move is dropped while the link is still opening. Whoever wants it will ask again,
+  // and the link is open by then.
   if (around_.is_connecting_to(seat) && plea.planned() && !plea.desperate) return;
   // There is one planned move at a time, and one attempt at each member.
   const auto supersede = [&](const Attempt* old) {
@@ -63,7 +66,8 @@ void Seeker::tick(bool seeks) {
     if (around_.call.is_present() && handoff_.attempts().empty()) ask_at_door();
     return;
   }
-  // The anchors of a large call may have been too busy, and left it with other newcomers only.
+  // The anchors of a large call may have been too busy to answer, so that this peer knows only
+  // other newcomers.
   if (upstream_.epoch() == Epoch{} && around_.transport.is_large_call() &&
       now - search_->began >= 2 * kLongWait) {
     around_.transport.seek_members();
@@ -73,7 +77,8 @@ void Seeker::tick(bool seeks) {
   if (around_.has_come(search_->next_hail)) hail();
 }
 
-// A page takes over a second to connect to its seat, and those who let it in may have room too.
+// A page takes over a second to connect to its assigned parent. Meanwhile it asks the members that
+// let it in, which may have room too.
 void Seeker::ask_at_door() {
   if (!around_.transport.self().profile.page) return;
   for (const Contact* contact : around_.transport.neighbours()) {
@@ -84,7 +89,7 @@ void Seeker::ask_at_door() {
   }
 }
 
-// The move goes on, and whichever feed comes first wins.
+// The planned move goes on as well, and whichever feed comes first wins.
 void Seeker::fall_back_on_winner(const Attempt& move) {
   if (move.is_commit_overdue() && usable(upstream_.rival()))
     start(upstream_.rival(), {Approach::kBooking, true});
@@ -96,7 +101,8 @@ bool Seeker::usable(MemberId candidate) const {
   return untried(candidate) && around_.is_in_reach(candidate);
 }
 
-// The map knows the added hops, but only a measurement knows how late the speakers already are.
+// The map shows the hops that a move adds, but only a measurement shows how late the audio already
+// is.
 bool Seeker::can_afford(const TreeMap& map, int trip) const {
   const int self = map.index_of(around_.self());
   return !map.attached(self) ||
@@ -156,7 +162,7 @@ void Seeker::move_to(MemberId seat, Urgency urgency) {
   start(seat, {Approach::kMove, urgency == Urgency::kPressed});
 }
 
-// Only if some seat is good enough, and no transfer counts on the present one.
+// Moves only if some other parent is good enough, and no transfer depends on the present one.
 void Seeker::move_on() {
   if (idle() && !survey_.in_transfer()) start(choose(Urgency::kOptional), {Approach::kMove});
 }
@@ -190,7 +196,8 @@ void Seeker::on(MemberId from, const Advice& advice) {
   }
 }
 
-// The plan may rest on a map that is a move behind. If its parent fails, this peer's own will do.
+// The plan may be based on a map that is one move out of date. If the parent that it names is not
+// usable, this peer chooses one itself.
 void Seeker::follow_plan(const Advice& advice) {
   const bool books = advice.kind == Advice::kBook;
   if (!idle() && !(books && upstream_.parent() != kNobody && usable(advice.to))) return;
@@ -200,8 +207,9 @@ void Seeker::follow_plan(const Advice& advice) {
   start(to, books ? Plea{Approach::kBooking, true, advice.from} : Plea{Approach::kMove, true});
 }
 
-// The map can be wrong, and an orphan takes what it can get. Audio may then come too late, or over
-// a relayed edge, which spends a third member's uplink that no slot accounts for.
+// Looks for a better parent. The map can be wrong, and an orphan takes what it can get. Audio may
+// then come too late, or over a relayed edge, which uses a third member's uplink that no slot
+// accounts for.
 void Seeker::improve() {
   const Time now = around_.now();
   const bool late = lateness() > Duration{} && !upstream_.pinned();
@@ -209,7 +217,8 @@ void Seeker::improve() {
     content_at_ = now;
     return;
   }
-  // The top of a late subtree goes first, and takes the rest along.
+  // The later the audio, the longer the wait. So the top of a late subtree moves first, and takes
+  // the rest along.
   const Duration wait =
       late ? 4 * (kHeartbeatInterval + std::min(lateness(), 6 * kHeartbeatInterval))
            : 3 * kLongWait;
@@ -227,9 +236,9 @@ void Seeker::improve() {
 
 // ---- Without a feed ----
 
-// Late datagrams that trickle in do not end a search that the parent has caused. A root that lags
-// is not left, since every other feed passes its link too: it hands over instead. Nor is a parent
-// that the application chose.
+// Late datagrams that trickle in do not end a search that the parent's lag has caused. A root that
+// lags is not left, since every other feed passes its link too, and it hands over instead. Nor is a
+// parent that the application chose.
 bool Seeker::leaves_lagging_parent() const {
   if (upstream_.parent() == upstream_.root() || upstream_.pinned()) return false;
   if (!search_) return standby_.outpaces_parent();
@@ -242,15 +251,15 @@ Time Seeker::trouble_at() const {
   if (parent == kNobody || standby_.has_outlived_parent() || leaves_lagging_parent())
     return kLongAgo;
   const Duration limit = upstream_.silence_limit();
-  // Only a standby that is heard meanwhile makes a brisk feed's short limit safe.
+  // The short silence limit of a brisk feed is safe only if the standby is heard meanwhile.
   Time silent = std::max(upstream_.suspect_at(), upstream_.heard_at() + limit);
   if (const Time alone = standby_.heard_alone_at(); alone != kNever) {
     // The parent has the claim's round trip in which to speak again.
     silent = std::max({upstream_.time_to_call(standby_.member()), alone + kHeartbeatInterval / 4,
                        upstream_.heard_at() + kSoonestClaim});
   }
-  // A parent that is heard but has no feed is repairing its own. Only the top of a cut subtree
-  // should move, so its children give it time, and more while no feed is known elsewhere.
+  // A parent that is heard but has no feed is repairing its own. Only the top of a severed subtree
+  // should move, so its children give it time, and more time while they know of no feed elsewhere.
   const Time fed_at = std::max(upstream_.fed_at(), upstream_.attached_at());
   Time starved = fed_at + limit + (standby_.is_ahead() ? limit : 2 * media::kPlayable);
   if (upstream_.rival() != kNobody) {
@@ -259,8 +268,8 @@ Time Seeker::trouble_at() const {
   return std::min({silent, starved + 2 * around_.round_trip(parent), rollback_at()});
 }
 
-// A gap just after a planned move is the move's, whatever silences loss would explain. So the new
-// parent has only as long as leaves the old one time to answer.
+// A gap just after a planned move is blamed on the move, even if loss could explain it. So the new
+// parent gets only so long that the old one still has time to answer.
 Time Seeker::rollback_at() const {
   const MemberId old_parent = handoff_.rollback_parent();
   if (old_parent == kNobody) return kNever;
@@ -343,17 +352,20 @@ void Seeker::on_sent_away(MemberId parent, MemberId seat) {
   }
 }
 
-// What was learnt under the last root no longer holds, but the dead stay dead.
+// What was learnt about candidates under the last root no longer holds, except which of them are
+// dead.
 void Seeker::on_rival_known() {
   if (!search_ || upstream_.epoch() == Epoch{}) return;
   leads_.forget_the_living();
   search_ = Search{.began = search_->began, .asks = search_->asks > 0};
-  // An open attempt needs no company: its first datagram may be on the way.
+  // No further candidate is asked while an attempt is open, since its first datagram may be on the
+  // way.
   if (!handoff_.attempts().empty()) search_->next_step = around_.now() + turn(upstream_.rival());
   if (search_->asks > 0) search_->next_hail = search_->next_step;
 }
 
-// How long a candidate is the only one asked. On a long path, too few turns would fit the promise.
+// How long a candidate is the only one asked. On a long path the turn is cut short, or too few
+// would fit in the promised gap.
 Duration Seeker::turn(MemberId candidate) const {
   const Duration answer = around_.answer_time(candidate);
   return answer <= media::kLongestTrip ? answer : media::kLongestTrip / 2;
@@ -393,7 +405,8 @@ void Seeker::ask_next() {
 }
 
 void Seeker::hail() {
-  // A root that yields keeps the call split for as long as it holds out for a direct path.
+  // A root that is yielding accepts a relayed path, since the call stays split for as long as it
+  // holds out for a direct one.
   leads_.hail(upstream_.hail(), rank(), urgency() == Urgency::kDesperate || upstream_.is_root());
   search_->next_hail =
       around_.now() + around_.context.random.jittered(backoff(++search_->hails + 1));

@@ -9,24 +9,27 @@
 
 namespace lanternhall::tree {
 
-// So that a planned move never ends at an age from which the peer would climb back.
+// The margin that a planned move must leave, so that the peer's media never ends up so late that it
+// would move back.
 inline constexpr Duration kSlackKept = 2 * kHeartbeatInterval;
 
-// The one long timer: an orphan is desperate after this, and a member that failed it rests as long.
+// After this long, an orphan becomes desperate. A member that failed to take it is left alone for
+// as long.
 inline constexpr Duration kLongWait = 1s;
 
-// How badly a peer needs another parent, and so what it settles for.
+// How badly a peer needs another parent, which decides what it will accept.
 enum class Urgency : uint8_t {
-  kOptional,   // a seat with video, where its whole subtree hears in time
+  kOptional,   // only a place with video, where its whole subtree hears in time
   kPressed,    // the parent is going: any slot
-  kLate,       // its audio cannot be played: an earlier seat, with video or without
+  kLate,       // its audio is too late to play: any earlier place, even without video
   kOrphan,     // it has no feed: whoever has one and room
-  kDesperate,  // and has had none for long: also a full parent, or one behind a relay
+  kDesperate,  // it has had no feed for long: also a full parent, or one behind a relay
 };
 
-// Finds this peer a parent. Every urgency takes candidates from one ranking of the map. Asking
-// commits to nothing: the old parent stays active until another's media passes the fence.
-// Every handoff begins in start(). Others only name a seat or give advice.
+// Finds this peer a parent. At every urgency, it takes candidates from the same ranking of the map.
+// Asking a candidate commits to nothing, because the old parent stays active until another's media
+// passes the fence. Every handoff begins in start(). Other classes only name a parent or give
+// advice.
 class Seeker {
  public:
   Seeker(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Standby& standby,
@@ -41,7 +44,7 @@ class Seeker {
   void on(MemberId from, const HailReply& reply);
   void on(MemberId from, const Advice& advice);
   void on(MemberId from, const Referral& referral) { arrival_.on(from, referral); }
-  // The active parent's datagram was admitted.
+  // Call this when a datagram of the active parent has been admitted.
   void on_heard();
   void on_swapped();
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
@@ -50,13 +53,14 @@ class Seeker {
   // `seeks` is false for a root that stays one.
   void tick(bool seeks);
 
-  // For a peer that is still fed. The seat is in the tree that `root` would have without `gone`.
+  // Chooses a parent for a peer that is still fed, in the tree that `root` would have without
+  // `gone`.
   MemberId choose(Urgency urgency, MemberId gone = kNobody, MemberId root = kNobody) const;
-  // A planned move, in place of any other. Nothing for kNobody.
+  // Starts a planned move, replacing any other. Does nothing for kNobody.
   void move_to(MemberId seat, Urgency urgency);
 
  private:
-  // A time without a feed.
+  // The state of a search for a parent, while this peer has no feed.
   struct Search {
     Time began;
     MemberId ask_first = kNobody;
@@ -64,7 +68,7 @@ class Seeker {
     Time next_step = began;
     Time next_guess = began;
     Time next_offer = began;
-    Time next_hail = began + kLongWait;  // or once an ask has brought nothing
+    Time next_hail = began + kLongWait;  // it comes sooner if a request has brought nothing
     uint32_t asks = 0;
     uint32_t hails = 0;
     uint32_t refusals = 0;
@@ -110,7 +114,7 @@ class Seeker {
   Leads leads_{around_};
   std::optional<Search> search_;
   MemberId last_parent_ = kNobody;
-  Time content_at_ = kLongAgo;  // its audio was in time, and its edge direct
+  Time content_at_ = kLongAgo;  // when its audio was last in time and its edge direct
 };
 
 }  // namespace lanternhall::tree

@@ -14,13 +14,13 @@ namespace {
 constexpr Duration kFalseAlarmEvery = 15min;
 constexpr Duration kLongestJitter = 60ms;
 
-// A link that scans soon shows it, but may then do so only every few minutes.
+// A Wi-Fi link that scans for networks soon shows it, but may then scan only every few minutes.
 constexpr Duration kSteadyAfter = 30s;
 constexpr Duration kSteadyAgainAfter = 5min;
 constexpr Duration kPauseMemory = 1min;
 constexpr double kBeyondLongestPause = 1.5;
 
-// One lost datagram makes no longer pause.
+// One lost datagram causes no pause longer than this.
 constexpr Duration kBurst = 45ms;
 // If it took several datagrams, a pause of this length is a burst too.
 constexpr Duration kShortBurst = 35ms;
@@ -36,12 +36,12 @@ constexpr Duration kCaution = 100ms;
 constexpr Duration kLongestForShortBursts = media::kPlayable + 100ms;
 constexpr double kBeyondLongestBurst = 1.3;
 constexpr double kBeyondMeanBurst = 5;
-// One outage says little about the next, so a pause counts for at most this many of the mean.
+// One outage says little about the next, so a pause counts as at most this many times the mean.
 constexpr double kLargestSurprise = 4;
 
 constexpr Duration kStallMemory = 25s;
 constexpr Duration kLongestStall = 700ms;
-// To sit out a longer one loses more media than a change of parent would.
+// Waiting out a longer stall loses more media than a change of parent would.
 constexpr Duration kLongestBorne = media::kPlayable - 2 * kHeartbeatInterval;
 constexpr double kStallsIgnored = 1.2;
 constexpr double kMostStalls = 8;
@@ -115,8 +115,8 @@ Duration SilenceGauge::patience(Time now) const {
   return scaled(borne, 1 + std::max(stalls - kConvincingStalls, 0.) / 2);
 }
 
-// The standby already explains this peer's own bursts, so only long ones are taken as a sign of
-// the times. Lengths are exponential, so the excess over any threshold has the same mean.
+// The standby already exposes bursts on this peer's own link, so only long ones of those count. The
+// lengths are exponentially distributed, so the excess over any threshold has the same mean.
 void SilenceGauge::note_burst(const Pause& pause, Time now) {
   const Duration excess = pause.length - (pause.own ? 2 : 1) * kBurst;
   if (excess <= Duration{}) return;
@@ -135,14 +135,15 @@ Duration SilenceGauge::limit_for_bursts(Time now) const {
   const double bursts = bursts_ * kept;
   const double run = std::max(recent_bursts_ * decay(now - burst_at_, kOnset) - 1, 0.);
   const double a_second = std::max(bursts / to_seconds(kBurstMemory), run / to_seconds(kOnset));
-  // Bursts that last give a mean that errs low many chances to raise an alarm.
+  // If bursts go on for long, an estimate of their mean that is too low gets many chances to raise
+  // a false alarm. So the margin grows with their number.
   const double margin = std::max(bursts / 2, 1.);
   const double expected = a_second * to_seconds(kFalseAlarmEvery) * margin;
   const double caution_ms = std::min(2 * run, 1.) * to_ms(kCaution);
   const double mean_ms = (excess_ms_ * kept + caution_ms) / (bursts + 0.25);
   const Duration tail = kBurst + scaled(1ms, mean_ms * std::log1p(expected));
-  // The mean of a few dozen is a fifth out, and the tail multiplies that. So to wait until
-  // media is long past playing takes bursts that come near it.
+  // The mean of a few dozen bursts is off by a fifth, and the tail multiplies that error. So the
+  // limit goes far beyond media's deadline only if real bursts have come near it.
   return std::min(
       tail, std::max({kLongestForShortBursts, scaled(longest_burst_, kBeyondLongestBurst * kept),
                       scaled(1ms, kBeyondMeanBurst * mean_ms * (1 - 1 / (bursts + 1)))}));

@@ -18,26 +18,30 @@ struct Pause {
   bool foretold = false;  // the parent had asked for patience
 };
 
-// How long a parent may be silent before loss, jitter and stalls no longer explain it. The share
-// of loss comes from the link. This keeps what only the times of arrival can tell.
+// Works out how long a parent may be silent before loss, jitter and stalls no longer explain that.
+// The link measures the rate of loss. This class keeps what only the times of arrival can show,
+// which is the length of bursts and stalls.
 class SilenceGauge {
  public:
   // Call for each of the parent's datagrams.
   void observe(const Pause& pause, Time now);
-  // Call instead in an idle call, whose pauses show nothing.
+  // Call this instead of observe() in an idle call, whose pauses mean nothing.
   void skip(Duration length, Time now);
-  // A parent that was given up has spoken again. A root's return says more than a relay's.
+  // A parent that was given up for dead has been heard again. That counts for more if it was a
+  // root.
   void on_false_alarm(const Pause& pause, bool took_over, Time now);
-  // For a parent that sends something at least once in `interval`. It is never under `least`.
+  // The silence limit for a parent that sends something at least once in `interval`. It is never
+  // below `least`.
   Duration limit(const Contact& parent, Duration interval, Duration least, Time now) const;
-  // The pause that a living parent may make though nothing is wrong. It is that of a Wi-Fi scan,
-  // until this peer's feeds have long been steadier.
+  // The pause that a living parent may make although nothing is wrong. It is the length of a Wi-Fi
+  // scan, until this peer's feeds have been steadier than that for a long time.
   Duration hiccup(Time now) const;
-  // How much of the feed bursts have taken in the last moments. No one burst counts for much, and a
-  // short one by itself for nothing.
+  // How much of the feed has been lost in bursts lately. No single burst counts for much, and a
+  // short one alone counts for nothing.
   Duration lost_in_bursts(Time now) const;
   Duration limit_for_bursts(Time now) const;
-  // What stalls alone call for. Nothing, unless they recur or one has changed the root.
+  // The patience that stalls alone call for. It is zero unless they recur, or one has caused a
+  // change of root.
   Duration patience(Time now) const;
 
  private:
@@ -47,7 +51,7 @@ class SilenceGauge {
 
   Duration spacing_ = 25ms;  // the mean between datagrams, lost ones included
   Time steady_from_ = kNever;
-  Duration longest_pause_{};  // of any kind, and decaying
+  Duration longest_pause_{};  // the longest pause of any kind, which decays over time
   Time longest_pause_at_ = kLongAgo;
   Duration lost_in_bursts_{};
   Time lost_at_ = kLongAgo;
@@ -57,7 +61,7 @@ class SilenceGauge {
   double excess_ms_ = 0;
   Duration longest_burst_{};
   Time burst_at_ = kLongAgo;
-  // The same for pauses that lost nothing.
+  // The same sums for pauses in which nothing was lost.
   double stalls_ = 0;
   Duration longest_stall_{};
   Time stalled_at_ = kLongAgo;

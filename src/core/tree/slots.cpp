@@ -10,7 +10,8 @@ using State = Slot::State;
 
 // An active slot lasts this long after a renewal, unless the child falls wholly silent.
 constexpr Duration kEdgeLease = 5s;
-// When an orphan needs the slot. The shorter wait is for the parent that the orphan says it lost.
+// A silent child's slot is taken after this long if an orphan needs it. The shorter time applies to
+// the child that the orphan names as its lost parent.
 constexpr Duration kReclaimAny = 1s;
 constexpr Duration kReclaimAccused = 300ms;
 constexpr Duration kRefusalWait = 250ms;
@@ -114,7 +115,8 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   };
   if (!take_if_newest(child, generation)) return refused(RefusalReason::kStale);
   if (const Slot* older = find(child)) free(*older);
-  // A rescue may come from our parent: it is the host that we are about to replace, say.
+  // Only a planned move is refused for coming from above. A rescue may come from this peer's own
+  // parent, such as a host that this peer is about to replace.
   if (plea.planned() && is_above(child, plea)) return refused(RefusalReason::kAncestor);
   if (plea.planned() && !upstream_.fed()) return refused(RefusalReason::kUnfed);
   if (!retiring_ && (!plea.planned() || plea.desperate)) make_room_for(child, plea);
@@ -140,7 +142,8 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   return &slots_.back();
 }
 
-// Orphans go before improvers, and before children that are leaving or probably dead.
+// An orphan takes precedence over a child that only wants a better place, and over children that
+// are leaving or probably dead.
 void Slots::make_room_for(MemberId child, const Plea& plea) {
   const Room now = room();
   if (slots_.size() < now.most) return;
@@ -186,7 +189,8 @@ void Slots::trade_a_leaf_for(MemberId orphan) {
   if (leaf != nullptr) send_away(*leaf, orphan);
 }
 
-// Nothing is left to repeat it from, and without it the child waits out a silence and then guesses.
+// The refusal is sent twice, since the slot is freed and cannot repeat it. Without it the child
+// would wait out a silence and then guess.
 void Slots::send_away(const Slot& slot, MemberId next_parent) {
   const Refusal refusal{slot.generation, RefusalReason::kNoSlot, kRefusalWait, next_parent};
   for (int copy = 0; copy < kPartingCopies; ++copy) around_.send(slot.child, refusal);
@@ -214,14 +218,15 @@ void Slots::on(MemberId from, const Probe& probe) {
 void Slots::on(MemberId from, const Commit& commit) {
   Slot* slot = find_or_refuse(from, commit.generation);
   if (slot == nullptr || slot->state == State::kReserved) return;
-  // The label that it holds is this peer's too, so no other commit here could open either.
+  // The child is above this peer, so the label that it holds back is this peer's too. No other
+  // commit here could succeed until it gives up.
   if (slot->state < State::kActive && is_above(from, slot->plea)) {
     return revoke(*slot, RefusalReason::kAncestor);
   }
   this->commit(*slot, commit.position, commit.cursors, commit.page);
 }
 
-// The feed itself is the answer, if it can start.
+// If the feed can start at once, it serves as the answer, and no grant is sent.
 void Slots::grant_at_once(MemberId child, const auto& ask, const Plea& plea) {
   Slot* slot = grant(child, ask.generation, ask.lease, plea);
   if (slot == nullptr) return;
@@ -392,7 +397,8 @@ void Slots::tick() {
   }
 }
 
-// Who stays when not all can: those who pass it on to the most, then those who could.
+// Decides who stays when not all children can: first those who pass the feed on to the most
+// members, and then those who could pass it on.
 int Slots::claim_to_stay(const Slot& slot) const {
   if (silence_of(slot.child) > kReclaimAccused) return -1;
   return 2 * static_cast<int>(slot.descendants) + (slot.room > 0 ? 1 : 0);

@@ -28,7 +28,7 @@ struct Slot {
   bool renewed = false;
   Position position;
   Bytes cursors;
-  std::vector<std::optional<Bytes>> pages;  // of those, until the feed opens
+  std::vector<std::optional<Bytes>> pages;  // the parts of `cursors`, until the feed opens
   uint32_t descendants = 0;
   uint32_t room = 0;
   bool retiring = false;
@@ -38,8 +38,9 @@ struct Slot {
   Time evicted_at = kLongAgo;
 };
 
-// The parent's side. A peer alone hands out its slots, so no race can overbook it: reserved, active
-// and draining slots all count, and each child holds at most one.
+// The parent's side of a handoff. A child's slot is reserved, probed, committed and then active,
+// and it drains after the child has moved on. Only this peer hands out its slots, so no race can
+// overbook it. Slots in every state count against its room, and each child holds at most one.
 class Slots {
  public:
   class Listener {
@@ -48,7 +49,7 @@ class Slots {
     // Names another parent for a child that is turned away.
     virtual MemberId refer(MemberId child) = 0;
     virtual void before_slot_granted(MemberId child) = 0;
-    // This peer has just moved to that member or to one below it, or has been asked to.
+    // This peer has just moved under that member or one of its descendants, or has been asked to.
     virtual bool will_be_above(MemberId member) const = 0;
   };
 
@@ -66,9 +67,10 @@ class Slots {
   void on_member_gone(MemberId member);
   void tick();
 
-  // Each generation gets one chance here, so a late copy of an ask revives nothing.
+  // Each generation gets one chance here, so a late copy of a request revives nothing.
   bool take_if_newest(MemberId child, Generation generation);
-  // The generation's chance was a standby's grant, which its next ask may turn into a slot.
+  // The generation has used its one chance on a standby's grant. This lets its next request turn
+  // that grant into a slot.
   void honour(MemberId child, Generation generation);
   bool holds(MemberId child, Generation generation) const;
 
@@ -78,17 +80,18 @@ class Slots {
 
   // A retiring peer takes no children.
   void set_retiring(bool retiring) { retiring_ = retiring; }
-  // Tells each child where to go instead.
+  // Ends every edge, and tells each child where to go instead.
   void close_all(const std::function<MemberId(MemberId child)>& next_parent);
   bool retiring() const { return retiring_; }
 
   Room room() const;
   std::span<const Slot> slots() const { return slots_; }
   bool feeds(MemberId member) const;
-  // A planned move to this peer takes the member along. The map shows that only later.
+  // Whether a planned move to this peer will bring that member below it. The map shows that only
+  // later.
   bool draws_in(const TreeMap& map, MemberId member) const;
   uint32_t active_count() const { return around_.context.place.children.size(); }
-  // With the children that only wait for their feed to open.
+  // This includes the children that are only waiting for their feed to open.
   uint32_t descendants() const;
 
  private:

@@ -8,7 +8,7 @@ namespace lanternhall::tree {
 namespace {
 
 constexpr float kLossThatDelaysClaims = 0.03F;
-// Maps, events and probes, which wait for no downlink either.
+// An allowance for maps, events and probes, which like audio are sent whatever the downlink's rate.
 constexpr uint32_t kControlKbps = 200;
 
 }  // namespace
@@ -88,8 +88,8 @@ void Standby::drop(AbortReason reason) {
   }
 }
 
-// A full parent only thins layered pictures, until a planned move mends that. A seat that is too
-// deep costs all sound for the second or two that the climb back takes.
+// With layered pictures, a full parent only thins them until a planned move mends that. A parent
+// that is too deep costs all sound for the second or two that it takes to move up again.
 int Standby::merit_for_sound(const TreeMap& map, const Candidate& seat) const {
   constexpr int kInTime = 100;
   const TreeMap::Node& self = map[map.index_of(around_.self())];
@@ -100,7 +100,8 @@ int Standby::merit_for_sound(const TreeMap& map, const Candidate& seat) const {
   return std::max(kInTime - 1 - excess / kMapNoise, 2);
 }
 
-// Siblings seat each other on the same map in the same order, so they spread out without a word.
+// Siblings assign standbys to each other from the same map in the same order, so they spread out
+// without exchanging any message.
 MemberId Standby::choose() {
   const MemberId was_awaited = std::exchange(awaited_, kNobody);
   const MemberId parent = upstream_.parent();
@@ -112,7 +113,8 @@ MemberId Standby::choose() {
     return kNobody;
   }
   const TreeMap map = survey_.map();
-  // One that the parent feeds would have nothing to send until it had found a seat itself.
+  // A member that this peer's parent feeds is no use, since it would have nothing to send until it
+  // had found a new parent itself.
   const auto merit = [&](const Candidate& candidate) {
     if (!candidate.trip || !map.has_slot(map.index_of(candidate.id)) ||
         !around_.is_in_reach(candidate.id) ||
@@ -172,8 +174,9 @@ void Standby::renew() {
     ++lease_->ask;
     lease_->asked_at = around_.now();
   }
-  // Audio costs a twentieth of the feed. On a short, clean path the claim is answered about as
-  // soon. And if the root dies, the standby knows by itself.
+  // Pulses with audio cost a twentieth of the feed, so they are asked for only where they help. On
+  // a short, clean path a claim is answered about as soon. And if the root dies, the standby knows
+  // by itself.
   const Contact* standby = around_.transport.find(lease_->member);
   const bool wants_audio =
       standby != nullptr && !around_.transport.budget().wary && !around_.context.saves_data() &&
@@ -191,8 +194,8 @@ void Standby::tick(bool settled) {
   const Time now = around_.now();
   std::erase_if(shunned_, [&](const Shunned& entry) { return now >= entry.until; });
   if (lease_ && now >= lease_->ends) drop(AbortReason::kLeaseEnded);
-  // In an idle call it only answers renewals, and it may hear later than this peer that that is
-  // over.
+  // In an idle call the standby only answers renewals, and it may learn later than this peer that
+  // the call is no longer idle.
   if (upstream_.idle() || around_.media.is_fed_sparsely()) pulsed_at_ = now + media::kPlayable;
   // The parent is heard and the standby is not, so the standby is the one that has gone.
   if (lease_ && upstream_.heard_at() - pulsed_at_ >

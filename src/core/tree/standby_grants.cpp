@@ -8,14 +8,15 @@ namespace lanternhall::tree {
 namespace {
 
 // A pulse without audio only shows the child that its own link works, and costs it a wake-up. So a
-// clean path gets one for every few beacons. The root's death is found without their help.
+// clean path gets one only every few beacons. The root's death is detected without pulses.
 constexpr uint32_t kCalmBeacons = 2;
 constexpr uint32_t kCalmBeaconsBelowRoot = 3;
 
 }  // namespace
 
-// Grants that cover different parents share their seats, but each has pulses of its own. They get
-// half of what the children leave, since a peer's audio would otherwise wait behind them.
+// Grants that stand in for different parents share slots, but each has its own pulses. Together
+// these get half of the uplink that the children leave free, since this peer's audio would
+// otherwise wait behind them.
 size_t StandbyGrants::bytes_for_a_pulse() const {
   const double feeds = static_cast<double>(slots_.slots().size()) * around_.media.feed_kbps();
   const double spare_kbps = std::max(around_.media.uplink_kbps() * kUsableUplinkShare - feeds, 0.);
@@ -36,7 +37,8 @@ void StandbyGrants::on(MemberId from, const Reserve& reserve) {
   const bool fresh = renews || slots_.take_if_newest(from, reserve.generation);
   if (!fresh || !fits(from, reserve.covers)) {
     end(from, reserve.generation);
-    // A late copy must not end the slot that the grant has become.
+    // A late copy of the request is not refused, since that would end the slot that the grant has
+    // become.
     if (fresh || !slots_.holds(from, reserve.generation)) {
       around_.send(
           from, Refusal{reserve.generation, fresh ? RefusalReason::kFull : RefusalReason::kStale});

@@ -6,8 +6,9 @@
 
 namespace lanternhall::tree {
 
-// The standby's side. A grant promises a slot with audio if the child's present parent dies. It
-// takes no slot, but all the grants that cover one parent fit beside the slots that are taken.
+// The standby's side. A grant promises a child a slot with audio if that child's present parent
+// dies. A grant takes no slot, but all the grants that cover any one parent must fit beside the
+// slots that are in use.
 class StandbyGrants {
  public:
   StandbyGrants(Surroundings& around, Upstream& upstream, Slots& slots)
@@ -15,10 +16,12 @@ class StandbyGrants {
 
   void on(MemberId from, const Reserve& reserve);
   void on(MemberId from, const Release& release) { end(from, release.generation); }
-  // The child claims its grant, if it has one of this generation, so the slots may take that.
+  // The child claims its grant. If it has one of this generation, Slots may then accept that
+  // generation.
   void honour(MemberId child, Generation generation);
   void on_member_gone(MemberId member);
-  // Takes back the newest grants that would not fit beside one more slot, and the child's own.
+  // Makes room for one more slot, by withdrawing the child's own grant and the newest grants that
+  // would no longer fit.
   void make_way(MemberId child);
   // Ends the child's grant, if it is for this generation or an older one.
   void end(MemberId child, Generation generation);

@@ -21,7 +21,7 @@ struct Surroundings {
   MemberId self() const { return transport.self().id; }
   Intent intent() const { return call.intent(context.now); }
   void run_soon() { alarm.no_later_than(context.now); }
-  // If not, the alarm is set for then.
+  // Whether that time has come. If it has not, this sets the alarm for it.
   bool has_come(Time due) {
     if (now() < due) alarm.no_later_than(due);
     return now() >= due;
@@ -45,19 +45,20 @@ struct Surroundings {
     return contact != nullptr ? contact->path : Path::kNone;
   }
 
-  // It has a direct path, or would soon have one if it were needed.
+  // This peer has a direct path to the member, or could soon have one if it were needed.
   bool is_in_reach(MemberId member) const {
     const Contact* contact = transport.find(member);
     return contact != nullptr && (contact->path == Path::kDirect || contact->connectable);
   }
 
-  // Opens the link if it has been left out, and says whether that is worth waiting for.
+  // Opens the direct link if it has not been opened, and returns whether it is worth waiting for.
   bool is_connecting_to(MemberId member) {
     transport.need_direct(member);
     return path_to(member) != Path::kDirect && is_in_reach(member);
   }
 
-  // A root receives every camera, which is more than any one listener's view.
+  // Whether that downlink is enough for a root, which receives every camera and not just one
+  // listener's view.
   bool can_take_in_the_call(const Profile& profile) const {
     return profile.downlink_kbps == 0 || profile.downlink_kbps >= 2 * media.feed_kbps();
   }
@@ -67,7 +68,7 @@ struct Surroundings {
     return contact != nullptr ? contact->round_trip : Contact{}.round_trip;
   }
 
-  // For a message that is repeated to be answered, if one or two copies are lost.
+  // How long to wait for the answer to a repeated message, allowing for one or two lost copies.
   Duration answer_time(MemberId member) const {
     return round_trip(member) + 2 * kHeartbeatInterval;
   }

@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kPublishInterval = kReportInterval / 5;
 // A report that the map does not show by then was lost.
 constexpr Duration kReportRetry = 2 * kPublishInterval;
-// An old root calls out to its successor five times a second.
+// An old root proclaims itself to its successor five times a second, so this much silence means
+// that it has gone.
 constexpr Duration kPredecessorSilence = 700ms;
 constexpr uint32_t kUnknownAccessMs = 25;
 
@@ -74,7 +75,8 @@ Report Survey::own_report() {
   return report;
 }
 
-// Long bursts unseat a living root now and then, and events need not follow each time.
+// Long bursts of loss unseat a living root now and then, and the host's role need not follow it
+// each time.
 bool Survey::host_stays() const {
   return around_.call.hosting && !upstream_.is_root() && upstream_.may_have_long_bursts() &&
          around_.now() - transfer_asked_at_ > 2 * kLongestOverlap;
@@ -82,7 +84,8 @@ bool Survey::host_stays() const {
 
 uint32_t Survey::measure_edge() const {
   const Contact* parent = around_.transport.find(upstream_.parent());
-  // Its feed keeps the round trip of a relayed edge measured, which no other relayed path's is.
+  // The feed keeps the round trip of a relayed edge measured. That is not true of any other relayed
+  // path.
   const bool relayed = parent != nullptr && parent->path == Path::kRelayed;
   const uint32_t measured = relayed ? clamp_byte(parent->round_trip / 2ms) : one_way_ms(parent);
   const bool holds =
@@ -174,7 +177,7 @@ std::vector<MemberId> Survey::line(size_t most) const {
   return line;
 }
 
-// The backup will be everyone's first hop, with this root's children for its own.
+// The backup will be everyone's first hop, and will take this root's children as its own.
 void Survey::name_backup() {
   const auto fit = [&](MemberId member) {
     const Contact* contact = around_.transport.find(member);
@@ -195,8 +198,9 @@ void Survey::name_backup() {
   for (int node = 0; node < tree.size(); ++node) {
     const MemberId id = tree[node].id;
     if (!fit(id)) continue;
-    // It misses the root that much later than a child would, and everyone's gap grows by as much.
-    // Among plain feeds the planner soon brings it up, but thinned pictures make that too dear.
+    // A backup that is deeper than a child of the root notices the root's death that much later,
+    // and everyone's gap grows by as much. With plain feeds the planner soon moves it up, but with
+    // thinned pictures that move costs too much.
     const int detour = tree.layered() && tree.attached(node)
                            ? tree[node].trip - tree.trip_under(tree.root(), node)
                            : 0;
@@ -224,7 +228,8 @@ bool Survey::has_reported(MemberId member) const {
              std::max(around_.now() - 2 * kReportInterval - kReportRetry, upstream_.attached_at());
 }
 
-// While its join is being committed, so that a newcomer's first ask goes to a parent with room.
+// A newcomer asks for the map while its join is being committed, so that its first ask goes to a
+// parent with room.
 void Survey::ask_for_first_map() {
   const std::span<const Contact> contacts = around_.transport.contacts();
   if (upstream_.epoch() != Epoch{} || contacts.empty() || around_.now() < next_map_ask_) {
@@ -315,7 +320,7 @@ void Survey::record(MemberId member, const Report& report) {
   changed_ = true;
 }
 
-// It is offered to nobody until it reports again.
+// The member is not offered as a parent until it reports again.
 void Survey::doubt(MemberId member) {
   Entry* entry = entry_of(member);
   if (entry != nullptr) entry->report.comfortable = entry->report.most = 0;
@@ -326,7 +331,7 @@ BootId Survey::run_of(MemberId member) const {
   return contact != nullptr ? contact->boot : BootId{};
 }
 
-// That a run was leaving says nothing of the member's next.
+// If an earlier run of the member was leaving, that says nothing about its present run.
 Intent Survey::intent_of(MemberId member) const {
   const Entry* entry = entry_of(member);
   if (entry == nullptr) return Intent::kStaying;
@@ -464,7 +469,7 @@ void Survey::on(MemberId /*from*/, const MapUpdate& update) {
   send_map_to_children(0);
 }
 
-// The heading counts even beyond a gap in the changes, since a transfer may depend on it.
+// The heading is taken even if some earlier changes are missing, since a transfer may depend on it.
 void Survey::on(MemberId /*from*/, const MapChanges& changes) {
   const auto& [update, since, through] = changes;
   if (!follows(update.version)) return;
@@ -507,7 +512,7 @@ void Survey::send_map(MemberId to, uint64_t since) {
   } while (since < rows_.number());
 }
 
-// A few changes go along with the next, so that a lost message leaves no gap.
+// The last few changes are sent again with the next, so that one lost message leaves no gap.
 void Survey::send_map_to_children(uint64_t since) {
   constexpr uint64_t kMostRepeated = 16;
   const uint64_t earlier = std::exchange(sent_since_, since);
@@ -549,7 +554,8 @@ std::vector<Survey::Entry> Survey::unpack() const {
 }
 
 // A member of a large call chooses its standby before it has everyone's card. A relay that it does
-// not know then goes by its tag, and takes no child, so that those below still hang from the root.
+// not know is then represented by its tag and takes no child, so that the members below it are
+// still connected to the root on the map.
 std::vector<Contact> Survey::stand_in_for_relays(std::vector<Entry>& entries) const {
   std::vector<Contact> unknown;
   const std::span<const MapRow> rows = rows_.rows();

@@ -9,9 +9,9 @@
 
 namespace lanternhall::tree {
 
-// Each member reports at least this often, so it is the pulse of all planning.
+// Each member reports at least this often, which sets the pace of all planning.
 inline constexpr Duration kReportInterval = 1s;
-// Two roots that have met are one within this.
+// Two roots that have met become one within this time.
 inline constexpr Duration kLongestOverlap = 3s;
 
 // Keeps a map of the tree at every member. Members report to the root, and the root's map flows
@@ -28,7 +28,7 @@ class Survey {
   void on(MemberId from, const CrownRefusal& refusal);
   void on_child_has(MemberId child, MapVersion version);
   void on_became_root();
-  // Says what the map does, which may have been lost.
+  // The crown shows who is handing over to this peer, in case the map that said so was lost.
   void on_crowned(MemberId by);
   void tick();
 
@@ -38,21 +38,23 @@ class Survey {
   MemberId successor() const { return successor_; }
   // The root that has handed over to this peer's, while it may still feed some members.
   MemberId predecessor() const;
-  // This peer has handed over, and its successor has yet to show that it knows that to be over.
+  // This peer has handed over, and its successor has not yet shown that it knows the transfer to be
+  // finished.
   bool awaited_by_successor() const;
   bool in_transfer() const { return successor_ != kNobody || predecessor() != kNobody; }
 
   // This peer hosts, and its role should not follow the root for now.
   bool host_stays() const;
-  // Only a root can hand over, so the two roles come together for that.
+  // Only a root can hand over, so a request for a transfer first brings the two roles together
+  // again.
   void on_transfer_asked() { transfer_asked_at_ = around_.now(); }
 
   // The member that the root has named to take over from it.
   MemberId backup() const { return backup_; }
-  // Those who may follow the present root, in their order, this peer included.
+  // The members that may succeed the present root, in their order, including this peer.
   std::vector<MemberId> line(size_t most = kMaxMembers) const;
 
-  // For the root.
+  // These are for the root.
   bool is_listed(MemberId member) const { return entry_of(member) != nullptr; }
   bool has_reported(MemberId member) const;
   bool pinned(MemberId member) const { return report_of(member).pinned; }
@@ -61,9 +63,11 @@ class Survey {
   bool capped(MemberId member) const { return report_of(member).reluctance.capped; }
   bool stays_host(MemberId member) const { return report_of(member).reluctance.stays; }
   Intent intent_of(MemberId member) const;
-  // Of those who could be the root but rest, the best. kNobody while one of them is staying.
+  // The best of the members that could be the root but are about to sleep. Returns kNobody while
+  // any such member is staying awake.
   MemberId last_resort() const;
-  // Half its shortest round trip to anyone.
+  // The delay of the member's own access link, estimated as half of its shortest round trip to
+  // anyone.
   Duration access_of(MemberId member) const { return 1ms * report_of(member).access_ms; }
   // It hears from a member that is near, so its own link adds little to a path.
   bool has_neighbour(MemberId member) const {
@@ -72,7 +76,8 @@ class Survey {
   uint32_t room_of(MemberId member) const { return report_of(member).most; }
 
   MapVersion version() const { return {newest_.epoch, rows_.number()}; }
-  // Every member that this peer has a path to. Those that the root has not placed are detached.
+  // The map of every member that this peer has a path to. Those that the root has not placed are
+  // detached.
   TreeMap map() const;
 
  private:
@@ -115,9 +120,9 @@ class Survey {
   const Upstream& upstream_;
   const Slots& slots_;
 
-  MapVersion newest_;  // that it has heard of
+  MapVersion newest_;  // the newest version that this peer has heard of
   MapRows rows_;
-  uint64_t sent_since_ = 0;  // to the children, last time
+  uint64_t sent_since_ = 0;  // where the last changes sent to the children began
   uint32_t domain_gap_ms_ = 0;
   MemberId backup_ = kNobody;
   Time backup_named_at_ = kLongAgo;

@@ -15,13 +15,15 @@ constexpr Duration kOutclassedFor = 5 * kReportInterval / 2;
 constexpr Duration kHostFollowsWithin = 6 * kReportInterval;
 // The rest after a failed transfer is one report's interval, doubled for each further failure.
 constexpr int kMostDoublings = 3;
-// Audio passes the root's link twice, so this much on it leaves no time for the rest of its way.
+// Audio passes the root's link twice, so this much delay on that link leaves no time for the rest
+// of its way.
 constexpr Duration kTooFar = media::kPlayable / 2;
 constexpr Duration kTooFarFor = 3 * kReportInterval / 2;
 // In ms for each member. A tree that is worse by this much halves a successor's merit.
 constexpr double kCostThatHalvesMerit = kMapNoise;
 
-// As its application says. A page that depends on TURN does not hand over for that alone.
+// This goes by what the application has said. A page that depends on TURN does not hand over for
+// that alone.
 int own_frailty(const Context& context) {
   return frailty_of({.last_resort = context.last_resort, .saves_data = context.saves_data()});
 }
@@ -34,7 +36,8 @@ std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
   const Term term = call.term;
   if (!call.hosting || ask.term > term) return std::nullopt;
   survey_.on_transfer_asked();
-  // What an earlier host began is over only once the role of a working host has no root to follow.
+  // A transfer that an earlier host began is over only once a working host has no other root left
+  // to follow.
   const bool settled = (role_.reigning() || around_.host_role.root_declines_to_host()) &&
                        around_.now() - call.hosted_at < kHostIsCurrentFor;
   if (ask.term < term && !settled) return std::nullopt;
@@ -64,7 +67,8 @@ std::optional<TransferFailure> Transfer::start_for(const control::TransferTicket
     return TransferFailure::kNotModerator;
   }
   if (!role_.reigning() && !around_.host_role.root_declines_to_host()) {
-    // The next host will find that it is the one that was asked for.
+    // If the transfer that was asked for is already under way, the next host will find that it is
+    // the one that was wanted.
     const MemberId next = upstream_.is_root() ? role_.successor() : upstream_.newest_root();
     const bool under_way = ask.to != kNobody && ask.to == next;
     return under_way ? std::nullopt : std::optional(TransferFailure::kBusy);
@@ -85,7 +89,8 @@ std::optional<TransferFailure> Transfer::start_for(const control::TransferTicket
   return std::nullopt;
 }
 
-// A successor that took the crown unheard may yet win the meeting of the two roots, and then host.
+// A successor whose answer to the crown was lost may still win against this root, and then become
+// the host.
 bool Transfer::outcome_in_doubt() const {
   return crowned_in_vain_ != kNobody &&
          (upstream_.newest_root() == crowned_in_vain_ ||
@@ -172,9 +177,9 @@ MemberId Transfer::best_placed() const {
   });
 }
 
-// A root that was chosen is not replaced by someone who could have been, while its link holds.
-// Everyone's media waits in a queue on that link, so the log takes any equal without one for
-// better.
+// A root that was chosen is not replaced by a member that could have been chosen then, as long as
+// its link holds up. Once that link has a queue, everyone's media waits in it, so the log counts
+// any equal member without one as better.
 bool Transfer::is_better(MemberId member) const {
   const bool holds = around_.transport.self().profile.lag_ms == 0 && !falls_short() &&
                      2 * around_.media.uplink_kbps() > uplink_when_chosen_;
@@ -187,16 +192,18 @@ bool Transfer::is_better(MemberId member) const {
          around_.host_role.outclassed_by(member);
 }
 
-// It has no room for one picture, or loses what the speakers send.
+// Whether this root has no room for even one picture, or loses what the speakers send.
 bool Transfer::falls_short() const {
   return survey_.room_of(around_.self()) == 0 ||
          !around_.can_take_in_the_call(around_.transport.self().profile);
 }
 
-// Everyone's audio is lost meanwhile, so a gap costs nothing.
+// In these cases everyone's audio is being lost already, so a gap during the transfer costs nothing
+// more.
 bool Transfer::must_hurry() const { return falls_short() || around_.transport.budget().hears_late; }
 
-// Than a root that falls short. The queue that the call has built would only move to an equal.
+// Whether the member would do better than a root that falls short. With an equal link, the call's
+// queue would only move there.
 bool Transfer::would_do_better(const Contact& member) const {
   const Profile& own = around_.transport.self().profile;
   return 2 * uint64_t{narrowest_kbps(own)} < narrowest_kbps(member.profile);
@@ -212,7 +219,8 @@ bool Transfer::would_make_audio_late(MemberId member) const {
   return is_far(member) && !is_far(around_.self());
 }
 
-// About as well as this root does, or as well as its children need.
+// Whether the member can carry the call about as well as this root does, or as well as its children
+// need.
 bool Transfer::can_carry_the_call(const Contact& member) const {
   const uint64_t needed =
       uint64_t{around_.media.feed_kbps()} * around_.context.place.children.size();
@@ -240,9 +248,10 @@ void Transfer::tick() {
   if (to != kNobody) role_.hand_over(to, must_hurry() || is_far(around_.self()));
 }
 
-// To go back moves everyone a second time, to a link that has just failed. So a host that stalled
-// gets the root back only if it would soon outclass this root anyway. Any other host follows the
-// root, unless this peer cannot host or that one says that it stays.
+// Whether the root should go back to the host. That moves everyone a second time, to a link that
+// has just failed. So a host that stalled gets the root back only if it would soon outclass this
+// root anyway. Any other host's role follows the root, unless this peer cannot host or that host
+// says that it stays.
 bool Transfer::host_is_due() {
   const Time now = around_.now();
   const Contact* host = around_.transport.find(around_.call.host);
@@ -277,7 +286,8 @@ MemberId Transfer::lasting_nearer() {
   return near && watch_.too_far_since <= now - kTooFarFor ? next->id : kNobody;
 }
 
-// A member that outclasses the root is soon full for that very reason, so no plan is asked.
+// No plan is consulted, since a member that outclasses the root soon has all its slots taken for
+// that very reason.
 MemberId Transfer::lasting_better() {
   if (around_.context.capped) {
     const Contact* next = around_.transport.find(choose_successor());
@@ -290,7 +300,8 @@ MemberId Transfer::lasting_better() {
   }
   if (const MemberId nearer = lasting_nearer(); nearer != kNobody) return nearer;
   if (!around_.call.hosting && falls_short()) return stronger_backup();
-  // A crowd spoils everyone's figures, and a transfer feeds two trees through its queue.
+  // A crowded link spoils everyone's figures, and a transfer would have to feed two trees through
+  // its queue.
   if (around_.transport.budget().wary && !falls_short()) return kNobody;
   const Time now = around_.now();
   const TreeMap map = survey_.map();

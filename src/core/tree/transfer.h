@@ -8,7 +8,8 @@
 
 namespace lanternhall::tree {
 
-// When the root hands over, and to whom. Role carries it out, and the host's role follows.
+// Decides when the root hands over, and to whom. Role carries out the transfer, and the host's role
+// then follows the new root.
 class Transfer {
  public:
   Transfer(Surroundings& around, const Upstream& upstream, Survey& survey, Role& role,
@@ -24,18 +25,18 @@ class Transfer {
   std::optional<TransferRefusal> consider(const control::Seat& from, const TransferAsk& ask);
   void on_became_root();
   void on_failed(MemberId successor, bool crowned);
-  // Before the role's own.
+  // Must be called before Role::tick().
   void tick();
 
  private:
-  // The last ask of each member in this term.
+  // The outcome of each member's last request in this term.
   struct Verdict {
     control::TransferTicket ticket;
     std::optional<TransferFailure> failure;
     bool begun = false;                           // a successor may have been crowned for it
-    std::optional<control::Position> called_off;  // by the entry there
+    std::optional<control::Position> called_off;  // the position of the entry that called it off
   };
-  // What a root has seen of its betters, since it began or last tried to hand over.
+  // What a root has seen of better candidates, since it took over or last tried to hand over.
   struct Watch {
     Time next_look = kLongAgo;
     Time outclassed_since = kNever;
@@ -74,8 +75,8 @@ class Transfer {
 
   std::vector<Verdict> verdicts_;
   Term verdicts_in_ = 0;
-  MemberId asked_successor_ = kNobody;  // of the last ask that was begun
-  MemberId crowned_in_vain_ = kNobody;  // unless it took over unheard
+  MemberId asked_successor_ = kNobody;  // the successor of the last request that was begun
+  MemberId crowned_in_vain_ = kNobody;  // it was crowned, and may have taken over unheard
   Time doubt_until_ = kLongAgo;
   std::vector<MemberId> passed_over_;
   uint32_t uplink_when_chosen_ = 0;

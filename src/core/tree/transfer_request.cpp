@@ -5,7 +5,8 @@
 namespace lanternhall::tree {
 namespace {
 
-// An ask that has no answer by then may have no straight way to the host, or the answer none back.
+// If an ask has no answer by then, there may be no direct way to the host or none back, so it goes
+// through the tree.
 constexpr Duration kDetourAfter = 2s;
 
 const char* explain(TransferFailure failure) {

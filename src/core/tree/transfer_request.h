@@ -7,18 +7,19 @@
 
 namespace lanternhall::tree {
 
-// The application's request for a change of host, carried to whoever hosts until its fate is known.
-// It is acknowledged only from the log's record of it, and never by who hosts afterwards.
+// Carries the application's request for a change of host to whoever is the host, until its outcome
+// is known. The request is acknowledged only when the log records it, and never because of who
+// hosts afterwards.
 class TransferRequest {
  public:
   TransferRequest(Surroundings& around, Transfer& local) : around_(around), local_(local) {}
 
   void submit(const Request& request);
-  // Another member's, which this peer considers or passes on toward the host.
+  // Takes another member's request, which this peer either considers or passes on toward the host.
   void on_ask(control::Seat from, TransferAsk ask);
   void on(MemberId from, const TransferRefusal& refusal);
   void tick();
-  // Answers what is known by now.
+  // Answers the pending request with whatever is known by now.
   void shut_down();
 
  private:

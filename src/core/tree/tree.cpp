@@ -45,7 +45,8 @@ void Tree::route(MemberId from, const auto& message) {
   // The survey comes first, so that a role that gives up a transfer knows why.
   if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
   if constexpr (requires { role_.on(from, message); }) role_.on(from, message);
-  // These two may come under a standby's generation, whose grant then becomes a slot or ends.
+  // These two messages may carry the generation of a standby's grant, which then becomes a slot or
+  // ends.
   constexpr bool kMayClaim = std::is_same_v<decltype(message), const Rescue&> ||
                              std::is_same_v<decltype(message), const Booking&>;
   if constexpr (kMayClaim) grants_.honour(from, message.generation);
@@ -62,7 +63,8 @@ void Tree::route(MemberId from, const auto& message) {
   }
 }
 
-// A slot that has been granted counts for more than a move that nobody needs or has asked for.
+// A child that has been granted a slot here takes precedence over a move of this peer's that nobody
+// needs or has asked for.
 void Tree::give_way_to_arrivals() {
   const TreeMap map = survey_.map();
   if (slots_.draws_in(map, standby_.member())) standby_.choose_again();
@@ -73,9 +75,9 @@ void Tree::give_way_to_arrivals() {
   }
 }
 
-// A relay above the candidate may have come here meanwhile. The label that this peer holds for its
-// move is then the candidate's too, and keeps everyone else's move there from ending. A pressed
-// move follows a plan, which is newer than the map.
+// A relay above the candidate may have become this peer's child meanwhile. The label that this peer
+// holds back for its move is then the candidate's too, and keeps everyone else's move there from
+// finishing. An urgent move is exempt, since it follows a plan that is newer than the map.
 void Tree::end_move_into_own_subtree() {
   const Attempt* move = handoff_.planned_attempt();
   if (move == nullptr || move->plea.desperate || !move->is_commit_overdue()) return;
@@ -141,8 +143,8 @@ void Tree::on_feed(const Contact& from, Reader& body) {
   around_.media.doubt_root(root_is_in_doubt());
 }
 
-// Its beacons have stopped, and a standby or parent that is still heard shows that the fault is not
-// this peer's. A standby that has newer ones shows that it is not the root's either.
+// The root's beacons have stopped, and a standby or parent that is still heard shows that the fault
+// is not this peer's. If the standby has newer beacons, the fault is not the root's either.
 bool Tree::root_is_in_doubt() const {
   if (around_.context.place.root != upstream_.root() || upstream_.idle() || survey_.in_transfer() ||
       standby_.is_ahead() || around_.now() - upstream_.fed_at() > media::kPlayable) {
@@ -156,7 +158,8 @@ bool Tree::root_is_in_doubt() const {
   return upstream_.heard_at() - upstream_.fed_at() > kBeaconsMissed;
 }
 
-// What was held is fenced as it comes out, like anything else that the network has delayed.
+// Datagrams that were held back for easing are fenced as they come out, like anything else that the
+// network has delayed.
 void Tree::release_eased() {
   while (const auto held = easing_.take_due(around_.now())) {
     const Contact* parent = around_.transport.find(upstream_.parent());
@@ -191,7 +194,8 @@ void Tree::take_pulse(MemberId from, const Pulse& pulse) {
   slots_.open_committed();
 }
 
-// So that the gap ends with the silence limit, and not with the pulse after it.
+// Keeps the standby's last pulse, so that the gap ends at the silence limit and not only with the
+// next pulse.
 void Tree::keep_pulse(MemberId from, const Pulse& pulse) {
   const Time due = handoff_.swap_due(pulse);
   const Time now = around_.now();
@@ -235,7 +239,8 @@ void Tree::on_became_root() {
   grants_.pulse(false);
 }
 
-// Any other root may have members, and they hear only what is sent to it.
+// Any other root comes before the named backup, since it may have members, who hear only what is
+// sent to it.
 MemberId Tree::backup(MemberId root) const {
   for (const MemberId other :
        {upstream_.rival(), survey_.successor(), survey_.predecessor(), upstream_.elder()}) {
@@ -248,7 +253,8 @@ void Tree::publish_place() {
   Place& place = around_.context.place;
   const std::tuple before(place.root, place.backup, place.may_originate);
   const bool fed = upstream_.fed();
-  // A claim ends the standby's lease just when a speaker needs that way to the next root.
+  // A claim ends the standby's lease just when a speaker needs that path to the next root, so the
+  // claimed member still counts as the standby.
   const auto attempts = handoff_.attempts();
   // An orphan asks anyone to whom it has a link, even a visitor whom the door keeps out.
   const auto rescue = std::ranges::find_if(attempts, [this](const Attempt& one) {
@@ -359,7 +365,8 @@ void Tree::keep_links() {
   transport.need_direct(place.parent);
   transport.need_direct(place.standby);
   const bool is_voter = std::ranges::count(voters, around_.self()) > 0;
-  // Everyone else is then only a hop or two below a member that has these links.
+  // Only these members keep links to all the hubs. Everyone else is only a hop or two below one of
+  // them.
   const bool is_high = is_voter || place.is_hub(around_.self()) || place.parent == place.root ||
                        slots_.descendants() > kMostBelowAnUnlinkedRelay;
   for (const MemberId hub : {place.root, place.backup, place.next_in_turn, around_.call.host}) {
@@ -369,7 +376,8 @@ void Tree::keep_links() {
   for (const MemberId voter : voters) transport.need_direct(voter);
 }
 
-// A child says what its reach is only once it is fed, and by then a move of our own may be over.
+// A child reports how deep its subtree is only once it is fed, and by then a move of this peer's
+// may be over. So the map is used for children that are arriving.
 Duration Tree::arriving_reach() const {
   const auto arriving = [](const Slot& slot) {
     return slot.plea.planned() && slot.state != Slot::State::kDraining && !slot.renewed;
@@ -390,7 +398,7 @@ void Tree::keep_edge() {
   if (parent == kNobody || handoff_.claiming()) return;
   const bool standing_by = std::ranges::any_of(
       handoff_.attempts(), [](const Attempt& attempt) { return attempt.holds_slot(); });
-  // The parent may give a leaf's slot away, so it hears at once that this peer is one no longer.
+  // A parent may give a leaf's slot away, so it is told at once when this peer stops being a leaf.
   const uint32_t below = slots_.descendants();
   if (around_.transport.find(parent) == nullptr) {
     handoff_.on_member_gone(parent);

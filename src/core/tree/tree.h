@@ -12,7 +12,13 @@
 
 namespace lanternhall::tree {
 
-// This peer's place in the forwarding tree. Routes each input to the mechanism that it concerns.
+// This peer's place in the forwarding tree. This class routes each input to the mechanism that it
+// concerns.
+//
+// Upstream holds the one source of media. Seeker chooses parents, Handoff moves to them, and
+// Standby keeps a second one ready. Slots and StandbyGrants are the other end of those. Survey
+// keeps the map, from which Advisor and Departure plan moves. Role and Transfer handle being the
+// root. docs/protocol.md describes the protocol.
 class Tree final : private HandoffListener, private Slots::Listener, private Role::Listener {
  public:
   Tree(Context& context, Transport& transport, const CallView& call, HostRole& host_role,
@@ -31,7 +37,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
     return slots_.stamp(child, brisk, message);
   }
 
-  // A move or a transfer of the host's role.
+  // Takes a request for a move, or for a transfer of the host's role.
   void submit(const Request& request);
   // A peer that is not staying gives away the root's role and then its children. It may leave once
   // nothing more can be given away, but may sleep only once nobody's media depends on it.

@@ -85,13 +85,15 @@ Pause Upstream::pause_until_now(uint32_t lost) const {
   const Time now = around_.now();
   const bool foretold = rhythm_.patience > 0;
   const bool standby_too = std::chrono::abs(pulsed_at_ - heard_at_) < 2 * kHeartbeatInterval;
-  // Without a standby, a stall that comes out of the blue is as likely this peer's own.
+  // Without a standby to compare with, a stall that comes without warning is just as likely to be
+  // on this peer's own link.
   const bool unwitnessed =
       lost == 0 && pulsed_at_ < heard_at_ && !foretold && gauge_.patience(now) == Duration{};
   return {now - heard_at_, lost, standby_too || unwitnessed, foretold};
 }
 
-// The application's choice is not undone by a step in its path's delay.
+// A parent that the application chose gets more time, so that a step in its path's delay does not
+// undo the choice.
 Time Upstream::suspect_at() const {
   const Duration limit = rhythm_.brisk && lossy() ? brisk_limit_ : steady_limit_;
   return heard_at_ + (pinned() ? limit * 3 / 2 : limit) + idle_slack();
@@ -181,7 +183,7 @@ void Upstream::set_root(MemberId root) {
     lapses_.note(last, around_.now());
 }
 
-// A former root has had no feed to learn them from.
+// A former root has had no feed from which to learn about bursts, so any lossy contact counts.
 bool Upstream::may_have_long_bursts() const {
   constexpr Duration kLearntWithin = 20s;
   const Time now = around_.now();
@@ -191,7 +193,8 @@ bool Upstream::may_have_long_bursts() const {
           std::ranges::any_of(around_.transport.contacts(), is_lossy));
 }
 
-// Bursts have no longest length, so each needless takeover doubles the wait for the next.
+// There is no limit to the length of a burst, so each needless takeover doubles the wait before the
+// next.
 Duration Upstream::forbearance() const {
   const Duration bursts = gauge_.limit_for_bursts(around_.now());
   const int lapses = bursts < media::kPlayable ? 0 : lapses_.count(around_.now());
@@ -209,7 +212,7 @@ void Upstream::drop_parent() {
 
 void Upstream::follow(const FeedHeader& header, bool hold_label) {
   const Position& parent = header.position;
-  // A hold never keeps an old epoch: the epoch is also the fence.
+  // A label that is held back never keeps an old epoch, since the epoch is also the fence.
   const bool new_epoch = parent.label.epoch > position_.label.epoch;
   const bool was_idle = idle();
   if (new_epoch) set_root(header.root.value_or(kNobody));
@@ -279,7 +282,8 @@ bool Upstream::beat() {
   const auto passed = (now - beacon_at_) / beacon_interval();
   beacon_ += passed;
   beacon_at_ += passed * beacon_interval();
-  // Members take the change from a newer beacon only, so that no straggler undoes it.
+  // Members take a change between idle and active only from a newer beacon, so that no late
+  // datagram undoes it.
   if (idle() != (now - std::max(stirred_at_, around_.media.active_at()) >= kIdleAfter)) {
     set_idle(!idle());
     ++beacon_;

@@ -8,14 +8,15 @@ namespace {
 
 constexpr int kNone = TreeMap::kNone;
 constexpr int kStruckDomainCost = 150;
-// To take a member from the parent that it chose. Only another's audio is worth more.
+// The cost of moving a member away from a parent that it chose. Only another member's audio is
+// worth more.
 constexpr int kBrokenChoiceCost = kUnplayableCost - kNoVideoCost;
 // How many of the best relays may push a weaker member out of a slot nearer the root.
 constexpr std::array kPromotionCounts{0, 1, 3, 8};
 // Where pictures can be thinned, half of the members may be relays.
 constexpr std::array kLayeredPromotionCounts{0, 1, 3, 8, 20};
-// To place one member is to price every other as its parent. A plan must take far less time than
-// a parent may be silent, so in a large call it weighs only so many pairs at a time.
+// Placing one member means pricing every other as its parent. A plan must take far less time than a
+// parent may stay silent, so in a large call it considers only this many pairs at a time.
 constexpr int kMostPairs = 8000;
 
 int most_placed(const TreeMap& map) { return kMostPairs / std::max(map.size(), 1); }
@@ -69,7 +70,7 @@ std::tuple<int, int, MemberId> merit(const TreeMap& map, int node) {
           map[node].delay, map[node].id};
 }
 
-// Where there are more than that, the members take turns. In every other round those without video
+// If there are more than `most` members, they take turns. In every other round those without video
 // go first, and then those whose subtrees lose the most time.
 std::vector<int> movers_in(const TreeMap& map, int most, uint32_t round) {
   const auto slices = static_cast<uint32_t>((map.size() - 1) / most + 1);
@@ -87,7 +88,7 @@ std::vector<int> movers_in(const TreeMap& map, int most, uint32_t round) {
   return nodes;
 }
 
-// Optional moves go only to a slot with video, in time.
+// Plans optional moves. Each goes only to a slot that has video and delivers audio in time.
 class Rearrangement {
  public:
   Rearrangement(const TreeMap& map, const MoveFilter& allowed, int move_cost,
@@ -170,7 +171,8 @@ int longest_delay(const TreeMap& map) {
   return longest;
 }
 
-// A slot that a move gives up still drains, so it is not offered in the same round.
+// A slot that a move gives up is still draining, so it is not offered to another member in the same
+// round.
 std::vector<PlannedMove> first_round(const TreeMap& map, const Plan& plan) {
   std::vector<PlannedMove> moves;
   std::vector<int> arrivals(map.size());
@@ -224,16 +226,18 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
   std::vector<std::tuple<bool, bool, int, int>> order;
   for (int node = 0; node < map.size(); ++node) {
     if (is_gone(node) || !map.may_adopt(node, self)) continue;
-    // Two losses in one domain suggest that all of it is down.
+    // Two lost members in one failure domain suggest that the whole domain is down.
     const bool struck = std::ranges::count_if(lost, [&](int other) {
                           return is_gone(other) && map[other].domain == map[node].domain;
                         }) >= 2;
-    // The map may be wrong about lateness, and the asker will measure it. So video comes first.
+    // The map may be wrong about lateness, which the asker will measure anyway. So having video
+    // ranks first.
     order.emplace_back(!map.attached(node), !map.has_video_for_another(node),
                        map.cost(node, self) + (struck ? kStruckDomainCost : 0), node);
   }
   std::ranges::sort(order);
-  // Pictures can be thinned to make room, so a full parent is better than a seat that is too deep.
+  // Layered pictures can be thinned to make room, so a full parent is better than one that is too
+  // deep.
   if (map.layered()) {
     std::stable_partition(order.begin(), order.end(), [&](const auto& seat) {
       const int node = std::get<3>(seat);
@@ -260,7 +264,8 @@ Plan plan_replacement(const TreeMap& map, int member, int heir, bool stays) {
   for (const int orphan : orphans) next.move(orphan, kNone);
   if (member == map.root()) {
     next.make_root(heir);
-    // Where the map puts someone past the deadline already it may be wrong, so no later is in time.
+    // If the map already puts someone past the deadline, it may be wrong. So any place that is no
+    // later than the present one counts as in time.
     next.set_longest_playable_trip(
         std::max(next.longest_playable_trip(), map[member].reach + kMapNoise));
   } else if (heir != kNone) {
@@ -269,8 +274,8 @@ Plan plan_replacement(const TreeMap& map, int member, int heir, bool stays) {
   }
   if (!stays) next.remove(member);
   sort_heaviest_first(orphans, next);
-  // Whoever is not to move stays directly below the member. A relay's heir keeps its slot until it
-  // has the relay's, so nobody else can count on that one.
+  // A child that is not to move stays directly below the member. A relay's heir keeps its own slot
+  // until it has the relay's, so no other move can count on that slot.
   const int taken = heir != kNone && member != map.root() ? map[heir].parent : kNone;
   const auto plan_in = [&](std::span<const int> order) {
     TreeMap after = next;
@@ -301,8 +306,8 @@ std::vector<int> likeliest_heirs(const TreeMap& map, std::vector<int> nodes) {
   return nodes;
 }
 
-// An heir is a child, or else a leaf, whose own slots are all free for the children. It is dearer
-// than a move, since it ends the relay's feed.
+// The heir is a child, or else a leaf, whose own slots are all free for the relay's children. Using
+// an heir costs more than an ordinary move, since it ends the relay's own feed.
 Plan plan_departure(const TreeMap& map, int relay) {
   Plan best = plan_replacement(map, relay, kNone, false);
   const int above = map[relay].parent;

@@ -7,8 +7,8 @@
 
 #include "core/tree/planning/tree_map.h"
 
-// Every choice of a parent is made here, in one way: take some members off the map, and place each
-// where TreeMap::cost is least, the heaviest first.
+// Every choice of a parent is made here, and always in the same way. Some members are taken off the
+// map, and each is put back where TreeMap::cost is least, starting with the largest subtree.
 namespace lanternhall::tree {
 
 // A move must save about a hop. Nothing smaller can be told from noise in the map.
@@ -18,17 +18,18 @@ struct Candidate {
   MemberId id = kNobody;
   bool has_room = false;
   bool unlikely = false;  // presumed dead, out of reach, or below the asker
-  // Of audio from the root to the asker, were it placed here. Unknown below another orphan.
+  // The time that audio would take from the root to the asker under this candidate. It is unknown
+  // if the candidate is below another orphan.
   std::optional<int> trip;
 };
 
-// Where `self` should go, best first, in the tree that `root` would have without the `gone`.
-// Every orphan runs this on the same map and first places the orphans that rank before it, so
-// siblings spread out without a word between them.
+// Ranks the possible parents of `self`, best first, in the tree that `root` would have without the
+// members in `gone`. Every orphan runs this on the same map, and first places the orphans that rank
+// before it. So siblings spread out without talking to each other.
 std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self, std::span<const MemberId> gone,
                                         MemberId root);
 
-// The best parent but one for a member that has none, or kNone.
+// The best parent other than `except` for a member that has none, or kNone.
 int plan_arrival(const TreeMap& map, int newcomer, int except);
 
 struct PlannedMove {
@@ -38,27 +39,29 @@ struct PlannedMove {
 };
 
 struct Plan {
-  TreeMap map;  // afterwards
+  TreeMap map;  // the map after the moves
   std::vector<PlannedMove> moves;
-  int cost = 0;             // of that tree, and of the moves
-  MemberId heir = kNobody;  // to a relay's slot
+  int cost = 0;             // the cost of that tree, plus that of the moves
+  MemberId heir = kNobody;  // the member that takes over a relay's slot
 };
 
 // The tree in which `heir` has the place of `member`: the root's role, or a relay's slot. A relay
 // needs no heir. A member that `stays` is placed like any other, and may keep children.
 Plan plan_replacement(const TreeMap& map, int member, int heir, bool stays);
-// Those of these members for whom there is time to make such a plan: all, in a call of up to 60.
+// Picks those of the nodes for which there is time to make such a plan. In a call of up to 60, that
+// is all of them.
 std::vector<int> likeliest_heirs(const TreeMap& map, std::vector<int> nodes);
-// The cheapest of those for a relay that goes.
+// The cheapest replacement plan for a relay that is leaving.
 Plan plan_departure(const TreeMap& map, int relay);
 
-// A move that frees a slot at the root's successor, if the root's children could not cross without.
+// A move that frees a slot at the root's successor, if the root's children could not move over
+// without one.
 std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor);
 
 using MoveFilter = std::function<bool(MemberId child, MemberId parent)>;
 
-// The moves that can start now, out of the cheapest rearrangement that is worth its moves. In a
-// large call, each `round` weighs the moves of only some of the members.
+// Finds the cheapest rearrangement that saves more than its moves cost, and returns those of its
+// moves that can start now. In a large call, each `round` considers only some of the members.
 std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter& allowed,
                                            int move_cost = kMoveCost, uint32_t round = 0);
 

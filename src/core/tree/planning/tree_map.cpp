@@ -17,9 +17,11 @@ constexpr int kHopCost = 15;
 constexpr int kKeyframeBits = 120'000;
 constexpr int kFrameBits = 40'000;
 constexpr int kSlowestUplinkKbps = 500;
-// For the last slot with video. The uncomfortable ones before it cost in proportion.
+// The cost of a parent's last slot with video. The slots between its comfortable load and that one
+// cost in proportion.
 constexpr int kLastSlotCost = 180;
-// For each member below an uplink that leaves anything out, and on top for all of the view.
+// The cost for each member below an uplink that thins pictures at all. To that is added the share
+// of kWholeViewCost that matches the share of the view that is lost.
 constexpr int kThinnedCost = 30;
 constexpr int kWholeViewCost = 3000;
 constexpr int kNoSlotCost = 10 * kUnplayableCost;
@@ -32,13 +34,14 @@ constexpr int kBackupSlotCost = 70;
 // There each child that it has puts a whole branch two hops deeper when the root dies.
 constexpr int kBackupSlotCostInADeepTree = 2000;
 constexpr int kDistantBackupCost = 150;
-// A keyframe or a handoff adds to audio's age. So delay gets dearer well before the deadline, until
-// a full parent is better than one more hop.
+// A keyframe or a handoff adds to the age of audio. So the cost of delay rises well before the
+// deadline, until a full parent is better than one more hop.
 constexpr int kPlayableAge = media::kPlayable / 1ms;
 constexpr int kComfortableAge = media::kLongestTrip / 1ms + kMapNoise / 2;
 constexpr int kPlanningMargin = 3 * kMapNoise / 2;
 constexpr int kLatenessWeight = 4;
-// Pictures that can be thinned are priced by the share that is lost, which would outweigh that.
+// Layered pictures are priced by the share that is lost, which would outweigh lateness at the usual
+// weight.
 constexpr int kLayeredLatenessWeight = 20;
 // The map leaves out each hop's jitter, which adds up in the deep tree of a crowd.
 constexpr int kFewestInACrowd = 50;
@@ -101,8 +104,8 @@ int TreeMap::crossing(int from, int to) const {
   return nodes_[from].domain != nodes_[to].domain ? domain_gap_ms_ : 0;
 }
 
-// A price may be discounted for a domain that is only a guess. A trip, which meets a deadline, may
-// not.
+// A cost may be discounted because the domains are only a guess. A trip is not, since it must meet
+// a deadline.
 int TreeMap::crossing_cost(int from, int to) const { return 2 * crossing(from, to) / 3; }
 
 int TreeMap::remoteness(int node) const {
@@ -115,7 +118,8 @@ int TreeMap::hop(int parent, int child) const {
   return kHopCost + relay_cost(parent) + nodes_[child].access_ms + crossing_cost(parent, child);
 }
 
-// Domains are guesses, and one wrong guess hides a whole crossing. So a measurement comes first.
+// A measured path is preferred, since domains are guesses and one wrong guess hides a whole
+// crossing between them.
 int TreeMap::path_ms(int from, int to) const {
   for (const auto& [end, other] : {std::pair(to, from), std::pair(from, to)}) {
     for (const Measured& path : nodes_[end].measured) {
@@ -162,7 +166,8 @@ int TreeMap::thinning_cost(int parent, int load) const {
   return kThinnedCost + static_cast<int>(kWholeViewCost * (1 - views_[parent] / load));
 }
 
-// What the child's subtree goes without, and its share of what it makes the others go without.
+// The cost of the pictures that the child's subtree would lose here, plus its share of what it
+// would make the parent's other children lose.
 int TreeMap::picture_cost(int parent, int child) const {
   if (!layered()) return 0;
   const Node& above = nodes_[parent];
@@ -191,7 +196,7 @@ int TreeMap::cost(int parent, int child) const {
   const int slot = nodes_[parent].load - (stays ? 1 : 0);
   const bool surplus = slot >= nodes_[parent].most;
   const bool dark = stays ? nodes_[child].dark : surplus || nodes_[parent].dark;
-  // A child that has video at an overfull parent keeps a sibling from it.
+  // A child that gets video from an overfull parent takes it away from a sibling.
   const int video = dark ? darkness_cost() : surplus ? darkness_cost() / nodes_[child].weight : 0;
   return nodes_[parent].delay + hop(parent, child) + slot_cost(parent, slot) + video +
          picture_cost(parent, child) +

@@ -7,15 +7,16 @@
 
 namespace lanternhall::tree {
 
-// Two of the map's trips that differ by less, in ms, may be the same.
+// Two times on the map that differ by less than this many ms may really be equal.
 inline constexpr int kMapNoise = 20;
-// What a member would rather do without: video, then audio in time. Video is worth the delay of any
-// place where it can still be played, and one member's audio is worth a whole family's video.
+// The costs of going without video, and without timely audio. Video is worth the delay of any place
+// where it can still be played. One member's audio is worth the video of eight.
 inline constexpr int kNoVideoCost = 1200;
 inline constexpr int kUnplayableCost = 8 * kNoVideoCost;
 
-// A picture of the whole tree on which moves can be tried out. It may be stale or even cyclic: it
-// only ranks candidates, and no promise rests on it. Costs are rough milliseconds of delay.
+// A model of the whole tree, on which moves can be tried out. It may be out of date, or even have a
+// cycle. It only ranks candidates, and no promise depends on it. Costs are roughly milliseconds of
+// delay.
 class TreeMap {
  public:
   static constexpr int kNone = -1;
@@ -35,14 +36,14 @@ class TreeMap {
     int domain = 0;         // members of one domain are near each other
     bool orphaned = false;  // its parent has left the call
     bool pinned = false;    // it has chosen its parent
-    // Its paths to the parent that it reported, and to the member whose map this is.
+    // Its measured paths to the parent that it reported, and to the member that holds this map.
     std::array<Measured, 2> measured{};
     // Derived from the parents.
     int load = 0;
     int weight = 1;     // members in its subtree
     int delay = kNone;  // from the root; kNone if it does not hang from the root
     int trip = 0;       // the time that audio takes from the root to here
-    int reach = 0;      // and from here to the farthest member below
+    int reach = 0;      // the time that audio takes from here to the farthest member below
     int thinning = 0;   // the cost of the pictures that the uplinks above it leave out
     bool dark = false;  // it, or a member above it, has a slot without video
   };
@@ -63,33 +64,34 @@ class TreeMap {
   bool attached(int node) const { return nodes_[node].delay != kNone; }
   bool has_room(int node) const { return nodes_[node].load < nodes_[node].most; }
   bool has_video_for_another(int node) const { return has_room(node) && !nodes_[node].dark; }
-  // Below its cap, so it can probably take another child, if only for audio.
+  // The node is below its limit on children, so it can probably take another, at least for audio.
   bool has_slot(int node) const { return nodes_[node].load < nodes_[node].profile.max_children; }
   bool within(int node, int ancestor) const;
-  // Reachable, and not in the child's own subtree. Room is a separate question.
+  // The parent can be reached, and is not in the child's own subtree. It need not have room.
   bool may_adopt(int parent, int child) const;
 
-  // From the root to the child, if it were under this attached parent. Unlike a cost, a trip is an
-  // estimate of real time.
+  // The time that audio would take from the root to the child under this parent, which must be
+  // attached. Unlike a cost, a trip is an estimate of real time.
   int trip_under(int parent, int child) const {
     return nodes_[parent].trip + audio_trip(parent, child);
   }
   // Beyond this trip from the root, some speaker's audio would be too old to play.
   int longest_playable_trip() const { return longest_trip_; }
-  // A measurement knows better than the map how late the speakers are.
+  // Replaces the map's estimate by a measurement of how late the speakers really are.
   void set_longest_playable_trip(int trip) { longest_trip_ = trip; }
-  // Under this attached parent, the child's whole subtree would hear any speaker with a margin for
-  // error, or at least no later than now.
+  // Whether, under this attached parent, the child's whole subtree would hear every speaker in time
+  // with a margin for error, or at least no later than it does now.
   bool keeps_time(int parent, int child) const;
 
   // What a hop from this member costs any child: lower makes a better relay.
   int relay_cost(int node) const;
   // What the distance between domains adds, on average, to this member's trip to another.
   int remoteness(int node) const;
-  // The one cost of a place, for each member of the child's subtree: the delay under this attached
-  // parent, and what the parent's load, the lack of video and the subtree's lateness come to.
+  // The cost of putting the child under this attached parent, for each member of the child's
+  // subtree. It is the delay, plus prices for the parent's load, for lacking video and for late
+  // audio.
   int cost(int parent, int child) const;
-  // The same over all members.
+  // The sum of that cost over all members.
   int total_cost() const;
 
   void move(int child, int parent);
