@@ -9,7 +9,7 @@ constexpr double kTrust = 0.9;
 constexpr double kNoise = 1.15;  // jitter alone can make a train look this much faster
 constexpr double kFirstAim = 1.4;
 constexpr double kAimGrowth = 2.5;
-// A burst may go this much faster than what is vouched for, if trains did.
+// The pace of a burst may be this many times the proven rate, if trains have arrived that fast.
 constexpr double kPaceBeyondVouched = 3;
 constexpr double kFirstStep = 0.25;
 constexpr double kSameLimitWithin = 1.3;
@@ -45,7 +45,8 @@ void Ascent::on_train_sent(Time now, TrainShape shape, Duration round_trip, Rand
 bool Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, Random& random) {
   const std::optional<TrainShape> shape = std::exchange(awaited_, std::nullopt);
   if (!shape || throttle.on_trial()) return false;
-  // A slow receiver can hold a train back, so a series lowers nothing but a guess.
+  // A slow receiver can hold a train back, so a series of trains never lowers a rate that was
+  // measured, only one that was guessed.
   const uint32_t aim_kbps = std::exchange(aim_kbps_, 0);
   if (aim_kbps == 0) floor_ = measured_ ? throttle.rate() : Throttle::Rate{};
   measured_ = true;
@@ -66,11 +67,12 @@ bool Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
   const Throttle::Rate found{static_cast<uint32_t>(found_kbps),
                              std::max(static_cast<uint32_t>(pace_kbps), floor_.pace_kbps)};
   const bool overflowed = reached * 4 <= shape->cars * 3;
-  // A step too must be tried with more than a small bucket holds.
+  // Even a small step must be tested with a train that is longer than a shaper's small bucket.
   const double far_enough_kbps = std::min<double>(ceiling_kbps_, most_kbps * kAimGrowth);
   const bool goes_on =
       read_kbps > carried_kbps * kNoise && carried_kbps < far_enough_kbps && !overflowed;
-  // After a cut, a bucket that has refilled must not undo it while a longer train can still tell.
+  // After a cut, a short train may pass only because the bucket has refilled. So the cut stays
+  // while a longer train can still show the truth.
   const bool in_doubt = goes_on && cut_from_kbps_ != 0 && shape->vouched_kbps() >= aim_kbps;
   if (!in_doubt) throttle.set_rate(now, gained ? found : floor_);
   if (goes_on) {
@@ -84,11 +86,13 @@ bool Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
     cut_from_kbps_ = 0;
   }
   next_ = now + random.jittered(pause_after_series(now, *shape, gained));
-  // A short queue cuts a slow train off early. What a bucket let through was never slow.
+  // A short queue drops the end of a slow train, so an overflow allows a wider margin. A train that
+  // a bucket let through is never slow.
   return read_kbps <= carried_kbps * (overflowed ? kAimGrowth : kNoise);
 }
 
-// A second series, with another timekeeper, confirms the first. What forced a cut may end any time.
+// A gain is soon confirmed by a second series, which another member times. After a cut the pauses
+// are short too, since its cause may end at any time.
 Duration Ascent::pause_after_series(Time now, const TrainShape& shape, bool gained) const {
   const Duration longest =
       gained ? kConfirmedAfter
@@ -101,7 +105,8 @@ Duration Ascent::pause_after_series(Time now, const TrainShape& shape, bool gain
   return std::min({pause, longest, since_cut < kTroubleRemembered ? kPauseAfterTrouble : pause});
 }
 
-// The first train comes at once, since the queue may have been a passing one of someone else's.
+// The first train after a cut goes at once, since the queue may have been someone else's and
+// already gone.
 void Ascent::on_cut(Time now, uint32_t before_kbps, const Throttle& throttle, Random& random) {
   const auto [low, high] = std::minmax({throttle.kbps(), cut_to_kbps_});
   const bool relapse = now - cut_at_ < kRelapseWithin && high < low * kSameLimitWithin;

@@ -3,7 +3,8 @@
 namespace lanternhall::flow {
 namespace {
 
-// With no claim: a rate that nearly every link has, and a pace that holds no speaker back.
+// Used if the member states no uplink: a rate that nearly every link has, and a pace that holds no
+// speaker back.
 constexpr uint32_t kUnknownKbps = 2500;
 constexpr uint32_t kUnknownPaceKbps = 20'000;
 constexpr uint32_t kUnknownCeilingKbps = 200'000;

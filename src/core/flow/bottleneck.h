@@ -10,9 +10,10 @@ struct Bottleneck {
   Throttle throttle;
   Ascent ascent;
   Footing footing;
-  Time padded_at = kLongAgo;  // a queue that a soak has caused is the soak's to judge
+  // When a soak last sent padding; the soak judges any queue that it causes.
+  Time padded_at = kLongAgo;
 
-  // What to plan children by.
+  // The rate by which to plan children.
   uint32_t room_kbps() const { return std::min(throttle.room_kbps(), footing.kbps()); }
   void review(Time now, const Evidence& evidence, Random& random);
   void on_train(Time now, const TrainResult& result, Random& random);
@@ -20,7 +21,7 @@ struct Bottleneck {
   void on_soak(Time now, const Soak::Finding& finding);
 };
 
-// `claimed_kbps` is 0 if nobody has said.
+// `claimed_kbps` is 0 if the user has stated no rate.
 Bottleneck make_uplink(uint32_t claimed_kbps);
 
 }  // namespace lanternhall::flow

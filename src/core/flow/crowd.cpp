@@ -34,8 +34,8 @@ bool Crowd::may_return(Time now) const { return now < remembered_until_ + kWaryF
 
 void Crowd::on_seen(Time now) { remembered_until_ = now + kRemembered; }
 
-// A call that would fit this peer's link all together is an unlikely cause, and is spared the
-// trial.
+// If the whole call would fit in this peer's link, it is unlikely to be the cause of the queue, and
+// no trial is made.
 bool Crowd::share_if_foreign(Time now, const Evidence& evidence, bool overflows,
                              uint32_t share_kbps) {
   overflowing_since_ = overflows ? std::min(overflowing_since_, now) : kNever;

@@ -46,8 +46,9 @@ void DelayMeter::end_period(Time now) {
   period_ends_ = now + kPeriod;
 }
 
-// A queue comes and goes. Delay that has stood still is a new route, and otherwise only as much is
-// forgiven as clocks can drift, so that a long download never becomes the path's least.
+// A queue comes and goes, so delay that has stayed constant for a whole era is taken as a new
+// route. Otherwise the least delay rises only as fast as clocks can drift, so that a long download
+// is never mistaken for the path's own delay.
 void DelayMeter::end_era(Time now) {
   const bool steady =
       era_periods_ >= kPeriodsToJudgeAnEra && era_highest_ - era_lowest_ < kSteadyWithin;

@@ -6,7 +6,7 @@
 
 namespace lanternhall::flow {
 
-// Less than this is within what jitter and a frame's burst explain.
+// A shorter delay than this can be explained by jitter and by the burst of one frame.
 inline constexpr Duration kStandingQueue = 36ms;
 
 // Follows the one-way delay of a path from its sender's stamps. The two clocks differ by an unknown
@@ -15,13 +15,13 @@ class DelayMeter {
  public:
   // Returns how much longer than usual this datagram took.
   Duration add(Time now, Stamp sent);
-  // The delay, above the path's least, that no recent datagram escaped. Bursts and jitter leave it
-  // at zero, because some datagram always finds the queue empty.
+  // The extra delay that every recent datagram had, above the path's minimum. Bursts and jitter
+  // leave this at zero, because some datagram always finds the queue empty.
   Duration standing_queue() const { return std::min(period_least_, earlier_least_); }
-  // Of the last datagram, above the path's least.
+  // The last datagram's delay above the path's minimum.
   Duration latest() const { return latest_; }
-  // How far the path's least has been raised for a new route. A buffer that stays full looks the
-  // same, and either way the datagrams are that much older.
+  // How far the path's minimum has been raised because the route seemed to change. A buffer that
+  // stays full looks the same, and in both cases the datagrams are that much older.
   Duration rise() const { return rise_; }
   void limit_rise(Duration most) { rise_ = std::min(rise_, most); }
 

@@ -18,7 +18,8 @@ constexpr Duration kLongestGuess = 1500ms;
 
 constexpr Duration kWindow = 100ms;
 constexpr Duration kJitter = 20ms;
-// Our own queue grows with each datagram. A stall or a longer route is there at once.
+// A queue that this call causes grows with each datagram, whereas a stall or a longer route adds
+// its delay all at once.
 constexpr Duration kGrowth = 40ms;
 constexpr Duration kLongestDrain = 2500ms;
 constexpr Duration kOthersQueueReturnsWithin = 1s;
@@ -73,8 +74,9 @@ void DownlinkGauge::on_datagram(Time now, MemberId sender, size_t wire_bytes, si
   if (doubt_ && now - doubt_->since >= kDoubtLasts) settle_doubt(now);
 }
 
-// A member first heard through the queue takes it for part of the way, and seems to escape it. So
-// once two senders have shown a queue, it is for them to show its end.
+// A sender that was first heard through the queue counts it as part of the path, and so seems not
+// to wait in it. Once two senders have shown a queue, therefore, only they can show that it has
+// ended.
 bool DownlinkGauge::testify(Time now, Queue& queue, MemberId sender, bool waited) {
   if (waited && !queue.witnessed() && sender != queue.first_sender) queue.witness = sender;
   const bool follows_it = sender == queue.first_sender || sender == queue.witness;
@@ -104,7 +106,8 @@ void DownlinkGauge::review_queue(Time now, Queue& queue) {
     const bool stays = held_back && abs(growth) < span / 4;
     if (!stays && now - queue.judged_at < kLongestDrain) return slow_to(now, kbps);
     queue.owner = Owner::kOthers;
-    // No sounding goes while the queue stands, and so a thin link would state no limit for good.
+    // No sounding is sent while the queue stands, so without this a thin link would never state a
+    // limit.
     const double carried_kbps = std::exchange(doubt_, std::nullopt).value_or(Doubt{}).best_kbps;
     return set_rate(unknown() ? std::max(carried_kbps, fastest_sounding_kbps_) : kbps_);
   }
@@ -169,7 +172,8 @@ void DownlinkGauge::settle_doubt(Time now) {
   const Doubt doubt = std::exchange(doubt_, std::nullopt).value_or(Doubt{});
   const double kbps = std::min(doubt.best_kbps, kbps_);
   if (would_cost_pictures(doubt)) {
-    // Trains overrate a shaper that has a bucket, and a link that many share.
+    // Trains overrate a shaper that has a bucket, and a link that many share. So if the link fills
+    // at the same rate again, the next train waits longer.
     const bool relapse = alike(kbps, std::exchange(full_at_kbps_, kbps));
     relapses_ = relapse ? std::min<uint8_t>(relapses_ + 1, kMostRelapses) : 0;
     sound_after(now, relapse ? kPauseAfterRelapse * (1 << (relapses_ - 1)) : kShortestPause);
@@ -200,7 +204,8 @@ void DownlinkGauge::share_among(uint32_t sharers) {
   if (limited()) set_rate(kbps_ * change);
 }
 
-// A download takes what it is left, but on a thin link the call's own share lengthens its queue.
+// A download takes whatever it is left, but on a thin link the call's own share makes the
+// download's queue longer.
 Statement DownlinkGauge::statement(double others_kbps) const {
   const bool shared = queue_ && queue_->owner == Owner::kOthers;
   const double part = !shared ? 1 : queue_->made_audio_late ? kShareWhileLate : kShareBesideOthers;
@@ -228,7 +233,8 @@ double DownlinkGauge::expected_kbps() const {
   return std::max(kFirstPaceKbps, fastest_sounding_kbps_ * sharers_);
 }
 
-// A busy sender can slow any train, so one lowers only a rate that nothing has shown yet.
+// A busy sender can slow any train, so a single train lowers only a rate that nothing has confirmed
+// yet.
 void DownlinkGauge::on_sounding(Time now, const Sounding& sounding) {
   const double link_kbps = kbps_of(sounding.bytes, std::max(sounding.lasted, kTimingError));
   const double kbps = link_kbps < kAmpleKbps ? link_kbps / sharers_ : link_kbps;

@@ -7,12 +7,12 @@
 
 namespace lanternhall::flow {
 
-// The owner of this peer's downlink rate, which it remembers through every change of parent.
+// Estimates this peer's downlink rate, and remembers it through every change of parent.
 //
-// While a queue stands on the link, what arrives is its rate. That lowers the pace at once, and
-// has the senders' video wait until the queue has gone. The lasting rate follows only if the link
-// stays that slow, since a radio link dips and comes back. Only a sounding raises it: a short
-// train that another member sends on request.
+// While there is a standing queue on the link, the rate of arrival is the link's rate. That lowers
+// the pace at once, and makes the senders hold their video until the queue has gone. The lasting
+// rate falls only if the link stays that slow, because a radio link dips and recovers. It rises
+// only after a sounding, which is a short train that another member sends on request.
 class DownlinkGauge {
  public:
   // A faster link has no limit worth stating.
@@ -21,14 +21,15 @@ class DownlinkGauge {
   struct Sounding {
     size_t bytes = 0;  // that arrived after its first datagram, until its last
     Duration lasted{};
-    double sent_kbps = 0;  // its sender's uplink, less what was lost
+    double sent_kbps = 0;  // its sender's uplink rate, less what was lost
   };
 
-  // `lost` of that sender's went missing before it, and `delay` is above that sender's least.
+  // `lost` is how many of that sender's datagrams went missing before this one. `delay` is measured
+  // above that sender's minimum.
   void on_datagram(Time now, MemberId sender, size_t wire_bytes, size_t lost, Duration delay);
   // Housemates divide the link equally, and every rate here is this peer's part.
   void share_among(uint32_t sharers);
-  // For a sender beside whom others send so much.
+  // What to allow one sender, given that the other senders together send `others_kbps`.
   Statement statement(double others_kbps) const;
   uint32_t kbps() const { return statement(0).kbps; }
   bool limited() const { return kbps_ < kAmpleKbps; }
@@ -42,10 +43,10 @@ class DownlinkGauge {
   // The rate to size the train for.
   double expected_kbps() const;
   void on_sounding(Time now, const Sounding& sounding);
-  // Nobody could send one, so media has to try a little more.
+  // No member could send a sounding, so media itself has to try a slightly higher rate.
   void do_without_sounding(Time now);
-  // Too little of one came, as of all else. The link may have been full since before it was first
-  // heard through, and then no queue shows.
+  // Too little of a sounding arrived, like everything else. The link may have been full since
+  // before the first datagram came, in which case no queue shows.
   void on_sounding_drowned(Time now);
   // A housemate has found the rate of the link that the two share.
   void on_housemates_limit(uint32_t kbps);
@@ -55,12 +56,13 @@ class DownlinkGauge {
  private:
   enum class Owner : uint8_t { kUnknown, kCall, kOthers };
 
-  // A run of datagrams that all had to wait.
+  // A series of datagrams that all had to wait.
   struct Queue {
     MemberId first_sender = kNobody;
     Duration first_delay{};
     Time seen_at;
-    MemberId witness = kNobody;  // a second sender, so it is not on the first one's uplink
+    // A second sender, which shows that the queue is not on the first one's uplink.
+    MemberId witness = kNobody;
     bool made_audio_late = false;
     Owner owner = Owner::kUnknown;
     Time judged_at;
@@ -78,13 +80,13 @@ class DownlinkGauge {
   // The link has been slower than the lasting rate.
   struct Doubt {
     Time since;
-    double used_kbps = 0;  // when that began
+    double used_kbps = 0;  // the rate in use when that began
     double best_kbps = 0;
   };
 
   // False if the datagram says nothing about the queue.
   static bool testify(Time now, Queue& queue, MemberId sender, bool waited);
-  // It states no limit only because nothing has shown its rate yet.
+  // No limit is stated, but only because nothing has shown the rate yet.
   bool unknown() const { return !limited() && !sounded_; }
   bool needs_verdict(Time now) const;
   void review_queue(Time now, Queue& queue);
@@ -115,13 +117,13 @@ class DownlinkGauge {
   Time crowded_at_ = kLongAgo;
   Time others_queue_ended_ = kLongAgo;
 
-  // Low after a dip, so that a train does not meet the next one at full length.
+  // This is low after a dip, so that a full-length train does not run into the next dip.
   double lately_kbps_ = kAmpleKbps;
   double fastest_sounding_kbps_ = 0;
   Time next_sounding_ = kLongAgo;
   Duration sounding_pause_{};
   double full_at_kbps_ = 0;  // the last lasting rate that a queue has shown
-  uint8_t relapses_ = 0;     // to that same rate, after soundings had promised more
+  uint8_t relapses_ = 0;  // how often it fell back to that rate after a sounding had promised more
 };
 
 }  // namespace lanternhall::flow

@@ -59,8 +59,9 @@ Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlin
   return lateness;
 }
 
-// No leg takes longer than the whole trip, so the least that it is compared with is wrong. Stamps
-// wrap, and a datagram that has waited for over 8 s, as in a stopped peer's socket, can look early.
+// One direction cannot take longer than the whole round trip. If it seems to, the least delay that
+// it is compared with is wrong. Stamps wrap, so a datagram that has waited for over 8 s, as in a
+// stopped peer's socket, can look early.
 void Inflow::on_round_trip(Duration round_trip) {
   if (round_trip < Duration{}) return;
   if (delay_.latest() > round_trip + kStandingQueue) forget_delay();
@@ -74,8 +75,9 @@ void Inflow::note_stall(Time now, Stamp sent) {
   stall_ended_ = delay_.standing_queue() < 2 * kStandingQueue ? now : kLongAgo;
 }
 
-// An uplink that fades fills its modem's queue in a tenth of a second, long before any queue could
-// be seen to stand. So the sender hears at once of one that grows and is not at this end.
+// An uplink that fades fills its modem's queue in a tenth of a second, long before that could be
+// seen as a standing queue. So the sender is told at once of a queue that grows and is not at this
+// end.
 void Inflow::note_lateness(Time now, Duration lateness, Downlink& downlink) {
   lag_.note(now, lateness);
   if (lateness < Lag::kLate) downlink.punctual_at = now;
@@ -100,7 +102,7 @@ bool Inflow::owes_receipt(Time now, const Downlink& downlink) const {
   if (!has_news(now, downlink)) return false;
   const bool restated = told_edition_ != downlink.gauge.edition();
   if (surges_) return true;
-  // A sender whose video waits for word sends little meanwhile.
+  // A sender that is holding its video back sends little, and must still be told when it may go on.
   if (bytes_ - bytes_at_receipt_ < kBytesWorthAReceipt) return restated && told_to_yield_;
   return restated || downlink.gauge.limited() || told_of_queue_ || queue(now) >= kStandingQueue ||
          now - last_receipt_ >= kLongestWithoutReceipt;

@@ -9,7 +9,8 @@
 
 namespace lanternhall::flow {
 
-// What all of a peer's inflows share. It stands in for a contact that has sent too little to tell.
+// What all of a peer's inflows have in common. Its figures are used for a contact that has sent too
+// little to have its own.
 struct Downlink {
   static constexpr Duration kMemory = 1s;  // of rates
 
@@ -21,17 +22,18 @@ struct Downlink {
   RateMeter beside_feed;
 };
 
-// The estimator of the way here from one contact, fed by every datagram, and the receipts that tell
-// the contact what it found.
+// Measures the path from one contact to this peer, from every datagram that arrives. It also writes
+// the receipts that tell the contact what it has found.
 class Inflow {
  public:
   struct Arrival {
     Stamp sent = 0;
     size_t wire_bytes = 0;
-    uint64_t advance = 0;       // of the newest number; 0 for a straggler
-    bool gaps_are_loss = true;  // not so around probes, which also go to dead addresses
-    MemberId through_downlink_from = kNobody;  // not a housemate's, or one inside another datagram
-    bool beside_feed = false;                  // takes room that a feed cannot have
+    uint64_t advance = 0;       // how far it advanced the newest number; 0 for a straggler
+    bool gaps_are_loss = true;  // false around probes, which also go to dead addresses
+    // Unset for a housemate's datagram, or for one that came inside another.
+    MemberId through_downlink_from = kNobody;
+    bool beside_feed = false;  // takes room that a feed cannot have
   };
 
   // Returns how much longer than usual the datagram took.
@@ -50,14 +52,15 @@ class Inflow {
   DatagramTotals totals() const { return {arrived_, lost_}; }
   // Datagrams went missing just before the newest, even if that took a long silence.
   bool after_gap() const { return after_gap_; }
-  // The same for the last few datagrams, as a share.
+  // The share of the last few datagrams that came after a gap.
   float gap_share() const { return gap_share_; }
-  // That stands, or that surges. Unknown after a stall, whose backlog says nothing about the link's
-  // rate.
+  // The queue that stands or surges on this path. It is unknown after a stall, whose backlog says
+  // nothing about the link's rate.
   std::optional<Duration> queue(Time now) const;
   Duration rise() const { return delay_.rise(); }
 
-  // Whether a receipt is worth its bytes in a datagram that goes anyway, and a datagram of its own.
+  // has_news() says whether a receipt is worth adding to a datagram that goes anyway.
+  // owes_receipt() says whether it is worth a datagram of its own.
   bool has_news(Time now, const Downlink& downlink) const;
   bool owes_receipt(Time now, const Downlink& downlink) const;
   void hurry_receipt() { last_receipt_ = kLongAgo; }

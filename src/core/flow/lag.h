@@ -6,9 +6,9 @@
 
 namespace lanternhall::flow {
 
-// Tells from the lateness of a contact's datagrams that it sends more than its link now carries.
-// Such a queue grows from one datagram to the next. A longer route comes in one step, and the
-// datagrams that a stall has held are ever less late.
+// Detects, from the lateness of a contact's datagrams, that the contact sends more than its link
+// now carries. The queue then grows from one datagram to the next. By contrast, a longer route adds
+// its delay in one step, and the datagrams that a stall has held back are less and less late.
 class Lag {
  public:
   // A sender's own pacer lets video queue for half as long.
@@ -27,7 +27,7 @@ class Lag {
 
   // When the queue was seen to grow, or kNever.
   Time since() const { return since_; }
-  // It has grown, or has yet to have the time for that.
+  // The queue has grown, or the lateness is too recent for growth to have shown.
   bool is_likely(Time now) const {
     return since_ != kNever || (late_since_ != kNever && now - late_since_ < kShowsWithin);
   }

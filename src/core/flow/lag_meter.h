@@ -4,9 +4,9 @@
 
 namespace lanternhall::flow {
 
-// The queue on this peer's own link that is worth telling the call about: one that outlasts every
-// sender's backing off. Its figure is coarse and slow to fall, since roles move by it,
-// and the slower the more often it has come back.
+// Measures the queue on this peer's own link that is worth telling the call about, which is one
+// that remains after every sender has backed off. Roles move because of this figure, so it is
+// coarse and falls slowly. The more often the queue has come back, the more slowly it falls.
 class LagMeter {
  public:
   Duration lag() const { return lag_; }

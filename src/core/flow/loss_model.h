@@ -21,7 +21,8 @@ struct LossTally {
   }
 };
 
-// How one way loses datagrams or packets: how many, and whether singly or in outages.
+// Models the loss in one direction: how many datagrams or packets are lost, and whether singly or
+// in bursts.
 class LossModel {
  public:
   // `scattered` is what scattered() starts from.
@@ -35,8 +36,8 @@ class LossModel {
 
   // With few outcomes to go by, the answer stays near `prior`.
   float share(float prior) const;
-  // The share that redundancy sent back to back can mend, so an outage counts as a short run. It
-  // rises quickly when loss sets in, and is exactly 0 on a flawless way.
+  // The share of loss that redundancy sent back to back can repair, so a long burst counts only as
+  // a short one. It rises quickly when loss sets in, and is exactly 0 on a path with no loss.
   float scattered() const { return scattered_; }
   // Much of the loss comes in short outages.
   bool bursty() const;

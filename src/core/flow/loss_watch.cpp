@@ -4,9 +4,11 @@ namespace lanternhall::flow {
 namespace {
 
 constexpr float kRecentKept = 0.6F;
-// Repair soon drives an overflow that adds no delay well past this, while random loss stays put.
+// If loss comes from an overflow that adds no delay, repair soon drives it well past this. Random
+// loss stays where it is.
 constexpr float kUsualLoss = 0.1F;
-// Loss in bursts swings far above its mean, so a known share explains this many times itself.
+// Loss in bursts swings far above its mean, so loss of up to this many times the known mean is put
+// down to it.
 constexpr float kSwing = 2;
 constexpr Duration kBorneFor = 1s;
 constexpr Duration kBurstsBorneFor = 1700ms;
@@ -40,7 +42,8 @@ bool LossWatch::flooded(Time now) const { return now - kBorneFor >= flooded_sinc
 
 bool LossWatch::pouring() const { return !lossy_ && heavy_reviews_ >= kHeavyReviews; }
 
-// Behind a queue the way back explains nothing, since it may pass through the same one.
+// While there is a queue, loss on the way back is no evidence of random loss, since that way may
+// pass through the same queue.
 std::optional<float> LossWatch::suspect(Time now, const Evidence& evidence) {
   const float loss = recent();
   const bool delayed = behind_a_queue_;
@@ -50,7 +53,7 @@ std::optional<float> LossWatch::suspect(Time now, const Evidence& evidence) {
   }
   acquitted_ -= std::max(acquitted_ - loss, 0.F) * kForgetting;
   const float known = delayed ? random_ : evidence.return_loss;
-  // Twice a heavy loss would explain the loss of nearly everything.
+  // The allowance is capped, since twice a heavy loss would excuse the loss of nearly everything.
   const float swing = std::min(kSwing * known, std::max(known, kFlood));
   const float explained =
       std::max({acquitted_, swing, delayed ? 0 : kUsualLoss, evidence.excused_loss});

@@ -22,19 +22,20 @@ struct Outcomes {
   }
 };
 
-// What a contact's receipts say of the way there.
+// What a contact's receipts say about the path from this peer to that contact.
 class Outflow {
  public:
   // `written` is the receiver's own stamp. Returns the round trip that the receipt took.
   Duration on_receipt(Time now, const Receipt& receipt, Stamp written);
-  // For a receipt that other datagrams have overtaken: whether none of them had a later one.
+  // For a receipt that other datagrams have overtaken, says whether none of those carried a later
+  // receipt.
   bool is_newest(Stamp written) const;
 
   Time last_receipt() const { return last_receipt_; }
-  // When the newest datagram that it tells of was sent, or a little later.
+  // When the newest datagram that the last receipt covers was sent, or a little later.
   Time echoed_at() const { return echoed_at_; }
   std::optional<Duration> queue() const;
-  // The part of that which stands on the receiver's own link.
+  // The part of queue() that is on the receiver's own link.
   Duration queue_at_receiver() const { return newest_.downlink * Receipt::kQueueUnit; }
   bool surges() const { return newest_.surge != 0; }
   bool crowded() const { return newest_.crowded != 0; }

@@ -7,7 +7,8 @@ namespace {
 
 constexpr float kRecentKept = 0.8F;
 constexpr float kLossBehindAQueue = 0.08F;
-// More than random loss is planned for, and for longer than bursts of it last.
+// Loss counts as an overflow if it is heavier than the random loss that repair is planned for, and
+// lasts longer than its bursts do.
 constexpr float kHeavyLoss = 0.3F;
 constexpr float kLull = 0.2F;
 constexpr Duration kHeavyFor = 3s;

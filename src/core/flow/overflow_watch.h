@@ -5,12 +5,13 @@
 
 namespace lanternhall::flow {
 
-// Finds a buffer on the way to one contact that stays full. Its delay stands so still that it comes
-// to pass for part of the path, and its loss for random, and redundancy would then keep it full.
+// Detects a buffer on the path to one contact that stays full. Its delay is so steady that it would
+// be mistaken for part of the path, and its loss for random loss. Redundancy would then keep it
+// full for ever.
 class OverflowWatch {
  public:
-  // `added_delay` is the round trip above the least that the path has ever shown. `grew` if some of
-  // that has lately come as only a queue's does.
+  // `added_delay` is the round trip above the path's all-time minimum. `grew` says that some of it
+  // has lately built up in the way that only a queue does.
   void review(Time now, const Outcomes& outcomes, Duration added_delay, bool grew);
   bool overflowing(Time now) const { return now < until_; }
 

@@ -8,9 +8,11 @@ constexpr Duration kAudioQueue = 150ms;
 constexpr Duration kForwardedQueue = 80ms;
 constexpr Duration kRoutineQueue = 50ms;
 constexpr Duration kVideoQueue = 20ms;
-// Video that had to wait goes on at this length, and so in batches. Bulk never makes it longer.
+// Video that had to wait resumes when the queue is this short, and so goes in batches. Bulk never
+// makes the queue longer than this.
 constexpr Duration kShortQueue = 8ms;
-// However much else waits, one part in so many is audio's, events', and routine's.
+// However much else is waiting, audio, events and routine messages each get one part in this many
+// of the rate.
 constexpr int kAudioShare = 2;
 constexpr Duration kAudioBurst = 40ms;
 constexpr int kEventsShare = 3;
@@ -20,7 +22,8 @@ constexpr int kRoutineShare = 6;
 }  // namespace
 
 void Pacer::set_rate(Time now, uint32_t kbps) {
-  // What is owed was counted at the old rate. A slower one must not shut out control.
+  // The backlog was counted at the old rate, and is converted only if the new one is faster. A
+  // slower rate must not shut out control messages.
   if (kbps > kbps_) busy_until_ = now + scaled(backlog(now), 1. * kbps_ / kbps);
   kbps_ = kbps;
 }
@@ -33,7 +36,8 @@ Time Pacer::clear_at(Time now, Priority priority) const {
       return std::min(std::max(held_until_, busy_until_ - kShortQueue),
                       std::max(events_owed_at_, busy_until_ - kAudioQueue - kRoutineQueue));
     case Priority::kRoutine:
-      // A longer queue of it would outlast a trial, and pass for someone else's.
+      // A longer queue of routine messages would outlast a trial, and be mistaken for someone
+      // else's queue.
       return std::min(std::max(held_until_, busy_until_ - kVideoQueue),
                       std::max(routine_owed_at_, busy_until_ - kAudioQueue - kRoutineQueue));
     case Priority::kAudio:

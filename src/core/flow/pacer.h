@@ -26,22 +26,24 @@ inline constexpr uint32_t kNoLimit = UINT32_MAX;
 
 namespace flow {
 
-// A model of the queue at a bottleneck. It stores nothing: each priority may add to the queue only
-// up to its own length, so datagrams wait with their senders, who know which are still of use.
+// A model of the queue at a bottleneck. It holds no datagrams. Each priority may add to the
+// modelled queue only while that is shorter than the priority's own limit. So datagrams wait at
+// their senders, which know which of them are still useful.
 class Pacer {
  public:
-  // However much else waits, one part in so many is bulk's.
+  // However much else is waiting, bulk gets one part in this many.
   static constexpr int kBulkShare = 10;
 
   explicit Pacer(uint32_t kbps = kNoLimit) : kbps_(kbps) {}
 
   uint32_t kbps() const { return kbps_; }
   void set_rate(Time now, uint32_t kbps);
-  // Only control, audio and assured shares go until then, so that a queue which the model missed
-  // can empty.
+  // Until that time, only control, audio and guaranteed shares may go, so that a queue which the
+  // model has missed can empty.
   void hold_until(Time time) { held_until_ = time; }
 
-  // When a datagram of this priority may leave. Not after `now` if it may at once.
+  // When a datagram of this priority may leave. The result is not after `now` if it may leave at
+  // once.
   Time clear_at(Time now, Priority priority) const;
   void charge(Time now, size_t wire_bytes, Priority priority);
   Duration backlog(Time now) const { return std::max(busy_until_ - now, Duration{}); }

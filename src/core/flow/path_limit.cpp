@@ -11,7 +11,8 @@ constexpr uint8_t kPatience = 4;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kOverdrawn = 100ms;
 constexpr Duration kAnswerOverdue = 250ms;
-// Video waits only after more lost receipts in a row than chance explains this often.
+// Video waits only once so many receipts in a row are missing that random loss would explain it
+// less often than this.
 constexpr double kChanceOfSilence = 1e-4;
 constexpr int kAnswersAveraged = 8;
 constexpr Duration kLookAgainAfter = 25ms;
@@ -25,7 +26,7 @@ constexpr double kRise = 1.06;  // at each review
 constexpr double kLeastNeedKbps = 1000;
 constexpr double kHeadroom = 2;
 
-// The longest spacing of receipts that is borne, in usual spacings.
+// The longest gap between receipts that is tolerated, as a multiple of the usual gap.
 int spacings_borne(double loss) {
   int count = PathLimit::kFewestMissed;
   while (count < 2 * PathLimit::kFewestMissed && std::pow(loss, count - 1) > kChanceOfSilence)
@@ -59,8 +60,9 @@ void PathLimit::follow(Time now, const Statement& stated, Duration round_trip) {
 Time PathLimit::clear_at(Time now, Priority priority) const {
   const Time way = throttle.clear_at(now, priority);
   if (priority <= Priority::kAudio) return way;
-  // A link that has dipped to nothing, at either end, cannot say so, and audio would wait behind
-  // all that it was sent. A member with a limited downlink answers as often as receipts can.
+  // A link that has dropped to nothing, at either end, cannot say so, and audio would wait behind
+  // all the video that it was sent. So video stops when receipts stop. A member with a limited
+  // downlink sends them as often as it can.
   const Duration overdue = stated_.kbps != kNoLimit
                                ? kAnswerOverdue
                                : std::max(kAnswerOverdue, spacings_borne_ * answer_spacing_);
@@ -92,7 +94,8 @@ size_t PathLimit::bytes_sent_within(Duration span) const {
   return bytes;
 }
 
-// What was delivered just after a feed has opened is from before it, and is no measure of the way.
+// Just after a feed has opened, the delivered rate still reflects the time before it, and says
+// nothing about the path.
 void PathLimit::review(Time now, const Evidence& evidence) {
   spacings_borne_ = spacings_borne(evidence.return_loss);
   const bool loaded = throttle.sent_kbps() >= kLeastLoadKbps || throttle.on_trial();
@@ -108,7 +111,8 @@ void PathLimit::review(Time now, const Evidence& evidence) {
   }
 }
 
-// One cut may have been a burst of loss or a stall. Only a limit that comes back is left slowly.
+// One cut may have been caused by a burst of loss or a stall, so the limit is then lifted at once.
+// Only a limit that comes back is raised slowly.
 void PathLimit::raise(Time now) {
   const double kbps = std::max(throttle.rate().kbps, Throttle::kLeastPaceKbps) * kRise;
   const double ample_kbps =

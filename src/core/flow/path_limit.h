@@ -8,11 +8,13 @@
 
 namespace lanternhall::flow {
 
-// What may be sent to one contact: what it has stated of its downlink, or less where the way there
-// has shown a limit of its own, such as a relay's. Audio and control never wait for the downlink.
+// Limits what is sent to one contact. The limit is the downlink rate that the contact has stated,
+// or less if the path has shown a limit of its own, such as a relay's. Audio and control never wait
+// for the downlink.
 class PathLimit {
  public:
-  static constexpr int kFewestMissed = 3;  // receipts before video waits, where none are lost
+  // Video waits after this many receipts are missed on a lossless path.
+  static constexpr int kFewestMissed = 3;
 
   PathLimit(Time now, const Statement& stated);
 
@@ -26,7 +28,7 @@ class PathLimit {
   // Redundancy would do harm.
   bool congested() const { return stated_.yielding() || overdrawn_ || throttle.congested(); }
 
-  Throttle throttle;  // of the way there
+  Throttle throttle;  // for the path to the contact
   OverflowWatch overflow;
 
  private:
@@ -44,14 +46,14 @@ class PathLimit {
   Duration answer_spacing_ = kSlowestAnswers;
   int spacings_borne_ = kFewestMissed;
   Pacer downlink_;
-  bool overdrawn_ = false;               // by audio and control, which do not wait
+  bool overdrawn_ = false;  // audio and control, which do not wait, exceed the stated rate
   std::array<uint32_t, kSlots> sent_{};  // bytes in each of the latest slots of time
   int64_t newest_slot_ = 0;
 
   Time loaded_since_ = kNever;
   bool relapsed_ = false;
   Time cut_at_ = kLongAgo;
-  Duration rest_{};  // after a cut, until the rate rises again
+  Duration rest_{};  // how long after a cut the rate may rise again
 };
 
 }  // namespace lanternhall::flow

@@ -12,7 +12,8 @@ constexpr Duration kLongQueue = 100ms;
 constexpr Duration kHarmRemembered = 400ms;
 // A change of route may show in two steps, as the receipts come in.
 constexpr uint32_t kRisesOfAQueue = 3;
-// One that has filled slowly may fill again in a single step.
+// A queue that has once filled slowly may fill again in a single step, so it is remembered for this
+// long.
 constexpr Duration kQueueRemembered = 10s;
 
 }  // namespace
@@ -41,7 +42,7 @@ bool QueueWatch::review(Time now, const Evidence& evidence, bool strained) {
   if (growing_) longest_delay_ = delay;
   rises_ += growing_ ? 1 : 0;
   if (growing_ && now - certain_at_ < kQueueRemembered) rises_ = kRisesOfAQueue;
-  // Whoever missed its growth takes the word of those who saw it.
+  // A peer that missed the queue's growth believes the others who saw it.
   if (both_ways_ && evidence.others_crowded && delay >= kStandingQueue)
     rises_ = std::max(rises_, kRisesOfAQueue);
   if (growing_ && certain()) certain_at_ = now;

@@ -4,8 +4,8 @@
 
 namespace lanternhall::flow {
 
-// Tells a queue from a longer route. Delay that grows step by step is a queue. So is steady delay
-// that shows one way only and hurts, unless it is getting shorter by itself.
+// Tells a queue from a longer route. Delay that grows step by step is a queue. So is a steady delay
+// that shows in only one direction and does harm, unless it is shrinking by itself.
 class QueueWatch {
  public:
   // `strained` if the pacer is nearly full or loss is unusual. Returns whether the queue does harm.
@@ -17,11 +17,11 @@ class QueueWatch {
   }
 
   bool growing() const { return growing_; }
-  // Reviews in the present run of harm. A long queue counts twice.
+  // The number of reviews in a row that have found harm. A long queue counts twice.
   uint32_t harm(Time now) const;
   Time last_seen() const { return seen_at_; }
   Duration stood_for(Time now) const { return now - std::min(began_, now); }
-  // It has grown as no change of route does.
+  // The delay has grown in a way that no change of route could explain.
   bool certain() const;
   // It shows both ways, so the contacts send through it too.
   bool both_ways() const { return both_ways_; }
@@ -31,7 +31,7 @@ class QueueWatch {
  private:
   Duration last_delay_{};
   Duration longest_delay_{};  // at its last rise
-  uint32_t rises_ = 0;        // since there last was none
+  uint32_t rises_ = 0;        // counted since there was last no queue
   uint32_t harm_ = 0;
   bool growing_ = false;
   bool both_ways_ = false;

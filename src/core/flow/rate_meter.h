@@ -15,7 +15,7 @@ constexpr double kbps_of(size_t bytes, Duration span) {
 class RateMeter {
  public:
   void add(size_t bytes) { bytes_ += bytes; }
-  // Of the sample that is still being counted.
+  // The bytes of the sample that is still being counted.
   size_t bytes() const { return bytes_; }
   // Ends a sample that has lasted `span`, and returns its rate. The mean goes back about as far as
   // `memory`.

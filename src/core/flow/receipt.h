@@ -9,7 +9,7 @@
 
 namespace lanternhall::flow {
 
-// Of one way, since its link was made.
+// The totals in one direction, since the link was made.
 struct DatagramTotals {
   uint32_t arrived = 0;
   int64_t lost = 0;
@@ -27,8 +27,8 @@ struct Receipt {
   uint16_t lost = 0;  // falls again when a straggler comes
   uint16_t bytes = 0;
   uint8_t queue = kUnknown;   // standing on the way here
-  uint8_t downlink = 0;       // how much of that the receiver sees from every sender
-  uint16_t largest : 14 = 0;  // IP packet of the last half second
+  uint8_t downlink = 0;       // the part of that queue which the receiver sees from every sender
+  uint16_t largest : 14 = 0;  // the largest IP packet of the last half second
   uint16_t surge : 1 = 0;     // the queue is new, and others' datagrams do not wait in it
   uint16_t crowded : 1 = 0;   // the receiver sees a queue both ways to all its contacts
   uint8_t rate = UINT8_MAX;   // this and the next two are the receiver's Statement

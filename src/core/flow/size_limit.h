@@ -11,8 +11,9 @@ inline constexpr size_t kLeastMtu = 1200;
 inline constexpr size_t kIpv4AndUdpBytes = 28;
 inline constexpr size_t kIpv6AndUdpBytes = 48;
 
-// The largest IP packet that reaches one contact (RFC 8899). Routers drop larger ones without a
-// word, so only receipts raise it, and it falls back as soon as they stop vouching for it.
+// The largest IP packet that reaches one contact (RFC 8899). Routers drop larger ones silently. So
+// the limit rises only when receipts confirm a larger size, and falls back as soon as they stop
+// confirming it.
 class SizeLimit {
  public:
   size_t bytes() const { return proven_; }

@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kMostBytes = 2 * Soak::kDeepestBucketBytes;
 constexpr Duration kLongest = 5s;
-// No bucket has shown by then, so it is a cautious share that has been proved.
+// If no bucket has run dry, the rate is taken to be this many times the one that the soak has
+// proved, since that assumes the deepest bucket.
 constexpr double kBeyondProved = 2.5;
 constexpr double kTrust = 0.9;
 
@@ -46,7 +47,8 @@ std::optional<Duration> Soak::lateness(size_t lane, Time now) const {
   return now - oldest->sent - lanes_[lane].timekeeper.round_trip;
 }
 
-// A timekeeper gets one train at a time until it has shown that its downlink takes them.
+// A member that times trains gets one at a time, until it has shown that its downlink can take
+// them.
 bool Soak::is_ready(size_t index, Time now) const {
   const Lane& lane = lanes_[index];
   if (lane.slowed || now - lane.last_sent < lane.spacing) return false;
@@ -97,7 +99,8 @@ std::optional<uint32_t> Soak::rate_behind_bucket() const {
   if (slow.size() < kFewestSlowTrains) return std::nullopt;
   const bool one_lane = std::ranges::count(slow, slow[0].lane, &Train::lane) == std::ssize(slow);
   if (one_lane && std::ranges::count_if(lanes_, &Lane::was_fast) > 1) return std::nullopt;
-  // The longest were timed best, but the first of them may have had the last of the bucket.
+  // The longest trains were timed best, but the first of them may still have been sped up by the
+  // last of the bucket.
   std::ranges::stable_sort(slow, std::greater{},
                            [](const Train& one) { return one.result.reached; });
   slow.resize(kFewestSlowTrains);

@@ -8,9 +8,11 @@
 
 namespace lanternhall::flow {
 
-// Pads a link that outruns every train, until its bucket is empty or more has passed than any
-// bucket holds. The padding is short trains, shared among a few timekeepers. A slow train may be
-// its receiver's doing, so the bucket is empty only when it is slow to all that were fast.
+// A soak measures the lasting rate of a link that is faster than every train. It sends padding
+// until the link's token bucket is empty, or until more has passed than any bucket holds. The
+// padding consists of short trains, shared among a few members who time them. A slow train may be
+// its receiver's fault, so the bucket counts as empty only when trains are slow to all receivers
+// that were fast before.
 class Soak {
  public:
   static constexpr size_t kCars = 48;
@@ -23,8 +25,8 @@ class Soak {
     Duration round_trip{};
   };
   struct Finding {
-    uint32_t kbps = 0;     // that room may rest on
-    bool emptied = false;  // so the link carries no more than that
+    uint32_t kbps = 0;     // the rate on which room for children may rely
+    bool emptied = false;  // the bucket was emptied, so the link carries no more than that
   };
 
   // A train has gone at `train_kbps`. No more than `enough_kbps` is of interest.
@@ -35,7 +37,7 @@ class Soak {
   std::optional<MemberId> take_turn(Time now, uint8_t id);
   void on_result(MemberId from, uint8_t id, const TrainResult& result);
   Time deadline() const { return next_; }
-  // Nothing while it should go on.
+  // Returns nothing while the soak should go on.
   std::optional<Finding> finding(Time now) const;
 
  private:

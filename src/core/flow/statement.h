@@ -8,9 +8,9 @@ namespace lanternhall::flow {
 
 // What a receiver allows one sender of its downlink.
 struct Statement {
-  uint32_t kbps = kNoLimit;       // for long, and so what pictures are chosen by
-  uint32_t pace_kbps = kNoLimit;  // just now
-  Duration queue{};               // of the call's own making, which video is to let drain
+  uint32_t kbps = kNoLimit;       // the lasting rate, by which pictures are chosen
+  uint32_t pace_kbps = kNoLimit;  // the rate at this moment
+  Duration queue{};               // a queue of the call's own making, which video should let drain
 
   // The receiver is dealing with a queue, so the sender need not.
   bool yielding() const { return queue > Duration{} || pace_kbps < kbps; }

@@ -31,12 +31,14 @@ constexpr double kDeepCut = 1. / 3;
 constexpr double kPlainExcess = 0.25;
 constexpr Duration kLongerThanAStall = 1s;
 
-// A queue that overflows is someone else's only if this peer did make room for this much of it.
+// A queue that overflows is blamed on another flow only if this peer backed off enough to drain
+// this share of it.
 constexpr double kRealBackOff = 0.6;
 constexpr float kOwnOverflow = 0.3F;
 // Under random loss, what is delivered would otherwise follow a trial's pace down.
 constexpr double kMostCorrection = 0.8;
-// Of the link: what a peer may grow to beside other flows, and what it may keep if it has it.
+// Shares of the link beside other flows: what a peer may grow to, and what it may keep if it
+// already has it.
 constexpr double kFairShare = 0.5;
 constexpr double kLargestShare = 0.6;
 // A keyframe may briefly go beyond a share, since the flow beside it keeps the queue full anyway.
@@ -59,7 +61,7 @@ uint32_t bounded(double kbps) {
 }  // namespace
 
 Time Throttle::Trial::drained() const {
-  // A surge went on growing while word of it was on the way.
+  // A surge went on growing while the report of it was on its way here.
   const Duration unseen = surged ? round_trip : Duration{};
   return began + scaled(std::min(queue + unseen, kLongestDrain), slowness);
 }
@@ -75,21 +77,23 @@ double Throttle::Trial::pace_kbps() const {
 
 bool Throttle::Trial::gross() const { return sent_kbps > kGrossOverload * carried_kbps(); }
 
-// Beside so much audio no trial could show more, and an acquittal would bring the video back.
+// With this much audio, no trial could show more, and clearing this peer of blame would bring the
+// video back.
 bool Throttle::Trial::drowned_audio() const {
   return gross() && slowness > 1 && queue >= 2 * kUnbearableQueue;
 }
 
-// With audio and control going on, such a queue would stay, and pass for someone else's. Audio is
-// late behind it anyway.
+// If audio and control went on, such a queue would stay and be mistaken for someone else's. Audio
+// is late behind it anyway.
 bool Throttle::Trial::needs_audio_held() const {
   if (surged) return true;  // receipts have yet to show how little gets through
   return slowness >= 2 && queue >= kQueueThatSpoilsAudio &&
          sent_kbps > std::max<double>(kLeastPaceKbps, carried_kbps() * kBeyondCarried);
 }
 
-// Receipts tell of no more than a second. Nothing that joins such a queue is heard, so each byte
-// only puts off the first word that will be. On a slower line it would just fill again.
+// Receipts report no more than a second of queue. Nothing that joins so long a queue arrives in
+// time to be played, so each byte only delays the first sound that will. On a line slower than the
+// least pace, the queue would just fill again.
 bool Throttle::Trial::needs_all_held() const {
   return queue >= kLongestDrain && carried_kbps() > kLeastPaceKbps;
 }
@@ -112,7 +116,8 @@ bool Throttle::congested() const {
          loss_.flooded(reviewed_) || loss_.pouring();
 }
 
-// Shedding takes time, so gross overload waits only for a second look, not for the verdict.
+// Shedding children takes time, so a gross overload caps the rate at the second review, without
+// waiting for the trial to end.
 uint32_t Throttle::cap_kbps() const {
   const bool gross = trial_ && trial_->gross() && (reviewed_ > trial_->began || loss_.unusual());
   return std::min({share_kbps_, crowd_.shares(reviewed_) ? crowd_.kbps() : kNoLimit,
@@ -153,7 +158,8 @@ bool Throttle::review(Time now, const Evidence& evidence) {
 bool Throttle::watch(Time now, const Evidence& evidence) {
   const bool harmed = queue_.review(now, evidence, nearly_full() || loss_.unusual());
   const std::optional<float> random_loss = loss_.suspect(now, evidence);
-  // An upload that backs off during a trial gets this peer convicted. Its queue then comes back.
+  // If another upload happens to back off during a trial, this peer is wrongly blamed for the
+  // queue. That queue then comes back, and counts as the same episode.
   if (now - episode_at_ <= kOneEpisode && evidence.queue >= kStandingQueue) episode_at_ = now;
   if (sharing() && now - queue_.last_seen() > kSharedQueueGoneAfter) {
     share_kbps_ = kNoLimit;
@@ -189,8 +195,9 @@ bool Throttle::queue_needs_trial(Time now, const Evidence& evidence) const {
                                                                          evidence.delivered_kbps));
 }
 
-// A link seldom falls that far, and a trial costs pictures. What a stall has held, a new speaker's
-// first keyframe and an upload beside it all look like a queue behind a tiny rate.
+// A link's rate seldom falls that far, and a trial costs pictures. The backlog of a stall, a new
+// speaker's first keyframe and another upload all look like a queue behind a tiny rate, so more
+// evidence is needed.
 bool Throttle::has_filled_queue(Time now, const Evidence& evidence) const {
   if (evidence.surges) return true;
   const bool stood = queue_.stood_for(now) >= kLongerThanAStall;
@@ -201,8 +208,8 @@ bool Throttle::has_filled_queue(Time now, const Evidence& evidence) const {
          (stood && loss_.recent() >= loss_.random() + kSuspectLoss / 2);
 }
 
-// Where others see it too, even one who sends no video gives way, or children would come to it and
-// send the queue as much.
+// If other members see the queue too, even a peer that sends no video gives way. Otherwise children
+// would move to it, and put as much into the queue as before.
 void Throttle::yield_to_crowd(Time now, const Evidence& evidence, bool harmed) {
   const bool sends_video =
       sent_.kbps() - essential_.kbps() >= kLeastKbps && evidence.delivered_kbps > 0;
@@ -218,7 +225,8 @@ void Throttle::yield_to_crowd(Time now, const Evidence& evidence, bool harmed) {
   apply_pace(now);
 }
 
-// The pacer keeps the queue out of the modem, so a backlog here is the only sign of such overload.
+// The pacer keeps the queue out of the modem, so a backlog in the pacer is the only sign of this
+// kind of overload.
 void Throttle::watch_backlog(Time now, const Evidence& evidence) {
   if (saturated_since_ == kNever) {
     saturated_kbps_ = 0;
@@ -287,12 +295,13 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
   const bool shortened = evidence.queue && *evidence.queue < trial.queue / 2 &&
                          evidence.delay <= trial.delay - trial.queue / 2;
   // If the queue grew after the trial began, the peer backed off late, and the queue may still be
-  // draining when the trial's time is up. An acquittal then would give a false rate back.
+  // draining when the trial's time is up. Blaming another flow then would restore a rate that is
+  // too high.
   const bool is_draining =
       std::exchange(trial.last_delay, evidence.delay) - evidence.delay > trial.queue / 8;
   if (!shortened && (now < trial.shows() || is_draining)) return false;
   if (now - trial.began < round_trip && is_deep_cut(trial.delivered_kbps) && !loss_.unusual()) {
-    // It went before the trial could have shown, so it was a stall's backlog.
+    // The queue went before the trial could have had an effect, so it was the backlog of a stall.
     end_trial(now);
     return false;
   }

@@ -9,25 +9,27 @@
 
 namespace lanternhall::flow {
 
-// The congestion controller of one bottleneck: this peer's uplink, or the way to one contact.
+// The congestion controller of one bottleneck, which is this peer's uplink or the path to one
+// contact.
 //
-// Neither delay nor loss proves overload, since a queue may be a download's and loss may be random.
-// So each starts a trial, in which the peer sends less than was delivered. A symptom that then ends
-// was its own doing, and what was delivered is the capacity. One that goes on is not: loss is
-// repaired, and a queue is shared.
+// Neither delay nor loss proves an overload, because a queue may be a download's and loss may be
+// random. So each of them starts a trial, in which the peer sends less than was being delivered. If
+// the symptom then ends, the peer was causing it ("convicted"), and the delivered rate is the
+// link's capacity. If it goes on, the peer was not: loss is then repaired, and a queue is shared
+// with whoever causes it.
 class Throttle {
  public:
   static constexpr Duration kReviewInterval = 120ms;
   static constexpr uint32_t kLeastKbps = 100;
-  // Audio and control for a few members, which only a trial takes away, and briefly.
+  // Enough for audio and control for a few members. Only a trial goes below this, and only briefly.
   static constexpr uint32_t kLeastPaceKbps = 300;
 
   struct Rate {
-    uint32_t kbps = 0;       // what gets through for long
+    uint32_t kbps = 0;       // the rate that the link sustains
     uint32_t pace_kbps = 0;  // what a burst may take
   };
 
-  // It bears a queue for `patience` reviews before a trial.
+  // A queue is tolerated for `patience` reviews before a trial begins.
   Throttle(Rate rate, uint8_t patience)
       : pacer_(rate.pace_kbps), rate_(rate), patience_(patience) {}
 
@@ -50,11 +52,11 @@ class Throttle {
   uint32_t pace_kbps() const { return pacer_.kbps(); }
   // What may be carried now: the rate, or a fair share of it.
   uint32_t kbps() const { return std::min(own_kbps(), std::max(crowd_.kbps(), kLeastKbps)); }
-  // The same, without what a crowd has taken away. Moving children to others in that crowd would
-  // only bring its queue more.
+  // Like kbps(), but without the limit for a queue that the whole call shares. Moving children to
+  // other members behind that queue would only add to it.
   uint32_t own_kbps() const { return std::min(rate_.kbps, cap_kbps()); }
-  // What children may be planned by. Whoever's a queue is, nobody should come to wait in a long
-  // one.
+  // The rate by which children may be planned. No child should be put behind a long queue, whoever
+  // causes it.
   uint32_t room_kbps() const { return std::min(own_kbps(), choked_kbps_); }
   double sent_kbps() const { return sent_.kbps(); }
   double sent_at_cut_kbps() const { return sent_at_cut_kbps_; }
@@ -70,18 +72,20 @@ class Throttle {
   bool in_a_crowd() const { return queue_.both_ways() && queue_.certain(); }
   // Contacts have lately seen the crowd too, so it is not just this peer's own link.
   bool crowded() const { return crowd_.remembered(reviewed_); }
-  // Or not long ago. That link may have little to spare, so what the call can do without waits.
+  // The shared queue has been seen not long ago. That link may have little to spare, so traffic
+  // that the call can do without should wait.
   bool wary() const { return crowd_.may_return(reviewed_); }
   // Redundancy would add to a queue, or may be what is causing the loss.
   bool congested() const;
-  // And audio and control nearly fill it, so even audio's redundancy would.
+  // The link is congested, and audio and control nearly fill it, so even audio should have no
+  // redundancy.
   bool choked() const;
 
-  // Call about every kReviewInterval. True if it found the bottleneck overloaded.
+  // Call this about every kReviewInterval. Returns true if it found the bottleneck overloaded.
   bool review(Time now, const Evidence& evidence);
-  // In place of a review, while the evidence is about some other bottleneck.
+  // Call this instead of review() while the evidence concerns some other bottleneck.
   void rest(Time now);
-  // What trains have found.
+  // Sets the rate that trains have found.
   void set_rate(Time now, Rate rate);
 
  private:
@@ -98,16 +102,17 @@ class Throttle {
     Duration round_trip{};
     double delivered_kbps = 0;
     double sent_kbps = 0;  // before it began
-    Duration drainable{};  // how much of a queue of its own the peer has made room for since
-    double least_delivered_kbps = 0;  // that later receipts may correct it to
-    double slowness = 1;              // with which the queue drains, since audio and control go on
+    Duration drainable{};  // how much of its own queue the peer has let drain since
+    // The lowest to which later receipts may correct `delivered_kbps`.
+    double least_delivered_kbps = 0;
+    double slowness = 1;  // how slowly the queue drains, since audio and control go on
     float random_loss = 0;
     bool surged = false;      // as in Evidence
     Time hushed_at = kNever;  // since when next to nothing has been sent
     bool overflowed = false;  // by more than a flow that backs off on loss would cause
 
     Time drained() const;
-    Time shows() const;  // in receipts
+    Time shows() const;  // when the effect will show in receipts
     double pace_kbps() const;
     bool gross() const;  // far more was sent than got through
     bool drowned_audio() const;
@@ -151,8 +156,8 @@ class Throttle {
   std::optional<Trial> trial_;
 
   Time episode_at_ = kLongAgo;  // the last conviction, or a queue that has kept coming back since
-  uint32_t full_at_kbps_ = 0;   // what it carried then
-  Rate former_;                 // before a run of convictions, which a download may have started
+  uint32_t full_at_kbps_ = 0;   // the rate that the link carried then
+  Rate former_;  // the rate before a series of convictions, which a download may have started
   double sent_at_cut_kbps_ = 0;
   uint32_t share_kbps_ = kNoLimit;
   double sent_when_shared_kbps_ = 0;

@@ -46,8 +46,8 @@ TrainTimer::Cars TrainTimer::tail() const {
   return tail;
 }
 
-// A line spaces out every car. Where most of the time lies between two of them, the sender or the
-// timekeeper has paused, and the train would pass for slowed at a rate that nothing carries.
+// A slow line spaces out all the cars evenly. If most of the time lies between two of them, the
+// sender or the receiver has paused, and the train would show a rate that is not the line's.
 bool TrainTimer::met_a_pause(const Cars& cars) {
   const Duration whole = cars.back().arrived - cars.front().arrived;
   const int places = std::max(cars.back().place - cars.front().place, 1);
@@ -100,8 +100,8 @@ double TrainTimer::fitted_kbps(const Cars& cars) const {
          (spacing_ms + to_ms(kTimingError) / static_cast<double>(cars_.size()));
 }
 
-// Of the rates between any two cars. After two pauses even the end of a bunch can be late, which
-// tilts a fitted line, but hardly moves this.
+// The median of the rates between all pairs of cars. After two pauses even the end of a bunch can
+// be late, which tilts a fitted line but hardly moves the median.
 double TrainTimer::median_kbps(const Cars& cars) const {
   std::vector<double> spacings_ms;
   for (auto one = cars.begin(); one != cars.end(); ++one) {

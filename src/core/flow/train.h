@@ -4,16 +4,17 @@
 
 #include "core/base/time.h"
 
-// A train of datagrams leaves back to back, the narrowest link spaces them out, and the far end
-// times them. They are numbered, so loss does not bias the result.
+// A train is a series of datagrams, called cars, that leave back to back. The slowest link on the
+// path spaces them out, and the receiver times them. They are numbered, so loss does not bias the
+// result.
 namespace lanternhall::flow {
 
 inline constexpr size_t kTrainWireBytes = 1160;
 inline constexpr size_t kLeastCarBytes = 232;
 inline constexpr size_t kLongestTrain = UINT8_MAX;
 
-// A shaper lets its bucket pass at any speed, so a train vouches for no higher rate than that at
-// which it would have lasted this long.
+// A shaper lets the contents of its token bucket pass at any speed. So a train proves no higher
+// rate than the one at which it would have lasted this long.
 inline constexpr Duration kTrainTime = 50ms;
 
 // On a slow link the cars are smaller, so that audio never waits long behind a train.
@@ -27,7 +28,7 @@ struct TrainShape {
 
 struct TrainResult {
   uint32_t kbps = 0;
-  uint8_t reached = 0;  // how long it was, as far as the receiver saw
+  uint8_t reached = 0;  // the train's length, as far as the receiver saw
 
   static void fields(auto& self, auto& codec) { codec(self.kbps, self.reached); }
 };

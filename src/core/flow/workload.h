@@ -9,13 +9,13 @@ namespace lanternhall::flow {
 // that queue, as the pacer does the modem's.
 class Workload {
  public:
-  // So many fill the processor. With 0 nothing is limited.
+  // Sets how many datagrams a second would fill the processor. With 0, nothing is limited.
   void set_capacity(uint32_t per_second) { capacity_ = per_second; }
   void charge(Time now);
   Time clear_at(Priority priority) const;
   // Call a few times a second, with what has lately been sent.
   void review(Duration span, double sent_kbps);
-  // What may be sent for long, beside all that comes in.
+  // The rate that may be sent continuously, on top of everything that is received.
   uint32_t kbps() const { return kbps_; }
 
  private:
