@@ -8,12 +8,14 @@
 
 namespace lanternhall::media {
 
-// How old audio is when the feed brings it, from the present speaker who is farthest away.
+// Measures how old audio is when the feed delivers it, for the current speaker who is farthest
+// away.
 class AudioAge {
  public:
   Duration smoothed() const { return farthest_.smoothed; }
   Time heard_at() const { return farthest_.heard_at; }
-  // The average holds now: it is no relic of a stall or of past speech, and has stopped rising.
+  // The average is current: it is not left over from a stall or from past speech, and it has
+  // stopped rising.
   bool steady(Time now) const {
     return now - farthest_.heard_at <= kPause &&
            std::chrono::abs(farthest_.latest - farthest_.smoothed) < kJitter;
@@ -22,7 +24,7 @@ class AudioAge {
   void note(Time now, MemberId speaker, Duration age) {
     std::erase_if(speakers_, [&](const Speaker& other) { return now - other.heard_at > kPause; });
     auto known = std::ranges::find(speakers_, speaker, &Speaker::id);
-    // A first packet may come from a replay, so it counts for no more than any other.
+    // A first packet may come from a replay, so it gets no more weight than any other.
     if (known == speakers_.end()) {
       if (speakers_.size() == kMaxMembers) return;
       known = speakers_.insert(known, {speaker, smoothed()});

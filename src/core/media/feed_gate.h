@@ -12,7 +12,8 @@ inline constexpr Duration kBriskInterval = 12ms;
 inline constexpr Duration kSparseInterval = 50ms;
 // The same in an idle call, where nobody is heard or seen, and so a slow repair loses nothing.
 inline constexpr Duration kIdleInterval = 125ms;
-// What is due at each beat of an idle call waits this much longer for one, to share its wake-up.
+// In an idle call, work that is due at each beat waits this much longer for the beat, so that both
+// share one wake-up.
 inline constexpr Duration kIdleGrace = 25ms;
 
 // The tree's fence on everything that goes down an edge.

@@ -28,7 +28,8 @@ void Feeds::open(MemberId child, ByteView cursors, bool was_fed) {
 void Feeds::replay_audio(Hop& hop, Stream& stream, ByteView cursors, bool was_fed) {
   const std::optional<Cursor> known = find_cursor(cursors, stream.name());
   const Cursor cursor = known.value_or(Cursor{});
-  // Silence that the child has not been getting leaves no hole.
+  // If the speaker has been silent and the child was not getting that silence, the child has missed
+  // nothing.
   const bool missed = known || (was_fed && context_.now - stream.last_talked < kPlayable);
   const Duration oldest = missed ? kPlayable : kNewcomerAudio;
   std::optional<Time> freshest;

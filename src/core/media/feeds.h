@@ -4,7 +4,8 @@
 
 namespace lanternhall::media {
 
-// The parent's side of the tree's edges: where each feed starts.
+// The parent's side of the tree's edges. When a feed opens, this decides where each stream starts,
+// and replays what the child's cursors show it to lack.
 class Feeds {
  public:
   Feeds(Context& context, Streams& streams, Outlet& outlet, Pictures& pictures,

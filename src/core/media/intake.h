@@ -38,7 +38,7 @@ class Intake {
     HopReceiver receiver;
     bool onward = false;
     bool has_guests = false;
-    Time filming_since = kNever;  // its video is wanted
+    Time filming_since = kNever;  // since when its video has been wanted
   };
 
   void report(Upload& upload);

@@ -11,10 +11,10 @@ namespace lanternhall::media {
 // Nobody can hold a conversation through anything older.
 inline constexpr Duration kFreshWithin = 1s;
 
-// Watches for others' speech that all comes too late to be of use.
+// Detects when all speech from other members arrives too late to be of use.
 class LateSpeech {
  public:
-  // While it is all stale, when any was last in time. Otherwise kNever.
+  // While all speech is too late, returns when some was last in time. Otherwise returns kNever.
   Time since(Time now) const { return now - stale_at_ < kPause ? in_time_at_ : kNever; }
 
   void on_heard(Duration time_to_root) {

@@ -35,8 +35,8 @@ uint32_t with_repair(uint32_t kbps, double loss, bool layered) {
   return static_cast<uint32_t>(kbps * (1 + kRepairPerLoss * excess) + copies * kAudioCopiesKbps);
 }
 
-// The stated age counts half a round trip, whichever way a queue stands. So that half is replaced
-// by what was measured on the way here alone.
+// The stated age includes half a round trip, whichever direction the queue is in. So that half is
+// replaced by the delay that was measured in this direction alone.
 Duration time_to_root(const Contact& sender, Duration stated_age) {
   const Duration held = std::clamp(stated_age - sender.round_trip / 2, {}, media::kPlayable);
   // The round trip follows a queue slowly, but one far beyond it is two clocks drifting apart.
@@ -157,7 +157,7 @@ void Media::note_audio_age(const media::Entry& entry, Time arrived) {
   audio_age_.note(context_.now, entry.stream.speaker, arrived - born);
 }
 
-// On a path that is too long anyway, listeners play later, and have as much to spare as ever.
+// If the path is too long anyway, listeners play later, and so have as much time to spare as usual.
 Duration Media::slack() const {
   const Duration measured = audio_age_.smoothed();
   const Duration age = measured > media::kPlayable ? media::kLongestTrip : measured;
@@ -181,7 +181,7 @@ void Media::follow_mute() {
   const std::optional<Time> ended =
       context_.gate.follow_mute(context_.now, muted, call_.unmuted_at);
   if (!ended) return studio_.on_informed(call_.complete_at);
-  // Only the host that ordered it knew of it from the start.
+  // Only the host that ordered the mute knew of it from its start.
   const Place& place = context_.place;
   const bool fed_by_host = place.source == call_.host && !call_.host_is_changing;
   studio_.on_mute(fed_by_host ? std::optional(place.epoch) : std::nullopt, *ended);
@@ -269,8 +269,8 @@ void Media::price_view() {
                       sources.empty() ? UINT32_MAX : affordable);
 }
 
-// The root of a big call has too few seats to pass on every silence, and would only pay for it.
-// A program's sound may be faint on purpose, so only a page withholds it.
+// The root of a large call passes on only a few senders, so silence that is sent to it is wasted. A
+// program's sound may be faint on purpose, so only a page withholds it.
 bool Media::withholds_silence() const {
   return transport_.self().profile.page && media::has_many_others(call_) &&
          context_.now - sounded_at_ > kSilenceSentFor;
@@ -320,7 +320,7 @@ void Media::on_devices_changed(Devices before) {
   const Devices devices = context_.gate.live();
   if (!devices.camera) studio_.stop(VideoTrack::kCamera);
   if (!devices.screen) studio_.stop(VideoTrack::kScreen);
-  // Its encoder may have nothing new to send.
+  // The screen's encoder may have nothing new to send, so it is asked for a keyframe.
   if (devices.screen && !before.screen && studio_.has_had_screen()) {
     keyframes_.ask_sender({transport_.self().id, VideoTrack::kScreen}, 0);
   }

@@ -16,10 +16,15 @@
 
 namespace lanternhall {
 
-// What a message has room for beside a request to a parent.
+// The bytes that are left for cursors in a request to a parent.
 inline constexpr size_t kMaxCursorBytes = kMaxMessageBytes - 160;
 
-// Moves packets from speakers to the root and down the edges that the tree opens.
+// Moves packets from speakers to the root, and down the edges that the tree opens.
+//
+// A speaker's packets are numbered by Studio, and sent to the root by Uploads. Intake receives each
+// hop, and reports its losses. Relay decides which packets enter the tree, and delivers and
+// forwards them. Switchboard decides which video each child gets, and Viewer which the application
+// gets. Everything leaves through Outlet. docs/media.md describes the design.
 class Media {
  public:
   Media(Context& context, Transport& transport, const CallView& call, FeedGate& gate);
@@ -33,7 +38,7 @@ class Media {
   // The peer's Place has another root or backup, or it may now originate or no longer.
   void on_root_changed();
   void doubt_root(bool in_doubt) { uploads_.doubt_root(in_doubt); }
-  // Repairs are asked of the new parent, holes left by the last one included.
+  // Repairs are asked of the new parent from now on, including the holes that the last one left.
   void on_parent_changed();
   void on_timer();
   Time deadline() const;
@@ -64,19 +69,21 @@ class Media {
   // Those who send their media to this peer.
   std::vector<MemberId> uploaders() const { return intake_.uploaders(); }
 
-  // The reach of children that are about to move in, which counts as if they had.
+  // Sets the reach of children that are about to move here, which counts as if they already had.
   void expect_reach(Duration reach);
   const media::AudioAge& audio_age() const { return audio_age_; }
   media::LateSpeech& late_speech() { return late_speech_; }
   // How much later the feed could come, and still be in time for everyone below this peer.
   Duration slack() const;
 
-  // For a root that is moving below another, whose media comes this much later. Zero ends it.
+  // Delays what this root originates, while it moves below another root whose media comes `lag`
+  // later. Zero ends that.
   void ease_origination(Duration lag) { relay_.ease_origination(lag); }
   Duration origination_lag() const { return relay_.origination_lag(); }
 
   Room room() const;
-  // What one feed is priced at in room(): a usual view, or what the members' uplinks can afford.
+  // The rate that room() assumes for one feed: a usual view, or what the members' uplinks can
+  // afford.
   uint32_t feed_kbps() const { return call_rate_.kbps(); }
   // A feed can be thinned to fit its link.
   bool layered() const { return switchboard_.modest_kbps() != UINT32_MAX; }
@@ -121,7 +128,7 @@ class Media {
   media::Feeds feeds_;
   media::AudioAge audio_age_;
   media::LateSpeech late_speech_;
-  Time sounded_at_ = kLongAgo;  // this member's microphone
+  Time sounded_at_ = kLongAgo;  // when this member's microphone last had sound
   Time next_review_;
 };
 

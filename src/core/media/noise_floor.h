@@ -6,8 +6,9 @@
 
 namespace lanternhall::media {
 
-// The one judgement of whether a member speaks, made at its own peer: speech stands out from the
-// sound that its microphone picks up all the time. The verdict travels in each packet's level.
+// Decides whether this member is speaking. Speech is sound that stands out from what the microphone
+// picks up all the time. Only the member's own peer decides that, and the result travels in each
+// packet's level.
 class NoiseFloor {
  public:
   // The level of `length` of sound, with kAtFloor set unless it stands out.
@@ -15,7 +16,7 @@ class NoiseFloor {
 
  private:
   static constexpr Duration kSample = 20ms;
-  // Nobody talks for so long without a dip.
+  // Nobody talks for this long without a quieter moment.
   static constexpr size_t kRemembered = 5s / kSample;
   // A dropout, or the silence with which an encoder starts, is shorter than this.
   static constexpr size_t kSamplesAtFloor = 240ms / kSample;

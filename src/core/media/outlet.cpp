@@ -47,7 +47,7 @@ MessageType upload_type(Onward onward) {
   return onward == Onward::kVideo ? MessageType::kUploadToShare : MessageType::kUploadOnward;
 }
 
-// An upload beats only to bring the loss of its last datagrams to light.
+// An upload has heartbeats only so that the loss of its last datagrams is noticed.
 bool beats(const Hop& hop) {
   return hop.direction == Direction::kFeed || hop.sender.has_unfinished();
 }
@@ -135,7 +135,8 @@ Scarcity Outlet::scarcity() const {
   if (backlog_since_ != kNever && context_.now - backlog_since_ > kOverloadAfter) {
     return {audio, kProhibitive, kProhibitive, thin};
   }
-  // A datagram delays all that wait, and each frame that comes before they have gone.
+  // A further datagram delays all that are waiting, and every frame that comes before they have
+  // gone.
   const auto backlog =
       static_cast<float>(to_ms(time_to_send(backlog_bytes_, budget().kbps)) / to_ms(kCheapBacklog));
   const float video = video_scarcity_ * (1 + backlog * backlog * backlog);
@@ -252,7 +253,7 @@ Duration Outlet::pause_after(const Hop& hop, std::optional<Priority> sent) const
 }
 
 // The root receives every camera's heartbeats, and each costs a browser as much as a full datagram.
-// So they grow rarer while the report is awaited, and a tile or a silence leaves it to its next
+// So they grow rarer while the report is awaited. A tile or a silent microphone relies on its next
 // packet to show a loss.
 Duration Outlet::pause_in_upload(const Hop& hop, Duration usual) const {
   const bool is_urgent = std::ranges::any_of(hops_, [this](const auto& one) {
@@ -362,7 +363,7 @@ void Outlet::send_backlog() {
   backlog_bytes_ = full ? bytes_waiting_for_uplink() : 0;
 }
 
-// What a thin path holds up is in nobody else's way.
+// Video that waits for a thin path is not counted, since it is in nobody else's way.
 size_t Outlet::bytes_waiting_for_uplink() const {
   const Time uplink_clear = transport_.clear_at(kNobody, Priority::kVideo);
   size_t bytes = 0;
@@ -392,7 +393,8 @@ void Outlet::flush() {
   bool waiting = false;
   for (const auto& hop : hops_) {
     hop->sender.enqueue_second_tries();
-    // A silent root has more often died, and the upload will need the room to turn.
+    // Only feeds are insured. A silent root has more often died, and the upload will need the room
+    // to go to its successor.
     if (hop->direction == Direction::kFeed && hop->sender.needs_insurance() && !link_stalled()) {
       hop->sender.insure_unreported(scarcity());
     }
@@ -441,7 +443,8 @@ void Outlet::review(uint32_t audio_kbps) {
   audio_kbps_ = audio_kbps;
   const float change = budget().nearly_full || budget().congested ? kScarcityRise : kScarcityFall;
   video_scarcity_ = std::clamp(video_scarcity_ * change, 1.F, kMostScarcity);
-  // What a crowd lost would pass for bursts, and copies against those would bring it back.
+  // Loss that a crowded link caused would be mistaken for bursts, and the copies that are sent
+  // against bursts would crowd it again.
   const bool crowd_ended = std::exchange(crowded_, budget().crowded) && !budget().crowded;
   for (const auto& hop : hops_) {
     if (crowd_ended) hop->sender.forget_loss();

@@ -17,7 +17,7 @@ constexpr Duration time_to_send(size_t bytes, uint32_t kbps) {
   return Duration{bytes * 8000 / std::max(kbps, 1U)};
 }
 
-// A child with no picture gets a stream in order from a keyframe, until it has caught up.
+// A child that has no picture is sent a stream in order from a keyframe, until it has caught up.
 struct CatchUp {
   Stream* stream = nullptr;
   Number next = 0;
@@ -39,7 +39,7 @@ struct Hop {
   bool packs = false;   // one end is a page, which pays for each datagram, whatever its size
   bool sparse = false;  // see kSparseInterval
   bool declines_sound = false;
-  bool fenced = false;  // the gate refused, so nothing goes before the next heartbeat
+  bool fenced = false;  // the gate refused, so nothing is sent before the next heartbeat
 
   bool video_allowed = true;  // always on a feed
   bool video_wanted = true;   // by an upload's receiver
@@ -60,8 +60,8 @@ struct Hop {
   }
 };
 
-// Everything that leaves by this peer's uplink as media: it serves all hops' queues at the uplink's
-// pace, most urgent first, and keeps idle hops beating.
+// Sends all of this peer's media. It serves the queues of all hops at the uplink's pace, the most
+// urgent first, and sends heartbeats on hops that are idle.
 class Outlet {
  public:
   Outlet(Context& context, Transport& transport, FeedGate& gate, const CallRate& call_rate);
@@ -75,7 +75,7 @@ class Outlet {
 
   bool can_upload_twice() const;
 
-  // One for all uploads, so that a new root gets what the last one did.
+  // All uploads share one gate, so that a new root gets the same sizes as the last one did.
   Gate& upload_gate() { return upload_gate_; }
   bool carries(const Hop& hop, const Stream& stream, Number number) const;
   // What first transmissions of media may take of the uplink.
@@ -90,7 +90,8 @@ class Outlet {
   // False if the report is for an earlier session.
   bool on_report(Hop& hop, const Report& report);
   void flush();
-  // Nothing leaves before the next flush(), so that what came in one datagram goes on in one.
+  // Holds everything until the next flush(), so that packets which arrived in one datagram leave in
+  // one.
   void gather() { gathering_ = true; }
   // Sends a heartbeat down every feed now.
   void beat_feeds();
@@ -100,7 +101,7 @@ class Outlet {
 
   void expect_the_usual(Hop& hop) const;
   void expect_reach(Duration reach) { expected_reach_ = reach; }
-  // True once after this peer's link has stalled.
+  // Returns true, once, after a stall of this peer's link has ended.
   bool take_ended_stall();
   Audience audience(Direction direction = Direction::kFeed) const;
   const Budget& budget() const { return transport_.budget(); }

@@ -77,8 +77,9 @@ bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
   Stream& stream = *catch_up.stream;
   if (streams_.is_outlived(stream)) return true;
   const Stream::Slot* keyframe = stored_keyframe(stream);
-  // The past is skipped for a newer keyframe, once it is withdrawn, and for the child's own
-  // children, who cannot wait. Nothing since the child came is skipped, because they may need it.
+  // Catching up is abandoned if a newer keyframe has come, if the picture has been withdrawn, or if
+  // the child has children of its own, who cannot wait. Nothing since the child came is skipped,
+  // because they may need it.
   const bool outdated = keyframe != nullptr && keyframe->born > catch_up.keyframe_born;
   if (outdated || catch_up.next < stream.withdrawn_end ||
       hop.sender.path().audience().listeners > 0) {

@@ -7,7 +7,8 @@
 namespace lanternhall::media {
 
 // Gets a picture to a child that has none. A fresh keyframe is best, but many encoders ignore the
-// request, so a parent also keeps each stream from its last keyframe and can play that fast.
+// request for one. So a parent also keeps each stream from its last keyframe on, and can send that
+// faster than real time.
 class Pictures {
  public:
   Pictures(Context& context, Streams& streams, Outlet& outlet, KeyframeRequests& keyframes)
@@ -15,11 +16,12 @@ class Pictures {
 
   // For a newcomer to the call.
   void start(Hop& hop, Stream& stream);
-  // For a child that has missed more than can be replayed. Its player would not go back in time.
+  // For a child that has missed more than can be replayed. It needs a new keyframe, because its
+  // player will not go back in time.
   void restart(Hop& hop, Stream& stream);
   // For a child that has had the stream by another way until a moment ago.
   void resume(Hop& hop, Stream& stream);
-  // Nobody is started on what its sender has withdrawn of that source.
+  // Makes sure that no child is started on packets that the source's sender has withdrawn.
   void withdraw(const Source& source);
   // Call after packets were released.
   void advance() {

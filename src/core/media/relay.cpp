@@ -96,7 +96,7 @@ void Relay::on_rebuilt(Stream& stream, const Packet& packet, Stage stage) {
 bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
   if (stream.find(packet.number, stage) != nullptr) return false;
   if (stage == Stage::kHeld && stream.may_be_from_a_mute(packet.number)) return false;
-  // An heir gets uploads too, and holds them long before they come down the tree.
+  // A backup root gets uploads too, and holds them long before they come down the tree.
   const bool returns = stream.passed_up || stream.find(packet.number, Stage::kHeld) != nullptr;
   const Stream::Slot* slot = stream.store(context_.now, packet);
   if (slot == nullptr) return false;
@@ -134,7 +134,8 @@ void Relay::note_carried(const Stream& stream, Number number) {
   }
 }
 
-// It has been to the root and back. However long that took, the children still need it.
+// This packet has been to the root and back. However long that took, this peer's children still
+// need it.
 void Relay::release_returned(Stream& stream, const Stream::Slot& slot) {
   if (context_.now - slot.born > kPlayable) stream.renew(slot, context_.now - kLongestTrip);
   release(stream, slot);
@@ -165,8 +166,8 @@ void Relay::originate_backlog() {
   }
 }
 
-// Seats change hands among open microphones, and nobody has missed the silence of one that had
-// none.
+// The root passes on only a few of the open microphones at a time. Nobody has missed the silence of
+// one that was not among them.
 void Relay::originate_backlog(Stream& stream) {
   const Duration oldest = stream.is_video() ? kDecodable : kPlayable;
   bool wanted = stream.is_video() || context_.now - stream.last_released() < kPlayable;

@@ -29,7 +29,8 @@ class Relay final : private PacketSink {
   // For a packet newly held, this peer's own included.
   void on_held(Stream& stream, const Stream::Slot& slot);
 
-  // A root starts from what it was sent before it took over, or before a speaker had a seat.
+  // Originates the packets that a root was sent before it took over, or before their speaker was
+  // chosen to be heard.
   void originate_backlog();
   void originate_backlog_if_any() {
     if (backlog_) originate_backlog();

@@ -8,10 +8,11 @@ namespace lanternhall::media {
 
 inline constexpr size_t kMaxSpeakers = 8;
 
-// The root's choice of who is heard: the loudest get a seat, those who talk before any noise.
+// The root's choice of which speakers the call carries. The loudest get one of the kMaxSpeakers
+// places, and those who talk go before any noise.
 class SpeakerChoice {
  public:
-  // True if the packet won its speaker a seat that was taken before.
+  // Returns true if this packet won its speaker a place that another had.
   bool hear(Time now, MemberId speaker, uint8_t level);
   // Video needs no seat.
   bool admits(const StreamName& stream) const;

@@ -28,7 +28,7 @@ Level cap_to_tell(const Source& source, const Share& share) {
   return share.satisfied(source) ? source.cap : std::min(source.cap, share.cap);
 }
 
-// Any tile may give way to a talker, so only talkers and screens are worth a word.
+// Any tile may give way to a talker, so a shortage is reported only for talkers and screens.
 Stop stop_to_tell(const Source& source, const Share& share) {
   if (source.stop() != Stop::kNowhere) return std::min(source.stop(), Stop::kAboveParent);
   if (!share.refused() || !share.on_stage) return Stop::kNowhere;
@@ -67,7 +67,8 @@ void Switchboard::on_feed_opened(Hop& hop, ByteView cursors) {
   const bool known = find_edge(child) != nullptr;
   Edge& edge = known ? *find_edge(child) : edges_.emplace_back(Edge{child});
   edge.withheld = false;
-  // It must not be sent the talker's largest size while its wish is on the way.
+  // A child that saves data must not be sent the talker's largest size while its wish is still on
+  // the way.
   if (const Contact* contact = transport_.find(child); !known && contact != nullptr)
     edge.wish.open = !contact->profile.saves_data;
   for (const auto& [stream, cursor] : read_cursors(cursors)) {
@@ -339,7 +340,8 @@ bool Switchboard::awaits_first_order() const {
          std::ranges::all_of(own_, is_idle_camera);
 }
 
-// An order speaks for one root's tree. While there is another, that wants no less than before.
+// An order covers one root's tree. While there is a second root, that one is assumed to want no
+// less than before.
 void Switchboard::restate_upload() {
   if (is_crowded_out() || awaits_first_order()) return restate(upload_, {.open = false}, true);
   restate(upload_, order_, true);
@@ -478,7 +480,7 @@ void Switchboard::start(Hop& hop, const Source& source, Lanes waiting, const Gat
   }
 }
 
-// What the links above allow is left out of it, so that more comes as soon as they allow more.
+// The demand ignores the limits of the links above, so that more comes as soon as they allow it.
 void Switchboard::add_to_demand(const Claim& claim) {
   for (size_t index = 0; index < sources_.size(); ++index) {
     const Share& share = claim.shares[index];

@@ -11,7 +11,8 @@
 
 namespace lanternhall::media {
 
-// In a call of so many other members, what each idle sender costs the root begins to count.
+// In a call with this many other members, the cost of each idle sender to the root begins to
+// matter.
 inline bool has_many_others(const CallView& call) {
   constexpr size_t kManyOthers = 12;
   return call.roster().members().size() > kManyOthers;
@@ -32,7 +33,7 @@ class Switchboard {
   void on_receipt(MemberId from, Reader& body) { notices_.on_receipt(from, body); }
   // Audio that a sender has uploaded to this peer.
   void hear(MemberId speaker, uint8_t level);
-  // What goes to every child whatever it wants, and what is passed up for others.
+  // These count the audio that goes to every child, and the media that is passed up for others.
   void count_audio(size_t payload_bytes) { audio_.add(payload_bytes + kPacketOverheadBytes); }
   void count_guest(size_t payload_bytes) { guests_.add(payload_bytes + kPacketOverheadBytes); }
   // False if that member offers no video.
@@ -56,8 +57,8 @@ class Switchboard {
   bool is_fed_sparsely() const { return demand_.is_for_sound_only(); }
   // The most that this peer or anyone below it watches.
   uint32_t tiles() const { return demand_.tiles; }
-  // A feed with the talkers and a few tiles, all small. It follows a rise at once, and a fall
-  // slowly.
+  // The rate of a feed with the talkers and a few tiles, all small. It follows a rise at once, and
+  // a fall slowly.
   uint32_t modest_kbps() const { return modest_kbps_; }
   void add_stats(PeerStats& stats) const {
     shortages_.report(context_.now, call_.roster(), self(), stats);
@@ -112,7 +113,7 @@ class Switchboard {
   std::vector<Source> own_;      // what this peer offers
   std::vector<Source> sources_;  // the lineup, with this peer's own brought up to date
   std::vector<Edge> edges_;
-  Wish demand_;  // of this peer and all below it, one want for each of sources_
+  Wish demand_;  // the wish of this peer and all below it, with one want for each of sources_
 
   Wish order_;
   MemberId ordered_by_ = kNobody;
@@ -121,9 +122,9 @@ class Switchboard {
   Claim upload_;
   Headroom upload_headroom_;
   Headroom uplink_headroom_;
-  uint32_t spare_kbps_ = 0;    // of the uplink, for sizes that are being replaced
-  Time settled_ = kLongAgo;    // after a child came from another parent
-  Time short_since_ = kNever;  // of room for screens and talkers
+  uint32_t spare_kbps_ = 0;  // of the uplink, for sizes that are being replaced
+  Time settled_ = kLongAgo;  // when things will have settled after a child came from another parent
+  Time short_since_ = kNever;  // since when it has lacked room for screens and talkers
 
   uint32_t modest_kbps_ = UINT32_MAX;
   flow::RateMeter audio_;

@@ -82,8 +82,9 @@ bool Uploads::root_shares_video() const {
   return !thumbnail;
 }
 
-// Ample links carry video to the backup too, where a replay would be slow: over a lossy path, and
-// until the root has answered, since a floor often passes because the root has died holding it.
+// If the links are ample, video also goes to the backup wherever a replay would be slow. That is so
+// on a lossy path, and until the root has answered, since someone often starts to speak just
+// because the root has died while speaking.
 bool Uploads::hedges(MemberId root) const {
   const Hop* hop = outlet_.find(root, Direction::kUpload);
   const Contact* backup = transport_.find(context_.place.backup);
@@ -95,9 +96,9 @@ bool Uploads::hedges(MemberId root) const {
          (!hop->confirmed || (path.loss() > kLossWorthAHedge && !path.bursty()));
 }
 
-// Word of the next root takes a silence limit and a trip to come, by when a thin uplink's backlog
-// is too old to be shown. So the video turns as soon as the root is missed, and back if it was not
-// dead.
+// News of the next root takes a silence limit and a trip to arrive, and by then a thin uplink's
+// backlog is too old to be shown. So the video is redirected as soon as the root is missed, and
+// goes back if the root was not dead.
 void Uploads::doubt_root(bool in_doubt) {
   Hop* root = outlet_.find(targets_[0], Direction::kUpload);
   Hop* backup = outlet_.find(targets_[1], Direction::kUpload);

@@ -29,8 +29,8 @@ class Uploads {
   void doubt_root(bool in_doubt);
   // Call a few times a second.
   void review();
-  // What the upload to the root takes of this peer's uplink, keyframes, repair and larger
-  // sizes aside: those give way to children.
+  // What the upload to the root takes of this peer's uplink. Keyframes, repair and larger sizes are
+  // left out, since those give way to children.
   uint32_t kbps() const { return kbps_; }
   void on_report(MemberId root, Reader& body);
 

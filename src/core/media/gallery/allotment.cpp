@@ -5,12 +5,14 @@
 namespace lanternhall::media {
 namespace {
 
-// The rest is for light repair.
+// Pictures keep their size while they take up to this share of the rate. The rest is for light
+// repair.
 constexpr double kKeepShare = 0.85;
 // A cap on the rate is an average, and has no queue behind it.
 constexpr double kCapKeepShare = 0.95;
 constexpr double kCapGrowShare = 0.87;
-// A pin that has lost its size to a talker would only lose it to the next.
+// A pinned picture that has lost its size to a talker waits this long to regain it, since it would
+// only lose it to the next talker.
 constexpr Duration kRegrowAfter = 15s;
 constexpr ptrdiff_t kFewLeftOut = 10;
 constexpr size_t kTilesBeforeTheTalker = 21;
@@ -50,7 +52,8 @@ class Filling {
     }
   }
 
-  // A view that leaves some cameras out anyway misses its last tiles less than a larger talker.
+  // If a view leaves some cameras out anyway, a larger talker is worth more than its last few
+  // tiles.
   void raise_first_tiles(std::span<Claim* const> claims) {
     std::vector<size_t> left;
     for (const Claim* claim : claims) {

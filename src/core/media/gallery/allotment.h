@@ -8,8 +8,9 @@
 
 namespace lanternhall::media {
 
-// What a link may carry of video, in wire kbit/s. What is being carried only has to fit the link as
-// it is, while anything more must fit the worst that it has lately been. So layers do not flap.
+// How much video a link may carry, in kbit/s on the wire. What is already being carried only has to
+// fit the link's present rate, while anything more must fit its worst recent rate. That keeps sizes
+// from flapping.
 struct Allowance {
   uint32_t essential = UINT32_MAX;  // for screens and talkers at their lowest
   uint32_t keep = UINT32_MAX;
@@ -18,7 +19,7 @@ struct Allowance {
   bool settling = false;       // more children may be on their way, so no size is to grow
   bool few_datagrams = false;  // the sender has more link than processor, so tiles stay slow
 
-  // Under a listener's own cap, if it is not 0.
+  // The allowance under a listener's own cap. A cap of 0 means none.
   static Allowance capped(uint32_t max_kbps, uint32_t audio_kbps);
   // What is left beside the resends and parity that this share of loss calls for.
   Allowance less_repair(double loss) const;
@@ -28,7 +29,7 @@ struct Allowance {
   }
 };
 
-// Follows one link's rate.
+// Turns one link's changing rate into an Allowance.
 class Headroom {
  public:
   Allowance update(Time now, uint32_t link_kbps, uint32_t audio_kbps,
@@ -56,18 +57,19 @@ struct Share {
 
 // An edge's claim on an uplink.
 struct Claim {
-  MemberId to = kNobody;  // needs no payload of its own sources
+  MemberId to = kNobody;  // the receiver, which needs no payload of its own sources
   bool serves_others = false;
-  Allowance own;              // its path's, apart from the uplink
+  Allowance own;              // the allowance of its own path, apart from the uplink
   std::vector<Share> shares;  // one for each source of the lineup, in its order
   uint32_t kbps = 0;
   uint32_t wanted_kbps = 0;
   bool narrow = false;  // its own allowance refused something
 };
 
-// Sets every cap, so that the claims fit their own allowances and the one that they share: first
-// screens and talkers at their lowest, then other tiles at their lowest, then upgrades. Earlier
-// claims and earlier sources go first. Returns what the first of those steps would need in all.
+// Sets every cap so that each claim fits its own allowance, and all fit the shared one. Screens and
+// talkers get their lowest level first, then other tiles get theirs, and then pictures are
+// improved. Earlier claims and earlier sources go first. Returns what the first of those steps
+// would need in total.
 uint32_t allot(Time now, std::span<const Source> sources, std::span<Claim* const> claims,
                Allowance shared);
 

@@ -8,7 +8,8 @@ namespace lanternhall::media {
 bool Clearance::add(Time now, Time taken, bool starts_frame, const Arrival& arrival) {
   if (starts_frame) {
     ++present_;
-    // If the next is not hidden, it was the picture when the mute or the switch let go.
+    // If the next frame is not hidden, it was the current picture when the mute ended or the device
+    // was switched on.
     if (std::exchange(present_is_hidden_, false) && arrival.hidden) return false;
   }
   present_is_hidden_ |= arrival.hidden;

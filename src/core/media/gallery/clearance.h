@@ -8,9 +8,10 @@
 
 namespace lanternhall::media {
 
-// Whether the frames of a kept screen may be shown. A repeat shows each in turn, and of those from
-// behind a mute or a switch only the last may ever be seen. Word of a mute can take any time to
-// come, so each frame is in doubt until the log is known to be complete as of its time.
+// Decides whether the stored frames of a shared screen may be repeated to others. A repeat shows
+// each frame in turn, but of the frames that were captured during a mute or while the screen was
+// switched off, only the last may ever be seen. News of a mute can take any time to arrive. So each
+// frame is in doubt until the log is known to be complete up to the time of that frame.
 class Clearance {
  public:
   struct Arrival {
@@ -18,15 +19,15 @@ class Clearance {
     std::optional<Number> number;  // if it is being sent
   };
 
-  // For each packet. False if the frames can never be shown.
+  // Call this for each packet. Returns false if the frames can never be shown.
   [[nodiscard]] bool add(Time now, Time taken, bool starts_frame, const Arrival& arrival);
-  // The root of that tree has let the packet in, so that tree has had its frame anyway.
+  // The root of that tree has accepted the packet, so that tree has already had its frame.
   void on_carried(Number number, Epoch tree);
-  // No mute had been ordered by then that on_mute() has not been told of.
+  // on_mute() has been called for every mute that was ordered by that time.
   void on_informed(Time as_of);
-  // There is or was a mute, which may be as old as any frame in doubt, except those carried by a
-  // tree whose root would have known of it, and those taken in after it had `ended`. False as for
-  // add().
+  // There is or was a mute. It may cover any frame that is in doubt, except those that were carried
+  // by a tree whose root would have known of it, and those captured after it had `ended`. Returns
+  // false as add() does.
   [[nodiscard]] bool on_mute(std::optional<Epoch> informed_tree, Time ended);
   // The last frame is being sent as the present picture.
   void on_shown() { present_is_hidden_ = false; }
@@ -35,8 +36,8 @@ class Clearance {
  private:
   struct Doubt {
     uint64_t frame = 0;
-    Time taken;                 // its first packet
-    Time came;                  // its last
+    Time taken;                 // when its first packet was captured
+    Time came;                  // when its last packet came
     Number first = UINT64_MAX;  // of its packets that were sent
     Number last = 0;
     std::optional<Epoch> carried_by;

@@ -15,9 +15,11 @@ constexpr Duration kKeyframeSpan = 4s;
 constexpr int kStepsWorthTelling = 3;
 constexpr double kUsualStepsPerSecond = 1;
 constexpr Duration kPeakHalvesIn = 8s;
-// The scene in which a size was stopped says nothing of the one that is on by then.
+// A size that was stopped is tried again after this long, since the scene may have become cheaper
+// to encode.
 constexpr Duration kRetryAfter = 20s;
-// What does not fit must fit with this much to spare, or for this long, before it is offered again.
+// A size that did not fit is offered again only once it fits with this much to spare, or has fitted
+// for this long.
 constexpr double kRefitMargin = 1.1;
 constexpr Duration kRefitAfter = 2s;
 // Restarting costs an encoder time and a keyframe.
@@ -133,7 +135,7 @@ void Encoder::follow_peak(size_t index, Duration span) {
   }
 }
 
-// To stop the last picture until the meter shows that it has shrunk would cost seconds and a
+// Stopping the only picture until the meter shows that it has shrunk would cost seconds and a
 // keyframe. So it is listed at its next ceiling, and measured afresh. If it did not shrink, it is
 // not trusted again until it has fitted.
 void Encoder::expect_to_shrink(Time now, size_t index) {
@@ -178,8 +180,8 @@ double Encoder::highest_kbps(size_t index) const {
   return std::max<double>(sizes_[index].peak_kbps, kbps(lanes_of_size(index)));
 }
 
-// The largest size is told what fits on the way to every listener. Where the thinnest of them would
-// spoil it for all, that one takes a smaller size, or else goes without.
+// The largest size is told the rate that fits on the way to every viewer. If the thinnest path
+// would spoil it for all, that viewer takes a smaller size, or else goes without.
 uint32_t Encoder::ceiling(size_t index, const Use& use) const {
   const double least = highest_kbps(index) * (size_count_ == 1 ? 0.5 : kAdviceHeadroom);
   double most = use.listeners_kbps;
@@ -199,7 +201,7 @@ std::optional<std::vector<uint32_t>> Encoder::advise(Time now, const Use& use) {
   }
   if (lanes == 0) return restart_stopped_sizes();
 
-  // The last picture is told to shrink, and never to stop, while anyone wants it.
+  // The smallest picture is told to shrink, and never to stop, while anyone wants any size.
   const Lanes used = use.carried | (use.wanted != 0 ? lanes_at(kLowest) : 0);
   std::vector<uint32_t> advice(size_count_);
   bool news = advice_.size() != advice.size();

@@ -9,8 +9,8 @@
 
 namespace lanternhall::media {
 
-// What this peer knows of the encoder of its camera or screen: what each lane takes, which sizes an
-// upload could carry, and the ceilings to advise.
+// What this peer knows about the encoder of its own camera or screen: the rate of each lane, which
+// sizes the upload could carry, and which rates to advise.
 class Encoder {
  public:
   struct Use {
@@ -18,7 +18,7 @@ class Encoder {
     Lanes wanted = 0;
     uint32_t listeners_kbps = UINT32_MAX;  // for one picture on the narrowest edge of the tree
     bool on_stage = true;
-    uint32_t tile_kbps = UINT32_MAX;  // what the upload has for it while it is not
+    uint32_t tile_kbps = UINT32_MAX;  // what the upload has for it while it is not on stage
   };
 
   void count(Time now, Lane index, const MediaPacket& packet);
@@ -26,16 +26,19 @@ class Encoder {
   void measure(Time now, Duration span);
   void stop();
 
-  // A size that was stopped on this peer's advice can still be had.
+  // The lanes that the encoder can make. This includes a size that was stopped on this peer's
+  // advice.
   Lanes made(Time now) const;
-  // The lanes whose packets come, and have for long enough to be past their first keyframe.
+  // The lanes whose packets are arriving, and have been for long enough to be past their first
+  // keyframe.
   Lanes running(Time now) const;
   // Writes the rates, and withdraws the sizes that an upload of `upload_kbps` could never carry.
   void offer(Time now, uint32_t upload_kbps, Source& source);
-  // A ceiling for each size, in bits of payload, if they differ enough from the last.
+  // Returns a ceiling for each size, as a rate of payload, if they differ enough from the last
+  // advice.
   std::optional<std::vector<uint32_t>> advise(Time now, const Use& use);
-  // For an encoder of which nothing is on offer. Nobody can want it until it sends, so no size may
-  // stay stopped. Returns the new ceilings, if one was.
+  // Call this for an encoder of which nothing is on offer. Nobody can want its picture until it
+  // sends, so no size may stay stopped. Returns the new ceilings if a size was stopped.
   std::optional<std::vector<uint32_t>> restart_stopped_sizes();
 
  private:
@@ -56,7 +59,7 @@ class Encoder {
     Time resumed = kLongAgo;
     Time too_large_at = kLongAgo;
     bool stopped = false;  // on this peer's advice
-    bool trusted = true;   // to shrink when it is told to
+    bool trusted = true;   // it is trusted to shrink when it is told to
     double peak_kbps = 0;  // of its usual rate
     uint32_t listed_kbps = 0;
     uint32_t room_kbps = UINT32_MAX;

@@ -7,7 +7,8 @@
 
 namespace lanternhall::media {
 
-// Weaves the lanes of one layered source into one line of whole frames, each of which decodes.
+// Merges the lanes of one layered source into one sequence of whole frames, each of which can be
+// decoded.
 class FrameLine {
  public:
   using Play = std::function<void(Stream&, const Stream::Slot&)>;
@@ -15,12 +16,14 @@ class FrameLine {
   void note(Stream& stream);
   // Null for a lane that has not come.
   Stream* stream(Lane lane) const;
-  // Plays what it can, and moves towards `wanted` at a keyframe. True if it played any.
+  // Plays the frames that are ready, and changes towards the `wanted` level at a keyframe. Returns
+  // true if it played any.
   bool advance(Time now, Level wanted, const Play& play);
   // The next frame will be a keyframe.
   void interrupt() { size_.reset(); }
   std::optional<size_t> size() const { return size_; }
-  // Droppable frames are wanted and come, but none has offered a place to begin.
+  // Droppable frames are wanted and are arriving, but none of them has been a point at which to
+  // start.
   bool lacks_sync(Time now) const;
 
  private:
@@ -43,7 +46,7 @@ class FrameLine {
   Time last_played_ = kLongAgo;
   Time unsynced_since_ = kNever;
   Time waiting_since_ = kNever;  // for a droppable frame
-  Time first_way_out_ = kNever;  // when the first keyframe after a hole was born
+  Time first_way_out_ = kNever;  // when the first keyframe after a hole was captured
 };
 
 }  // namespace lanternhall::media

@@ -7,16 +7,16 @@
 
 namespace lanternhall::media {
 
-// Which video goes out on a hop. A planned size begins at its next keyframe, and the size that it
-// replaces flows until then, or a smaller one if none does. Droppable frames and plain streams
-// begin and end at once.
+// Decides which video packets go out on a hop. A newly planned size begins at its next keyframe.
+// Until then, the size that it replaces keeps flowing, or a smaller one if none was. Droppable
+// frames, and streams with only one size, begin and end at once.
 class Gate {
  public:
   struct Plan {
     Lanes lanes = 0;
-    Lanes kept = 0;         // may go on if they are flowing
+    Lanes kept = 0;         // lanes that may go on if they are already flowing
     bool squeezed = false;  // there is no room to wait long for a keyframe
-    bool overfull = false;  // nor to wait at all
+    bool overfull = false;  // there is no room to wait for a keyframe at all
     Lanes at_once = 0;      // need no keyframe
     bool paused = false;    // its encoder sends nothing, and will go on without a keyframe
   };
@@ -28,8 +28,8 @@ class Gate {
   // Forgets the sources that no plan has named for a while.
   void sweep(Time now);
 
-  // Call with each new packet of video. True if it is the keyframe that its lane has waited for,
-  // so that any packets that overtook it are to follow.
+  // Call this with each new packet of video. Returns true if it is the keyframe that its lane has
+  // been waiting for, so that the caller also sends any packets that overtook it.
   bool opens(Time now, const Stream& stream, const Stream::Slot& slot);
   bool passes(const Stream& stream, Number number) const;
   void open(Time now, const StreamName& stream, Number from);
@@ -50,7 +50,7 @@ class Gate {
     Plan plan;
     Lanes flowing = 0;
     Time planned_at;
-    Time passed_at = kLongAgo;  // its last packet
+    Time passed_at = kLongAgo;  // when its last packet passed
     Time standing_in_since = kNever;
     Time next_ask = kLongAgo;
     std::array<Passage, kLanes> passages{};

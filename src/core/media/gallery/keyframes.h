@@ -14,8 +14,8 @@ struct KeyframeCost {
   size_t bytes = 0;
 };
 
-// Notices when a picture cannot be repaired and asks for a keyframe. Asks climb the tree, merged at
-// each hop, and the speaker limits how often its encoder hears of them.
+// Notices when a picture cannot be repaired, and asks for a keyframe. Requests go up the tree and
+// are merged at each hop, and the speaker limits how often its encoder is asked.
 class KeyframeRequests {
  public:
   KeyframeRequests(Context& context, Transport& transport, Streams& streams)
@@ -23,24 +23,26 @@ class KeyframeRequests {
 
   void on_released(Stream& stream, const Stream::Slot& slot);
   void on_published(Stream& stream, const Stream::Slot& slot);
-  // Some of this peer's own video got no number, under a mute say, so no listener can miss it.
+  // Some of this peer's own video was given no number, for example during a mute, so no listener
+  // can notice that it is missing.
   void on_withheld(VideoTrack track);
   KeyframeCost cost(const StreamName& own);
-  // The whole call has lost this picture, which is worth a keyframe out of turn.
+  // The whole call has lost this picture, so it asks the encoder without the usual wait.
   void want_at_once(const StreamName& own);
   void on_ask(Reader& body);
   // Any keyframe that starts at or after `from` will do.
   void ask(Stream& stream, Number from);
-  // Goes straight to the sender, so it serves for a stream that is still, or not carried here.
+  // Asks the sender directly, which also works for a stream that stands still or is not carried
+  // here.
   void ask_sender(const SourceId& source, size_t size);
-  // True once when the screen's encoder has had its time to answer, and has not.
+  // Returns true, once, when the screen's encoder has had time to answer a request and has not.
   bool take_unanswered_screen();
 
   void on_timer();
   Time deadline() const { return std::min(deadline_, screen_answer_due_); }
 
  private:
-  // One of this peer's own.
+  // The state of one of this peer's own encoders.
   struct Encoding {
     bool wanted = false;
     bool withheld = true;  // as is all that the encoder made before this run

@@ -40,7 +40,7 @@ Want Wish::of(const Source& source) const {
   } else if (listed == nullptr && !source.is(Source::kLayered)) {
     want.lanes = lanes_at(kLowest);
   } else if (listed == nullptr && source.rates[0] == 0 && wants.size() <= tiles) {
-    // It has only just begun, and a tile is free.
+    // The camera has only just started, and a tile is free.
     want.lanes = lanes_at(kSmallest);
   }
   return want;

@@ -7,8 +7,9 @@
 #include "core/base/codec.h"
 #include "core/media/gallery/quality.h"
 
-// What peers tell each other about pictures. A lineup flows the way that media does, from a sender
-// to the root and down the tree, and says what there is. Wishes flow back, and say what is wanted.
+// What peers tell each other about pictures. A lineup says which pictures exist. It flows as media
+// does, from a sender to the root and then down the tree. Wishes say which pictures are wanted, and
+// flow the other way.
 
 namespace lanternhall::media {
 
@@ -53,7 +54,8 @@ enum class Stop : uint8_t {
   kOwnDownlink,
 };
 
-// Names how far one run of a screen has come: one more than its last packet that is no repeat.
+// Identifies how far one run of a screen has come. `end` is one more than its last packet that is
+// not a repeat.
 constexpr uint32_t edition_of(uint32_t run, Number end) {
   constexpr uint32_t kScatter = 0x9e37'79b1;  // so that successive runs lie far apart
   return run * kScatter + static_cast<uint32_t>(end);
@@ -64,7 +66,7 @@ struct Source {
     kLayered = 1,
     kTalking = 2,
     kStill = 4,      // its encoder has sent nothing lately
-    kWithdrawn = 8,  // some of what it has sent since its last keyframe is for nobody new
+    kWithdrawn = 8,  // no new viewer may get some of what it has sent since its last keyframe
   };
   static constexpr int kStopUnit =
       16;  // a Stop lies above the traits, so that 88 sources still fit
@@ -74,7 +76,7 @@ struct Source {
   Lanes offered = 0;  // those that its sender makes, and could upload
   Level cap = kBest;  // the most that the links on the way here allow
   std::array<RateStep, kLanes> rates{};
-  uint32_t edition = 0;        // of a slide, which has no rates
+  uint32_t edition = 0;  // only for a slide, which is a screen that stands still and has no rates
   uint16_t withdrawn_end = 0;  // the low bits of the first number that is not withdrawn
 
   bool is(Trait trait) const { return (traits & trait) != 0; }
@@ -85,7 +87,7 @@ struct Source {
   }
   bool is_screen() const { return id.track == VideoTrack::kScreen; }
   bool is_slide() const { return is_screen() && is(kStill); }
-  // Layers are numbered apart, and a lineup has no room for a number each.
+  // Each layer has its own numbers, and a lineup has no room for one number each.
   bool has_withdrawn_end() const { return is(kWithdrawn) && !is(kLayered); }
   bool is_on_stage() const { return is_screen() || is(kTalking); }
   uint32_t kbps(Lanes lanes) const;
@@ -127,7 +129,7 @@ struct Want {
   Lanes kept = 0;     // no longer wanted, but shown until the keyframe of one that is
   Lanes resumed = 0;  // someone has been getting these by another way, and needs no keyframe
   bool pinned = false;
-  bool as_talker = false;  // it was known to be talking
+  bool as_talker = false;  // the source was known to be talking
 
   static void fields(auto& self, auto& codec) {
     codec(self.id, self.lanes, self.kept, self.resumed, self.pinned, self.as_talker);
@@ -136,18 +138,18 @@ struct Want {
 };
 
 struct Wish {
-  bool open = true;           // to those who begin to talk, or to send video
+  bool open = true;           // it also wants whoever begins to talk, or to send video
   uint32_t max_kbps = 0;      // 0 is no cap
   RateStep room = UINT8_MAX;  // for one picture on the narrowest edge below, roughly
   uint8_t tiles = 0;          // the most that anyone below watches
-  Level largest = kBest;      // that anyone below wants of a talker
+  Level largest = kBest;      // the highest level that anyone below wants of a talker
   bool sparing = false;       // its maker saves data and feeds nobody, so it wants no spare sound
   bool declines_sound = false;
   std::vector<Want> wants;
 
   bool is_for_sound_only() const { return sparing && !open; }
-  // The wish as its maker will have it once it knows what this peer does. So a new talker need not
-  // wait for the lineup to go down the tree and the wishes to come back.
+  // What the wish's maker will want of that source once it knows what this peer knows. So a new
+  // talker need not wait for the lineup to go down the tree and for the wishes to come back.
   Want of(const Source& source) const;
 
   static void fields(auto& self, auto& codec) {

@@ -12,10 +12,11 @@ constexpr uint8_t kQuickTries = 4;
 // 32 kbit/s for each receiver and topic.
 constexpr Duration kTimeForAByte = 250us;
 constexpr Duration kLongestBurst = 500ms;
-// No datagram is overtaken by more, so after it any version is news, as from a new run.
+// No datagram is overtaken by more than this. So after this long any version counts as new, even a
+// lower one from a new run.
 constexpr Duration kLongestReordering = 1s;
-// Every other notice is lost only when its receiver starts afresh, which its sender nearly always
-// knows of.
+// Other notices are lost only when their receiver starts afresh, and the sender nearly always knows
+// of that. So they are refreshed less often.
 constexpr Duration kSlowRefresh = 3 * Notices::kRefresh;
 
 }  // namespace

@@ -15,9 +15,9 @@ enum class Topic : uint8_t {
   kOrder,   // the root's wish, to a sender
 };
 
-// Keeps other members told of the latest on a topic. A change goes at once, and again until it is
-// acknowledged; an older one that arrives late is ignored. A long notice that changes all the time,
-// as the lineup of a crowd does, is held to a few a second.
+// Keeps other members informed of the latest value on each topic. A change is sent at once, and
+// repeated until it is acknowledged. An older value that arrives late is ignored. A long notice
+// that changes all the time, such as the lineup of a large call, is sent only a few times a second.
 class Notices {
  public:
   // The longest that a receiver goes without hearing an offer again, loss aside.
@@ -44,7 +44,8 @@ class Notices {
       codec.require(self.topic <= Topic::kOrder);
     }
   };
-  // Acknowledges a notice that this peer has a use for. False if it has had a newer one.
+  // Acknowledges a notice that this peer has a use for. Returns false if it has already had a newer
+  // one.
   bool accept(MemberId from, const Header& header);
   void on_receipt(MemberId from, Reader& body);
 

@@ -21,7 +21,7 @@ constexpr double kMargin = 1.05;
 constexpr Duration kWaitOnAHop = 10ms;
 constexpr Duration kLongestJourney = 330ms;
 
-// Of the tree that has the strongest members nearest the root.
+// The depth of the tree that has the strongest members nearest the root.
 uint32_t least_depth(const Profile& root, std::span<const Profile> strongest_first,
                      const auto& places) {
   size_t seated = 0;

@@ -46,7 +46,7 @@ bool Ranking::hear(Time now, MemberId speaker, uint8_t level) {
   if (known == nullptr) return false;
   if (is_talk(level)) known->heard = now;
   if (!known->speech.hear(now, level)) return false;
-  // It goes ahead of everyone but those whom it interrupts.
+  // A member that starts to talk goes ahead of everyone except those whom it interrupts.
   const auto own = senders_.begin() + (known - senders_.data());
   const auto place = std::find_if(senders_.begin(), own, [now](const Sender& other) {
     return now - other.speech.voice().last_spoken() > kInterrupted;

@@ -7,8 +7,9 @@
 
 namespace lanternhall::media {
 
-// The root's making of the lineup from what senders offer. Whoever begins to talk moves to the
-// front and nothing else moves, so all listeners pick the same tiles, and a turn changes one.
+// The root builds the lineup here, from what the senders offer. Whoever begins to talk moves to the
+// front, and nothing else moves. So all listeners pick the same tiles, and a new talker changes
+// only one of them.
 class Ranking {
  public:
   // A new root goes on from the lineup that it was fed, until the offers reach it.
@@ -24,7 +25,7 @@ class Ranking {
     Speech speech;
     std::vector<Source> sources;
     Time offer_ends = kLongAgo;
-    Time talker_until = kLongAgo;  // by the last root's account
+    Time talker_until = kLongAgo;  // according to the previous root
     Time heard = kLongAgo;
   };
 

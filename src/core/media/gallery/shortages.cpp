@@ -9,7 +9,7 @@ constexpr Duration kWorthReporting = 500ms;
 
 }  // namespace
 
-// Of a picture that lacks room in two places, the first to be noted is told.
+// If a picture lacks room in two places, only the first that is noted is reported.
 void Shortages::note(Time now, const SourceId& source, ShortLink link, MemberId of) {
   Entry* entry = find_source(entries_, source);
   if (entry == nullptr) entry = &entries_.emplace_back(Entry{.id = source, .since = now});

@@ -9,7 +9,7 @@ namespace lanternhall::media {
 namespace {
 
 constexpr Duration kStandsAfter = 150ms;
-// For an encoder that does not mark their ends.
+// A frame counts as complete after this long, for an encoder that does not mark the ends of frames.
 constexpr Duration kLongestFrame = 100ms;
 constexpr uint32_t kLeastKbps = 200;
 

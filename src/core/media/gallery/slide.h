@@ -9,9 +9,9 @@
 
 namespace lanternhall::media {
 
-// This peer's own screen, from its last keyframe on. An encoder may send nothing while the screen
-// stands still, and may ignore requests, so the picture for those who lack it has to come from
-// here.
+// Stores this peer's own shared screen, from its last keyframe on, so that it can be repeated to
+// members who lack it. An encoder may send nothing while the screen stands still, and may ignore
+// requests for a keyframe.
 class Slide {
  public:
   using Publish = std::function<void(const MediaPacket& packet, bool first, bool last)>;
@@ -21,8 +21,8 @@ class Slide {
   // A keyframe ends a repeat.
   void keep(const MediaPacket& packet, const Clearance::Arrival& arrival);
   void clear();
-  // Asks of each packet in turn. The first that stays must open a keyframe. If all stay, gives the
-  // number that their keyframe was sent with.
+  // Asks `stays` about each stored packet in turn, and drops the others. The first that stays must
+  // start a keyframe. If all stay, returns the number with which that keyframe was sent.
   std::optional<Number> sift(const std::function<bool(ByteView)>& stays);
   // Clearance explains these three.
   void on_carried(Number number) { clearance_.on_carried(number, context_.place.epoch); }
@@ -31,7 +31,8 @@ class Slide {
 
   // Does nothing while the screen moves, since the repeat would be long and soon out of date.
   void begin_repeat();
-  // Sent at once, a large slide would grow too old in the queue of a thin link, every time.
+  // Paces a repeat. If a large slide were sent at once, it would always grow too old in a slow
+  // link's queue.
   void set_pace(uint32_t kbps);
   // Publishes what is due by then, or gives the repeat up if it is still waiting for clearance.
   void repeat_until(Time time, const Publish& publish);
@@ -52,10 +53,10 @@ class Slide {
   std::vector<Kept> packets_;
   size_t bytes_ = 0;
   bool in_keyframe_ = false;
-  std::optional<Number> sent_from_;  // while nothing has been taken out
+  std::optional<Number> sent_from_;  // set only while no packet has been removed
   Time last_ = kLongAgo;
   Time frame_began_ = kLongAgo;
-  std::optional<size_t> next_;  // to be repeated
+  std::optional<size_t> next_;  // the next packet to be repeated
   Time due_;
   uint32_t kbps_ = UINT32_MAX;
 };

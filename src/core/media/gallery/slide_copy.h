@@ -8,14 +8,15 @@
 
 namespace lanternhall::media {
 
-// How much of another member's plain screen the application has been given. A screen that stands
-// still sends nothing by which to notice a loss, so this is compared with what its sender offers.
+// Tracks how much of another member's screen the application has been given, if that screen has
+// only one size. A screen that stands still sends nothing by which to notice a loss, so this
+// compares what has arrived with what the sender offers.
 class SlideCopy {
  public:
   void follow(const Source& source);
-  // For each packet that the application may have.
+  // Call this for each packet that the application may have.
   void take(const Stream& stream, const Stream::Slot& slot);
-  // For each packet that it may not.
+  // Call this for each packet that the application may not have.
   void miss(const Stream& stream, const Stream::Slot& slot);
   // The application has put the picture away.
   void forget();
@@ -34,8 +35,8 @@ class SlideCopy {
   std::optional<Number> whole_end_;  // it has the picture that the packets before this one make
 };
 
-// Knows a repeat's packets by the digests of those that were delivered. It outlasts a screen's
-// tile, since a screen may be away for any time and come back unchanged.
+// Recognises the packets of a repeat by the digests of those that were already delivered. It
+// outlasts a screen's tile, since a screen may be hidden for any time and come back unchanged.
 class DeliveredScreens {
  public:
   enum class Verdict : uint8_t {
@@ -44,7 +45,7 @@ class DeliveredScreens {
     kPutAway,  // it was delivered, but the picture has been put away since
   };
 
-  // Unless it is new, the packet must not be delivered.
+  // Unless the result is kNew, the packet must not be delivered.
   Verdict take(const Stream& stream, const Stream::Slot& slot);
   void put_away(MemberId presenter);
 

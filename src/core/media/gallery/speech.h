@@ -6,11 +6,12 @@
 
 namespace lanternhall::media {
 
-// Joins one member's packets into turns. A click is too short to count.
+// Groups one member's audio packets into turns of speaking. A click is too short to count as one.
 class Turn {
  public:
-  // Takes every packet, and is true if this one begins a turn. Nothing says how long a packet is,
-  // but a sound has lasted from one to the next if no quiet one came between.
+  // Call this for every packet. Returns true if this one begins a turn. A packet does not say how
+  // long it is, but a sound has lasted from one packet to the next if no quiet packet came between
+  // them.
   bool hear(Time now, bool sounds) {
     const bool unbroken = std::exchange(sounding_, sounds);
     if (!sounds) return false;
@@ -25,7 +26,7 @@ class Turn {
     return !was_active && active(now);
   }
   bool active(Time now) const { return now - last_spoken_ < kBreath; }
-  // It may only have paused.
+  // The member has spoken recently, and may only be pausing.
   bool holds_floor(Time now) const { return now - last_spoken_ < kPause; }
   bool over(Time now) const { return now - last_packet_ >= kPause; }
   Time last_spoken() const { return last_spoken_; }

@@ -9,9 +9,10 @@
 
 namespace lanternhall::media {
 
-// The room to advise an encoder by. Near a link's limit its estimate wavers, and an encoder that
-// chased each rise would overload it. So as in CUBIC (RFC 9438), this falls at once, and grows
-// slowly near where it was last tight and fast beyond. A rise that is taken back slows the next.
+// Smooths the rate that an encoder is advised to use. Near a link's limit the estimate wavers, and
+// an encoder that followed every rise would overload the link. So as in CUBIC (RFC 9438), the
+// advice falls at once, grows slowly near the rate that was last tight, and grows quickly beyond
+// it. A rise that has to be taken back makes the next one slower.
 class SteadyRoom {
  public:
   uint32_t update(Time now, uint32_t room_kbps, uint32_t taken_kbps) {

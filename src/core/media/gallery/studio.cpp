@@ -40,7 +40,7 @@ void Studio::hold_back(const MediaPacket& packet, bool hidden) {
   break_chain(packet);
 }
 
-// So that nobody takes the picture that they had for the present one.
+// Skips a packet number, so that no viewer mistakes the picture that it had for the present one.
 void Studio::leave_gap_in_screen() {
   Numbering& lane = track(VideoTrack::kScreen).lanes[0];
   lane = {screen_end_ = lane.next + 1};

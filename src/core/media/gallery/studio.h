@@ -19,11 +19,11 @@ class Studio {
   explicit Studio(Context& context) : context_(context), slide_(context) {}
 
   static StreamName name_of(const Contact& self, const MediaPacket& packet);
-  // For a packet that is dropped before it has a number, so that nobody can tell that it is
-  // missing.
+  // Call this for a packet that is dropped before it has a number, so that no listener can tell
+  // that it is missing.
   void discard(const MediaPacket& packet);
-  // The same for one that is only kept back: `hidden` by a mute or a switch, or else by a pause.
-  // A screen's is part of its picture.
+  // Call this for a packet that is only held back. `hidden` says that the cause is a mute or a
+  // switch, and not a pause. A screen's packet still counts as part of its picture.
   void hold_back(const MediaPacket& packet, bool hidden);
   // Clearance explains these three.
   void on_screen_carried(Number number) { slide_.on_carried(number); }
@@ -38,7 +38,7 @@ class Studio {
   Time deadline() const { return slide_.deadline(); }
   void repeat_until(Time time, const Contact& self,
                     const std::function<void(const StreamName&, const Packet&)>& publish);
-  // True once after something that the root should hear of now.
+  // Returns true, once, after something has happened that the root should hear of now.
   bool take_news() { return std::exchange(news_, false); }
   void stop(VideoTrack track);
   void sift_screen(const std::function<bool(ByteView)>& stays);
@@ -48,7 +48,7 @@ class Studio {
   void measure();
   // Appends what there is, less the sizes that an upload of `upload_kbps` could never carry.
   void offer(const Contact& self, uint32_t upload_kbps, std::vector<Source>& sources);
-  // A last offer, of nothing, is still to be made for a while.
+  // For a while after the last picture has stopped, an empty offer must still be sent.
   bool has_offered_lately() const { return context_.now - offered_at_ < 2s; }
   Lanes running(VideoTrack which) { return track(which).encoder.running(context_.now); }
   void advise(VideoTrack track, const Encoder::Use& use);

@@ -57,7 +57,8 @@ Level Viewer::tile_level() const {
   return level_for(height);
 }
 
-// A screen is what the meeting is about, so a saver takes it on top.
+// A screen is what the meeting is about, so a member that saves data takes it on top of its
+// allowance.
 Allowance Viewer::allowance(std::span<const Source> sources, uint32_t audio_kbps) const {
   const Allowance capped = Allowance::capped(watching_.max_kbps, audio_kbps);
   if (!context_.saves_data()) return capped;
@@ -94,7 +95,8 @@ bool Viewer::is_off_page(const SourceId& source) const {
 
 void Viewer::pick(MemberId self, const Roster& roster, std::span<const Source> sources) {
   claim_.shares.resize(sources.size());
-  // Their offers stay in the lineup for a few seconds, and must not keep another out.
+  // The offers of members who have left stay in the lineup for a few seconds, and must not keep
+  // another camera out.
   std::vector<MemberId> leavers;
   for (size_t index = 0; index < sources.size(); ++index) {
     const Source& source = sources[index];
@@ -324,8 +326,8 @@ void Viewer::announce(const Roster& roster) {
                 [&](const auto& shown) { return roster.find(shown.first.member) == nullptr; });
   if (now_shown == announced_) return;
   announced_ = std::move(now_shown);
-  // The application may put away a screen that is not listed, so it must come again if it gets a
-  // name. Its presenter may be back already, and the log has yet to say so.
+  // The application may discard the screen of a member who is not on the roster, so the picture
+  // must be fetched again once it is. The presenter may already be back before the log says so.
   for (Tile& tile : tiles_) {
     if (tile.id.track == VideoTrack::kScreen && !roster.find(tile.id.member)) forget_picture(tile);
   }

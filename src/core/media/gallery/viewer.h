@@ -19,7 +19,7 @@ class Viewer {
 
   void set_output(FrameLine::Play play) { play_ = std::move(play); }
   void watch(Watching watching);
-  // With no more tiles than its use of data allows.
+  // What is being watched, with no more tiles than the data mode allows.
   const Watching& watching() const { return watching_; }
   // The most that it wants of a talker or a pin.
   Level stage_level() const;
@@ -28,12 +28,13 @@ class Viewer {
   const Claim& choose(MemberId self, const Roster& roster, std::span<const Source> sources,
                       uint32_t audio_kbps);
   void on_released(Stream& stream, const Stream::Slot& slot);
-  // True once after a tile has changed its size, which frees the old one.
+  // Returns true, once, after a tile has changed its size, so that the old size is no longer
+  // needed.
   bool take_news() { return std::exchange(news_, false); }
   // Notifies a change in what is shown.
   void announce(const Roster& roster);
   bool receives_video() const;
-  // Asks for the size that is shown, or about to be, unless one is on its way.
+  // Asks for a keyframe of the size that is shown or about to be, unless one is on its way.
   void ask_keyframe(const Source& source);
 
  private:
@@ -48,10 +49,10 @@ class Viewer {
     bool has_picture = false;  // a keyframe has been played
     uint8_t asks = 0;
     Time listed;
-    Time arrived = kLongAgo;  // even if it was a repeat of what has been shown
+    Time arrived = kLongAgo;  // when a packet last arrived, even a repeat of what has been shown
     Time shown = kLongAgo;
     Time next_ask = kLongAgo;
-    Time player_asked = kLongAgo;  // for a keyframe that has yet to come
+    Time player_asked = kLongAgo;  // when the player asked for a keyframe that has not come yet
     Time stood = kLongAgo;         // last listed as a slide
 
     bool lacks_slide() const { return slide.wanted_edition() && !slide.is_present(); }

@@ -6,7 +6,8 @@ namespace {
 constexpr float kMostLossPlannedFor = 0.5F;
 // A loss shows when the next datagram arrives, and its first report may be lost too.
 constexpr Duration kNoticeTime = 15ms;
-// Of a player's buffer: for jitter, for the tries of each round, and for repair on other hops.
+// This much of a player's buffer is kept for jitter, for the tries of each round, and for repair on
+// other hops.
 constexpr Duration kBufferKept = 60ms;
 // Time for enough outcomes to tell the loss by, and for a new root's children to come.
 constexpr Duration kYouth = 700ms;
@@ -58,7 +59,8 @@ Odds HopPath::audio_odds(Time now, Time born, Duration usual_age) const {
   const Duration played = usual_age + one_way() + audience_.reach + kPlayoutBuffer - kBufferKept;
   Odds audio = odds(now, born + std::min(played, kPlayable));
   audio.loss = loss_to_plan_for(now);
-  // A backup root has no listeners until all of them need what it was sent.
+  // A backup root has no listeners of its own. But when it takes over, everyone needs what it was
+  // sent.
   audio.listeners = std::max(audience_.listeners, expected_audience_.listeners);
   return audio;
 }

@@ -12,7 +12,7 @@ class HopPath {
  public:
   HopPath(Time now, const Contact* contact, const ReportPace& pace);
 
-  // What to assume of the pictures' way until the hop has had time to show its own.
+  // Sets what to assume about the path of video, until the hop has had time to measure its own.
   void expect(Time now, float loss, const Audience& audience);
   void follow(const Contact& contact);
   void on_report(Time now, const Report& report);
@@ -26,10 +26,10 @@ class HopPath {
   Time last_report() const { return last_report_; }
   // Reports have stopped for longer than loss explains.
   bool silent(Time now) const { return now - last_report_ > silence_; }
-  // The same on a path that loses enough to keep them coming often, where it shows sooner.
+  // Like silent(), but sooner, on a path that loses so much that reports come often.
   bool overdue(Time now) const;
   size_t message_bytes() const { return message_bytes_; }
-  // What was sent before this would have shown in a report that comes now.
+  // Any datagram that was sent before this time would be covered by a report that arrives now.
   Time answerable(Time now) const { return now - round_trip_ - reordering_; }
   bool thin() const { return thin_; }
   bool congested() const { return congested_; }
@@ -45,7 +45,7 @@ class HopPath {
 
  private:
   float loss_to_plan_for(Time now) const;
-  // From one try at a datagram to the next.
+  // The time from one try at a datagram to the next.
   Duration round() const;
   Duration age_on_arrival(Time now, Time born) const {
     return now - born + std::min(one_way(), kLongestHop);

@@ -12,7 +12,8 @@ constexpr Duration kSparingReportSpacing = 60ms;
 // A loss is reported again after each of these waits, last first, to outlast a burst on the way
 // back.
 constexpr std::array<Duration, 3> kRepeatWaits{35ms, 20ms, 8ms};
-// A session first heard of later than this was not lost from its start: this end forgot it.
+// If the first datagram of a session has a higher number than this, the earlier ones were not lost.
+// This end has only forgotten the session.
 constexpr Sequence kMostLostAtStart = 256;
 constexpr Sequence kBurstLength = 4;
 constexpr Duration kStarvedAfter = 40ms;

@@ -7,14 +7,16 @@
 
 namespace lanternhall::media {
 
-// The receiving end of a hop. It tells lost datagrams from reordered ones and reports them. What
-// they held is the sender's business, so nobody asks for a packet that the sender itself lacks.
+// The receiving end of a hop. It tells lost datagrams from reordered ones, and reports the lost
+// ones. Only the sender knows what they held, so nobody ever asks for a packet that the sender
+// itself lacks.
 class HopReceiver {
  public:
   explicit HopReceiver(const ReportPace& pace) : pace_(pace) {}
 
   void on_datagram(Time now, const HopHeader& header);
-  // Arrivals are frequent enough to drive reports, except where loss makes every ms count.
+  // Datagrams arrive often enough to trigger reports, so a timer is needed only where loss makes
+  // every millisecond count.
   Time deadline() const;
   bool report_due(Time now);
   void write_report(Time now, Writer& out, const Audience& audience, bool wants_video);

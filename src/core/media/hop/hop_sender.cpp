@@ -23,7 +23,8 @@ constexpr Duration kCopyAfter = 10ms;
 // little apart, so that those of a whole backlog share datagrams.
 constexpr Duration kTooLateToRide = 70ms;
 constexpr Duration kHurriedCopyAfter = 4ms;
-// Longer than a repair above, during which no audio comes to be sent.
+// A feed stays brisk for this long after its last audio. That outlasts a repair higher up the tree,
+// during which no audio comes.
 constexpr Duration kBriskFor = 300ms;
 constexpr uint8_t kListenersWorthACopy = 3;
 constexpr float kScarcityThatForbidsCopies = 3;
@@ -37,7 +38,8 @@ constexpr Duration kTimeToSpare = 100ms;
 constexpr int kSpacingWeight = 32;
 constexpr size_t kHeadersBytes = 32;  // the tree's and the hop's, as a rule
 constexpr size_t kMaxRepeatedAudioBytes = 400;
-// Under bursts each audio packet rides again with those 1, 2, 4, 7 and 10 places later.
+// Under bursts of loss, each audio packet is sent again with the packets that come 1, 2, 4, 7 and
+// 10 places later.
 constexpr uint16_t kRidesUnderBursts = 0b10'0100'1011;
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
@@ -133,7 +135,8 @@ HopSender::Job HopSender::take_first(Priority priority) {
   return job;
 }
 
-// Parity stands in for any packet. Without it, the best to be had is copies of the likely losses.
+// Parity can replace any lost packet. Without it, the best that can be done is to copy the packets
+// that are most likely lost.
 void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority) {
   const bool coded = blocks_[id].size > 1 && std::popcount(blocks_[id].missing) > 1;
   for (uint32_t left = choices; count > 0; --count) {
@@ -147,7 +150,7 @@ uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scar
   const Time now = context_.now;
   if (path_.loss() == 0 || path_.congested()) return 0;
   if (block.overtaken() || (block.superseded() && !path_.in_time(now, block.born))) return 0;
-  // An outage would take a small frame's parity along with it.
+  // A burst of loss would take a small frame's parity along with the frame, so none is sent.
   if (path_.bursty() && !block.keyframe && !block.damaged) return 0;
   Odds odds = path_.picture_odds(now, block.born);
   odds.scarcity = block.keyframe || block.damaged ? scarcity.vital : scarcity.video;
@@ -190,7 +193,8 @@ void HopSender::restore_order() {
   }
 }
 
-// A stalled link delivers all that it held at once, but a picture only if none of that is missing.
+// A stalled link delivers everything that it held at once, but a picture can be shown only if none
+// of it was lost. So spare packets are added.
 void HopSender::insure_unreported(Scarcity scarcity) {
   insured_at_ = context_.now;
   for (BlockId id = blocks_.first(); id != blocks_.end(); ++id) {
@@ -287,7 +291,8 @@ uint32_t HopSender::spare_tries(const Block& audio, Scarcity scarcity) const {
   return audio_tries(odds) - 1;
 }
 
-// A datagram is dear beside an audio packet, so all spare tries but one ride with later packets.
+// A datagram costs far more than the audio packet in it, so all spare copies but one are sent along
+// with later packets.
 void HopSender::protect_audio(BlockId id, Scarcity scarcity) {
   Block& block = blocks_[id];
   if (path_.congested()) return;
@@ -458,7 +463,8 @@ void HopSender::write_more(Priority priority, Writer& out) {
   }
 }
 
-// Two of one group would be lost together, which its redundancy does not allow for.
+// Two packets of one group do not share a datagram. They would be lost together, which the group's
+// redundancy does not allow for.
 bool HopSender::fits(const Job& job, const Writer& out) {
   const Block* block = block_of(job);
   if (block == nullptr || job.part == kParityPart) return false;
@@ -499,7 +505,8 @@ void HopSender::write_job(const Job& job, Writer& out) {
   }
 }
 
-// Places count in the order of sending, so a packet that was mended above has its rides too.
+// Places are counted in the order of sending, so a packet that came late after a repair higher up
+// still gets all its copies.
 EarlierPackets HopSender::pick_earlier_audio(BlockId carrier, size_t room) {
   EarlierPackets earlier;
   Block& block = blocks_[carrier];

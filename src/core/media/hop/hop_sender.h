@@ -19,27 +19,28 @@ class HopSender {
   uint8_t session() const { return session_; }
   const HopPath& path() const { return path_; }
   void expect(float loss, const Audience& audience) { path_.expect(context_.now, loss, audience); }
-  // For an upload, whose receiver decides what enters the tree.
+  // Call this for an upload, whose receiver decides what enters the tree.
   void carry_pledges() { carries_pledges_ = true; }
   // The receiver saves data, so audio is resent when it is lost, and seldom before.
   void set_sparing(bool sparing) { sparing_ = sparing; }
   void forget_loss() { path_.forget_loss(); }
   void follow(const Contact& contact) { path_.follow(contact); }
 
-  // `group_size` is 0 while some of the group has yet to come here. `scarcity` prices redundancy.
+  // `group_size` is 0 while some of the group has not arrived here yet. `scarcity` is the price of
+  // redundancy.
   void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, Scarcity scarcity);
-  // The receiver has this video packet from an earlier hop. The rest of its group can then have
-  // parity, and goes as a repair, since every later frame waits for it.
+  // The receiver already has this video packet from an earlier hop. The rest of its group can then
+  // have parity, and is sent as a repair, since every later frame is waiting for it.
   void credit(Stream& stream, const Stream::Slot& slot);
   void on_report(const Report& report, Scarcity scarcity);
   void drop_video();
   void drop_video(MemberId speaker, VideoTrack track);
-  // Reports have stopped, so the frames that they have yet to cover cannot count on a resend.
+  // Reports have stopped, so frames that no report has covered yet cannot rely on a resend.
   bool needs_insurance() const {
     return path_.overdue(context_.now) && insured_at_ < path_.last_report();
   }
   void insure_unreported(Scarcity scarcity);
-  // Arrivals and heartbeats are frequent enough to drive this.
+  // This needs no timer, since packets and heartbeats call it often enough.
   void enqueue_second_tries();
   // When the next audio packet goes again, or kNever.
   Time next_copy() const { return copies_.empty() ? kNever : copies_.front().due; }
@@ -50,16 +51,17 @@ class HopSender {
   bool has_waiting() const {
     return !std::ranges::all_of(queues_, [](const Ring<Job>& jobs) { return jobs.empty(); });
   }
-  // Of first transmissions, once those at the front that have lost their place are gone.
+  // The bytes of first transmissions that are waiting, after dropping those at the front that are
+  // no longer worth sending.
   uint32_t vetted_bytes_waiting();
-  // When the first waiting datagram must leave to reach the farthest listener. The first also
-  // identifies its group, so that a group can be sent back to back.
+  // When the first waiting datagram must leave in order to reach the farthest listener in time.
+  // That time also identifies its group, so that a group can be sent back to back.
   Time first_due(Priority priority) const;
   // Drops or demotes the first waiting datagram if it is no longer worth its place.
   bool vet_first(Priority priority);
   void discard_first(Priority priority);
-  // Where frames are small and many, video waits a moment for company to share a datagram with.
-  // A small picture that has time to spare can also await the next sound.
+  // Where frames are small and frequent, video waits until this time for more to share a datagram
+  // with. A small picture that has time to spare can also wait for the next audio packet.
   Time lingers_until(bool awaits_sound) const;
 
   // Starts a datagram, which counts as sent. With nothing added it is a heartbeat.
@@ -88,7 +90,7 @@ class HopSender {
   static constexpr uint8_t kParityPart = 0xfe;
   static constexpr uint8_t kNoPart = 0xff;
 
-  // One group's passage over this hop.
+  // The state of one group of packets on this hop.
   struct Block {
     Stream* stream = nullptr;
     Number base = 0;
@@ -105,12 +107,14 @@ class HopSender {
     uint8_t rows_arrived = 0;
     bool echo = false;
     bool damaged = false;
-    bool inherited = false;  // an earlier hop brought part of it
+    bool inherited = false;  // an earlier hop delivered part of it
     bool keyframe = false;
-    bool has_carried = false;  // earlier audio, which only its first transmission does
+    // It has carried earlier audio, which only its first transmission does.
+    bool has_carried = false;
 
     int needed() const { return std::popcount(missing) - rows_arrived; }
-    // What may not have arrived can then be offered again, as by a replay.
+    // Forgets the packets that may not have arrived, so that they can be offered again, for example
+    // by a replay.
     void give_up() { offered &= ~std::exchange(missing, 0); }
     Priority repair_priority() const {
       return echo || !stream->is_video() ? Priority::kAudio : Priority::kRepair;
@@ -124,7 +128,7 @@ class HopSender {
     uint8_t part = kNoPart;
     uint16_t bytes = 0;  // roughly; 0 unless it is a first transmission
   };
-  // Redundancy that waits, so that one outage does not take it too.
+  // Redundancy that is sent after a delay, so that one burst of loss does not take it too.
   struct SecondTry {
     Time due;
     BlockId block = 0;

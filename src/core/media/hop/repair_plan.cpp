@@ -7,7 +7,8 @@
 namespace lanternhall::media {
 namespace {
 
-// Of a hop's audio packets. That is one in about seven minutes of speech.
+// The share of a hop's audio packets that may be missed. That is one in about seven minutes of
+// speech.
 constexpr float kAudioMissed = 5e-5F;
 // A resend goes several times and so does its report, so a round fails less often than a datagram.
 constexpr float kFailedRoundsPerLoss = 0.3F;
@@ -16,7 +17,7 @@ constexpr uint32_t kMostAudioTries = 6;
 // Prices are in datagrams. A frame's spares are large, and delay those behind them just when time
 // is short.
 constexpr float kLateFramePrice = 60;
-// Of a picture that has waited until its deadline.
+// The price of a picture that has been frozen until its deadline.
 constexpr float kFreezePrice = 18;
 constexpr int kMostRoundsWeighed = 3;
 constexpr uint32_t kMostSpareForOne = 5;

@@ -6,10 +6,10 @@
 
 namespace lanternhall::media {
 
-// On a thinner link, spares would take the room of the talker's picture.
+// On a slower link than this, spare copies would take the room of the talker's picture.
 inline constexpr uint32_t kThinKbps = 2200;
 
-// What a redundant datagram of each kind costs, against one on an idle uplink.
+// The price of a redundant datagram of each kind, relative to one on an idle uplink.
 struct Scarcity {
   float audio = 1;
   float video = 1;
@@ -23,7 +23,7 @@ struct Odds {
   float loss = 0;
   int later_rounds = 0;    // resends that could still arrive in time, should this round fail
   uint32_t listeners = 0;  // others who wait for the receiver
-  float scarcity = 1;      // what a datagram costs, against one on an idle uplink
+  float scarcity = 1;      // the price of a datagram, relative to one on an idle uplink
   // For video, whose picture stands still while it waits: the frame's age at the farthest listener
   // if this round succeeds, and what each further round adds.
   Duration age{};

@@ -6,8 +6,8 @@
 
 namespace lanternhall::media {
 
-// Says which packets of these streams have reached the stage here, in at most `limit` bytes.
-// `speaker` narrows it to one member's streams, unless it is kNobody.
+// Writes which packets of these streams have reached that stage here, in at most `limit` bytes.
+// Unless `speaker` is kNobody, it covers only that member's streams.
 void write_cursors(Writer& out, size_t limit, const Streams& streams, Stage stage, MemberId speaker,
                    Time now);
 // The same for every released stream, in as many pages of `limit` bytes as that takes. They can be

@@ -30,7 +30,7 @@ class Stream {
     std::optional<Number> next;  // the first packet that it still lacks
     std::optional<Number> keyframe;
     Time keyframe_came = kLongAgo;
-    Time keyframe_captured = kLongAgo;  // with nothing forgiven
+    Time keyframe_captured = kLongAgo;  // its real time of capture, with nothing forgiven
     Time decodable_born = kLongAgo;
     Time next_ask = kNever;
     Time passed_on = kLongAgo;
@@ -48,13 +48,13 @@ class Stream {
   Number end() const { return end_; }
   Number released_end() const { return released_end_; }
   Time last_stored() const { return last_stored_; }
-  // From capture to here, lately.
+  // The shortest recent time from capture to arrival here.
   Duration quickest_trip() const { return quickest_trip_; }
   // On a very long path, packets count as this much younger than they are.
   Duration forgiven() const { return std::max(quickest_trip_ - kLongestTrip, Duration{}); }
-  // Of its packets as they come here without mishap, with what is forgiven taken off.
+  // The age of its packets when they arrive here without any mishap, less what is forgiven.
   Duration usual_age() const { return quickest_trip_ - forgiven(); }
-  // What is forgiven one packet, which may also have been renewed.
+  // How much younger one packet counts than it is, including any renewal.
   Duration forgiven(Number number) const {
     const Slot* slot = find(number, Stage::kHeld);
     return forgiven() + 1ms * (slot != nullptr ? slot->renewed_ms : 0);
@@ -80,7 +80,7 @@ class Stream {
   // Holds the packet unless it is here already. Null if its number has been forgotten.
   const Slot* store(Time now, const Packet& packet);
   void release(Time now, const Slot& slot);
-  // Counts the packet as younger here, without hiding its age from those below.
+  // Treats the packet as younger at this peer, without hiding its real age from the peers below.
   void renew(const Slot& slot, Time born);
   // How many more packets are now too late to come. A hole counts only within speech or a running
   // picture, since silence and whole sizes are left out on purpose.
@@ -91,7 +91,7 @@ class Stream {
 
   bool silenced = false;
   Succession succession = Succession::kUnknown;
-  uint64_t last_mute = 0;         // of this run, by its position in the log
+  uint64_t last_mute = 0;         // the log position of this run's last mute
   Pledge pledge;                  // the latest
   Number withdrawn_end = 0;       // no newcomer is started on anything before it
   bool passed_up = false;         // this peer takes it to the root: its own, or a child's
@@ -99,7 +99,7 @@ class Stream {
   Duration time_to_root{};        // of its newest audio
   Time last_audible = kLongAgo;
   Time last_talked = kLongAgo;
-  Number played_end = 0;  // of a layered base lane: nothing before it is delivered again
+  Number played_end = 0;  // in a layered base lane, nothing before this is delivered again
   Picture picture;
 
  private:
@@ -134,8 +134,8 @@ class Streams {
     }
     return nullptr;
   }
-  // Whether a later run of this screen's presenter has shown one. A screen that stands still would
-  // never mend a player that was given the two in the wrong order.
+  // Whether a later run of this screen's presenter has shown a screen. If a player were given the
+  // two in the wrong order, a screen that stands still would never correct it.
   bool is_outlived(const Stream& stream) const;
   // Makes the stream live. Null if too many are.
   Stream* open(const StreamName& name);

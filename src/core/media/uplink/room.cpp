@@ -10,13 +10,15 @@ namespace {
 // Resends and parity at 20% loss, and what is left for a keyframe's burst.
 constexpr double kHeavyRepair = 1.45;
 constexpr double kLightRepair = 1.1;
-// In feeds. Less than one, since few speak and seldom under the heaviest loss.
+// The uplink that is reserved for speaking, in feeds. It is less than one, since few members speak,
+// and seldom under the heaviest loss.
 constexpr double kSpeakingReserve = 0.75;
 
 // A slow link must also stand partly idle, or each keyframe leaves a queue that outlasts a frame's
 // time to spare. This clears one in a few tenths of a second.
 constexpr double kBurstKbps = 800;
-// What a relay leaves idle, everyone below it goes without, and its pacer keeps audio ahead.
+// A relay keeps less idle, since everyone below it goes without that much, and its pacer keeps
+// audio ahead anyway.
 constexpr double kRelaysBurstKbps = 200;
 constexpr double kMostBurstShare = 0.3;
 // An upload alone has one copy of one keyframe to clear, where a relay has one for each child.

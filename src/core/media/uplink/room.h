@@ -14,7 +14,8 @@ struct Room {
   uint32_t comfortable = 0;  // with spare for heavy loss repair and for speaking
   uint32_t most = 0;         // with video at all; above this the tree sheds children
   uint32_t audio_only = 0;   // counting further children that get no video
-  uint32_t bearable = 0;     // the same if its own and any layered video yield; more are cut off
+  // The same if its own and all layered video give way; any more are cut off.
+  uint32_t bearable = 0;
 };
 
 namespace media {
@@ -26,27 +27,28 @@ inline constexpr size_t kPacketOverheadBytes = kLinkOverheadBytes + 34;
 inline constexpr uint32_t kAudioFeedKbps = 160;
 // The same with a talker's layered picture at its lowest.
 inline constexpr uint32_t kThinnestFeedKbps = 260;
-// Any room allows for this much loss. Each further share of it takes so many of repair.
+// Every calculation of room allows for this much loss. Each further share of loss costs
+// kRepairPerLoss times that share in repair.
 inline constexpr double kLightLoss = 0.03;
 inline constexpr double kRepairPerLoss = 6;
 
 Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children);
-// Where video can be thinned, a child that gets only `modest_kbps` of it still has a seat. A
-// present child with a lower ceiling is priced at that, and leaves the rest of its seat to others.
+// Where video can be thinned, a child that gets only `modest_kbps` still counts as having a place.
+// A present child with a lower ceiling is counted at that ceiling, which leaves room for others.
 Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t modest_kbps, uint32_t max_children,
               std::span<const uint32_t> ceilings_kbps = {});
 
 enum class LinkUse : uint8_t { kOneFeed, kOwnUpload, kRelaying };
-// What video may take of a link, out of that share of it, so that keyframes leave no lasting queue.
+// What video may take of that share of a link, so that its keyframes leave no lasting queue.
 double steady_kbps(double link_kbps, double share, LinkUse use);
 // Pictures get better only within this share. The rest is for repair.
 inline constexpr double kGrowShare = 0.77;
 // What an uplink has for feeds of layered video, beside its member's own tile.
 uint32_t kbps_for_feeds(uint32_t uplink_kbps);
 
-// The wire bitrate of one feed before repair. The root measures it and every feed passes it down,
-// so a newcomer knows it at once. It is a step on a logarithmic scale, and moves only on a change
-// that lasts: up within seconds, down after much longer.
+// The bitrate of one feed on the wire, before repair. The root measures it and every feed passes it
+// down, so a newcomer knows it at once. It is a step on a logarithmic scale, and moves only after a
+// lasting change: up within seconds, and down after much longer.
 class CallRate {
  public:
   CallRate();
@@ -56,8 +58,8 @@ class CallRate {
   void adopt(uint8_t step);
 
   void count(size_t payload_bytes) { carried_.add(payload_bytes + kPacketOverheadBytes); }
-  // Layered video is priced by what a listener would see of it, and not counted. The figure stays
-  // under what the members' uplinks can afford, since each edge can carry less.
+  // Layered video is not counted, but priced by what a listener would see of it. The result stays
+  // under what the members' uplinks can afford, since each edge can carry less than the whole.
   void set_view(uint32_t layered_kbps, uint32_t affordable_kbps) {
     layered_kbps_ = layered_kbps;
     affordable_kbps_ = affordable_kbps;

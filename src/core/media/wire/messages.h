@@ -41,7 +41,7 @@ enum class EntryType : uint8_t {
   kPacket,
   kPacketWithEarlier,  // audio that repeats some packets before it
   kParity,             // always last
-  kEcho,  // to a packet's own speaker, in its place: all up to this number are in the tree
+  kEcho,  // sent to a speaker in place of its own packet: all up to this number are in the tree
 };
 
 // One erasure-coded row over a whole group. Rows are the same whoever computes them.
@@ -70,7 +70,8 @@ struct Entry {
   Duration time_to_root{};  // of audio
 };
 
-// Ages travel in place of times: writers give the expected arrival, and readers the actual one.
+// Packets carry ages instead of times. A writer passes the expected time of arrival, and a reader
+// the actual one.
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
                   const EarlierPackets& earlier, Time arrival, Duration time_to_root = {});
 // It belongs to the packet that the caller writes next.
@@ -96,7 +97,7 @@ struct ReportPace {
   Duration troubled;  // after recent loss
 };
 inline constexpr ReportPace kFeedReports{200ms, 100ms};
-// Every camera and open microphone gets these, so the root can afford no quicker.
+// The root sends these for every camera and open microphone, so it cannot afford a quicker pace.
 inline constexpr ReportPace kUploadReports{160ms, 100ms};
 
 // A receiver's account of a hop. It repeats recent losses, so a lost report costs only time.

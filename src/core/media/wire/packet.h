@@ -11,13 +11,14 @@ namespace lanternhall::media {
 inline constexpr Duration kPlayable = 400ms;
 // Players wait this much beyond a speaker's usual delay, so audio that is later leaves a hole.
 inline constexpr Duration kPlayoutBuffer = 200ms;
-// A late packet may still spare the whole call a keyframe, so an idle uplink carries it to this
-// age.
+// A late packet may still save the whole call a keyframe, so an idle uplink sends packets up to
+// this age.
 inline constexpr Duration kDecodable = 900ms;
 // Payloads outlast every resend, and every parity that needs them.
 inline constexpr Duration kKept = 1s;
-// Listeners at the end of a very long path play later rather than not at all. So a stream's
-// quickest packets count as at most this old when they arrive, and one hop as at most this long.
+// Listeners at the end of a very long path should play late rather than not at all. So a stream's
+// quickest packets count as at most kLongestTrip old when they arrive, and one hop counts as at
+// most kLongestHop.
 inline constexpr Duration kLongestTrip = 250ms;
 inline constexpr Duration kLongestHop = 100ms;
 
@@ -132,7 +133,7 @@ inline constexpr uint8_t kFaintest = 54;
 inline constexpr uint8_t kAsLoudAsSpeech = 35;
 
 constexpr uint8_t decibels_of(uint8_t level) { return level & ~kAtFloor; }
-// Each of these three takes in the one before it.
+// Each of these three includes the one before it.
 constexpr bool is_voice(uint8_t level) { return level <= kFaintest; }
 // A level cannot tell a tone or music from a loud fan. All count, but give way to a voice.
 constexpr bool is_talk(uint8_t level) {
@@ -148,8 +149,9 @@ struct Packet {
   ByteView payload;
 };
 
-// A speaker's word that it has obeyed its mutes up to a position in the log, and that the packets
-// of a stream from `first` on are from after them. One that has had none gives no word.
+// A speaker's statement that it has obeyed its mutes up to a position in the log, and that the
+// packets of a stream from `first` on were captured after those mutes. A speaker that has never
+// been muted sends none.
 struct Pledge {
   uint64_t mutes_obeyed = 0;
   Number first = 0;
