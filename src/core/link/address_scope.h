@@ -3,16 +3,17 @@
 #include "core/base/address.h"
 #include "core/gateway/protocol.h"
 
-// How far an address is of use.
+// From where an address can be reached.
 namespace lanternhall::link {
 
-// Only on its own machine.
+// Whether it can be reached only from its own machine.
 constexpr bool is_own_machines(const Address& address) {
   constexpr Address kV6{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
   return is_ipv4(address) ? address.ip[kV4PrefixBytes] == 127 : address.ip == kV6.ip;
 }
 
-// From anywhere: not in the private, shared, link-local or unique local ranges, nor a page's.
+// Whether it can be reached from anywhere. That excludes the private, shared, link-local and unique
+// local ranges, and the made-up addresses of pages.
 inline bool is_public(const Address& address) {
   if (!is_known(address) || is_own_machines(address)) return false;
   if (!is_ipv4(address)) return (address.ip[0] & 0xe0) == 0x20 && !gateway::is_page(address);
@@ -23,7 +24,7 @@ inline bool is_public(const Address& address) {
          (first != 169 || second != 254);
 }
 
-// Behind a NAT, or on its own machine, for anyone who has a public IPv4 address.
+// Whether it is an IPv4 address behind a NAT, or on its own machine.
 inline bool is_private_v4(const Address& address) {
   return is_known(address) && is_ipv4(address) && !is_public(address);
 }

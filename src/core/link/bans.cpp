@@ -3,9 +3,9 @@
 namespace lanternhall::link {
 namespace {
 
-// So that a kick costs no media on a path that works.
+// A link has this long to confirm a ban, so that a kick costs no media on a path that works.
 constexpr Duration kConfirmWithin = 1s;
-// For the host's word, whose age is only estimated.
+// A margin on the age of the host's last news, which is only an estimate.
 constexpr Duration kClockMargin = 1s;
 constexpr Duration kRepeatEvery = 50ms;
 constexpr size_t kMostInAMessage = 48;

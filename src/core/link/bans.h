@@ -6,8 +6,9 @@
 namespace lanternhall::link {
 
 // Passes bans from link to link, ahead of the log. A member whose log is behind may be feeding
-// someone who was kicked, so it gets no media from here until it has confirmed them. A ban
-// that was only heard of holds until the log is past it, and is never told to its target.
+// someone who has been kicked, so this peer sends it no media until it has confirmed the bans. A
+// ban that this peer has only heard of holds until the log has gone past it, and is never announced
+// to its target.
 class Bans {
  public:
   Bans(Context& context, Directory& directory, Sender& sender)
@@ -16,7 +17,8 @@ class Bans {
   // Takes the new bans of the directory's table. True if there are any.
   bool follow_table();
   void review();
-  // Tells the link of those that it has yet to confirm. Call whenever it is heard or sent to.
+  // Tells the link of the bans that it has not confirmed yet. Call this whenever it is heard or
+  // sent to.
   void spread_to(Link& link) {
     if (link.bans_confirmed < directory_.bans().size()) [[unlikely]] {
       tell(link);

@@ -19,7 +19,7 @@ class Bundles {
   // What a bundle adds to the last message in it.
   static constexpr size_t kWrappingBytes = sizeof(Kind) + sizeof(uint16_t) + sizeof(Channel);
 
-  // False if all that waits for that run would then be over `limit`.
+  // Returns false if the messages waiting for that run would then exceed `limit` bytes.
   bool hold(MemberId member, BootId run, const Message& message, Time due, size_t limit);
   // Writes all that waits for the run and then the message, unless that adds more than `spare`
   // bytes to it. Returns the bytes that had waited, or 0 if it wrote nothing.

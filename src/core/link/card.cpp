@@ -17,8 +17,8 @@ auto signed_part(BootId boot, const PublicKey& exchange) {
       SignedPart{.boot = boot, .exchange = exchange});
 }
 
-// A page goes by a made-up address, and has no use for local ones. So the first of those is where
-// STUN has seen it.
+// A page goes by a made-up address, and has no use for local addresses. So its first local address
+// holds where STUN has seen it instead.
 const Address& seen_at(const Details& details) {
   return details.profile.page && is_public(details.locals[0]) ? details.locals[0] : details.outside;
 }

@@ -7,7 +7,7 @@
 
 namespace lanternhall::link {
 
-// Who a run is. It never changes, and the member's key signs it.
+// Identifies one run. These never change, and the member's key signs them.
 struct Credentials {
   PublicKey key{};
   BootId boot{};
@@ -45,8 +45,8 @@ struct Card {
 // The world sees them at one IPv4 address, or in one IPv6 subnet.
 bool shares_address(const Details& a, const Details& b);
 
-// Nothing stands before it at that address. One that has been seen only from its own network cannot
-// tell that of a public address.
+// The member has no NAT at that address. A member that has been seen only from its own network
+// cannot know that of a public address.
 bool is_open_at(const Details& details, const Address& address);
 
 // Its link could not carry a feed or two for others beside its own traffic.

@@ -43,7 +43,7 @@ class Carrier {
   using Addresses = ShortList<Address, 3 + Details::kMaxLocals>;
   struct Needs {
     std::span<const MemberId> members;  // that are worth reaching directly
-    bool is_anchor = false;             // newcomers can ask nobody else for their first connection
+    bool is_anchor = false;             // newcomers depend on this peer for their first connection
   };
   struct News {
     bool card_changed = false;    // describe() would now give something else
@@ -66,19 +66,21 @@ class Carrier {
   virtual void disconnect(Link& /*link*/) {}
   // What the carrier at the other end has sent with Sender::send_ticket().
   virtual void on_ticket(Link& /*link*/, ByteView /*ticket*/) {}
-  // False if it refuses. Nothing is queued or sent again.
+  // Returns false if the carrier refuses the datagram. Nothing is queued or sent again.
   virtual bool send(const Address& to, ByteView datagram, Cargo cargo, uint8_t hops) = 0;
   // True if the datagram was the carrier's own, and is not for the links.
   virtual bool receive(const Address& /*from*/, ByteView /*datagram*/) { return false; }
-  // As an IP packet. No larger size is probed for, and flow::kLeastMtu is always assumed.
+  // The size of the largest IP packet. No larger size is probed for, and flow::kLeastMtu is always
+  // assumed to work.
   virtual size_t largest_packet(const Address& /*to*/) const { return kMaxDatagramBytes; }
-  // False while such a datagram would be dropped in the carrier, or wait there for long. Both ends
-  // would take either for the work of a thin link, so it is not sealed.
+  // Returns false while such a datagram would be dropped in the carrier, or would wait there for
+  // long. Both ends would mistake either for a slow link, so the datagram is then not even sealed.
   virtual bool takes(const Address& /*to*/, Priority /*priority*/) const { return true; }
   // Whether it can spare that many datagrams now for a train, which then follows at once.
   virtual bool takes_padding(const Address& /*to*/, size_t /*datagrams*/) { return true; }
 
-  // A few times a second, and when cards have come: the time to open and close connections.
+  // This is called a few times a second, and when cards have arrived. It is the time to open and
+  // close connections.
   virtual News review(const Needs& /*needs*/) { return {}; }
   virtual void on_timer() {}
   virtual Time deadline() const { return kNever; }
@@ -87,7 +89,7 @@ class Carrier {
 
   // The rest is for a carrier that crosses NATs by the links' own probes.
 
-  // True if it shows that this peer has moved.
+  // Returns true if the sighting shows that this peer's address has changed.
   virtual bool on_sighting(const Sighting& /*sighting*/) { return false; }
   virtual void on_progress(Link& /*link*/, Progress /*progress*/) {}
   // That address answered a datagram with "port unreachable".

@@ -23,8 +23,8 @@ constexpr Duration kStatementLasts = 2s;
 // An overflow of the uplink falls hardest on the child that is served last.
 constexpr float kUnevenLoss = 0.2F;
 
-// What at least two thirds of the witnesses see. The least alone would trust one whose first
-// datagrams came through the queue.
+// The queue that at least two thirds of the contacts see. The minimum would trust a contact whose
+// first datagrams came through the queue, and which therefore does not see it.
 Duration common_to(std::vector<Duration>& queues) {
   const auto third = queues.begin() + static_cast<ptrdiff_t>(queues.size() / 3);
   std::ranges::nth_element(queues, third);
@@ -76,7 +76,8 @@ void Congestion::review() {
   }
   sender_.downlink().queue = own.down;
   const flow::Throttle& uplink = sender_.uplink().throttle;
-  // Roles gain nothing by moving away from a queue that all share.
+  // A queue that all members share does not count as this peer's lag, since moving a role elsewhere
+  // would gain nothing.
   const bool certain = uplink.queue().certain() && !uplink.crowded();
   lag_.review(now, std::max({certain ? own.up_delay : own.up.value_or(Duration{}), own.down,
                              uplink.crowded() ? Duration{} : downlink_health_.repair_delay()}));
@@ -193,8 +194,9 @@ Congestion::OwnQueues Congestion::locate_queues() {
   return own;
 }
 
-// A deep queue spoils its own witnesses: their receipts are late, they take it for a stall, or they
-// have never known the path without it. So one is believed, unless another's whole trip is shorter.
+// A deep queue spoils the evidence of it. Receipts come late, or the contacts take it for a stall,
+// or they have never known the path without it. So one contact is believed, unless another's whole
+// round trip is shorter than that queue.
 Duration Congestion::deep_queue() const {
   Duration seen{};
   Duration shortest_trip = Duration::max();
@@ -207,8 +209,8 @@ Duration Congestion::deep_queue() const {
   return std::min(seen, shortest_trip);
 }
 
-// Its witness has ruled out its own end. If it is the path's alone, a receipt from another contact
-// for a later datagram shows no queue.
+// The contact that reports a surge has ruled out its own end. If the surge is only on that path,
+// another contact's receipt for a later datagram shows no queue.
 Duration Congestion::surge() const {
   const Witness* longest = nullptr;
   for (const Witness& one : witnesses_) {
@@ -216,7 +218,8 @@ Duration Congestion::surge() const {
     if (longest == nullptr || one.there > longest->there) longest = &one;
   }
   if (longest == nullptr) return {};
-  // A trial must not take the receipt of a contact that has since been sent nothing for its end.
+  // A contact that has been sent nothing since the queue formed cannot show that the trial has
+  // drained it.
   const flow::Throttle& uplink = sender_.uplink().throttle;
   if (uplink.drains()) return longest->there.value_or(0us);
   if (uplink.queued_at() > longest->link->outflow.echoed_at() - kReceiptsApart) return {};
@@ -265,7 +268,8 @@ flow::Evidence Congestion::path_evidence(const Witness& witness, const OwnQueues
   return evidence;
 }
 
-// Loss on a path that has a queue of its own is that path's, unless most of the traffic's have.
+// Loss on a path that has a queue of its own is blamed on that path, unless the paths that carry
+// most of the traffic all have one.
 flow::Evidence Congestion::uplink_evidence(const OwnQueues& own) {
   flow::Evidence all{.queue = own.up, .delay = own.up_delay, .surges = own.surges};
   flow::Outcomes elsewhere;

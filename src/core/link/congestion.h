@@ -19,7 +19,7 @@ class Congestion {
     review();
     return true;
   }
-  // A contact has begun to tell of a surge.
+  // Call this when a contact has begun to report a surge.
   void on_surge();
   const Budget& budget() const { return budget_; }
   uint32_t sharers() const { return sharers_; }
@@ -68,7 +68,7 @@ class Congestion {
   flow::RateMeter received_;
   uint32_t bytes_arrived_ = 0;
   flow::RateMeter trickled_;  // delivered to contacts that get too little to have a rate
-  uint32_t sharers_ = 1;      // of the uplink, this peer included
+  uint32_t sharers_ = 1;      // how many members share the uplink, including this peer
   MemberId second_witness_ = kNobody;
   Time second_witness_called_ = kLongAgo;
   Time reviewed_at_;

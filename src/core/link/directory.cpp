@@ -51,14 +51,15 @@ Link* Directory::enter(const Card& card) {
   tags_.push_back(tag_of(credentials.boot));
   has_pages_ |= link.profile().page;
   link.change.uplink_kbps = link.profile().uplink_kbps;
-  // The record of which datagrams an earlier link took went with it.
+  // An earlier link to this run took its record of received datagrams with it, so a replay could
+  // not be noticed.
   link.needs_proof =
       std::ranges::count(tombstones_, credentials.boot) > 0 || tombstones_.size() == kMaxTombstones;
   if (ban_of(id) != nullptr) link.stage = Stage::kBanned;
   return &link;
 }
 
-// The caller is turned away, and finds room when it tries again.
+// Drops an idle link. The caller is turned away this time, and finds room when it tries again.
 void Directory::make_room() {
   const auto& oldest = *std::ranges::min_element(
       links_, {}, [&](const auto& link) { return std::pair(in_touch(*link), link->since); });
@@ -167,7 +168,8 @@ void Directory::ban(MemberId member, control::Position join, Time since, Ban::Gr
     if (ground == Ban::Ground::kLog) known.ground = ground;
     return;
   }
-  // Or a false rumour, or one from a member whose log is behind, would go round for ever.
+  // A rumour of a ban that has ended is ignored. Otherwise a false one, or one from a member whose
+  // log is behind, would go round for ever.
   const auto has_ended = [&](const Ban& old) { return old.member == member && old.join >= join; };
   if (ground == Ban::Ground::kHearsay &&
       (guests_->of(member).last_join > join || std::ranges::any_of(bans_, has_ended))) {

@@ -11,10 +11,11 @@
 namespace lanternhall::link {
 
 struct Ban {
-  enum class Ground : uint8_t { kHearsay, kLog, kNone };  // the last: lifted, or never borne out
+  // KNone means that the ban was lifted, or never confirmed.
+  enum class Ground : uint8_t { kHearsay, kLog, kNone };
 
   MemberId member = kNobody;
-  control::Position join = 0;  // the last of its member's that it covers
+  control::Position join = 0;  // the member's last join that the ban covers
   Time since;
   Ground ground = Ground::kLog;
   Time heard_at;
@@ -32,10 +33,11 @@ class Directory {
 
   Directory(Context& context, const Identity& identity) : context_(context), identity_(identity) {}
 
-  // The link of a card that came sealed under an invite, made if need be. Null for a forged card,
-  // this peer's own member, or a full directory.
+  // Finds or makes the link for a card that came sealed under an invite. Returns null for a forged
+  // card, for this peer's own member, or if the directory is full.
   Link* enter(const Card& card);
-  // The same for one that a member passed on. Null too for a stranger's without the invite.
+  // The same for a card that a member passed on. It also returns null for a stranger who lacks the
+  // invite.
   Link* enter_passed_on(const Card& card);
   void update(Link& link, const Details& details);
 
@@ -47,11 +49,11 @@ class Directory {
   void make_current(Link& link);
   void forget(MemberId member);
   void ban(MemberId member, control::Position join, Time since, Ban::Ground ground);
-  // Ends the bans that the table has dropped or outdated. Gives the links that they held.
+  // Ends the bans that the table has dropped or outdated, and returns the links that they had held.
   std::vector<Link*> lift_dropped_bans();
   // Ends the bans that were heard of before then, and that the log has not confirmed.
   void lift_hearsay(Time heard_before);
-  // The one in force, or null.
+  // The ban of that member that is in force, or null.
   const Ban* ban_of(MemberId member) const;
   bool has_unlogged_bans() const;
   // In the order in which they were learned. Lifted ones keep their places.
@@ -83,7 +85,7 @@ class Directory {
   std::span<const RunTag> tags() const { return tags_; }
   bool knows_open_member() const;
 
-  // By the roster or the contacts, whichever has more.
+  // The number of members, by the roster or by the contacts, whichever has more.
   size_t members() const { return std::max(present_, contacts_.size() + 1); }
   // A newcomer learns from others how large the call is.
   void on_members_told(size_t members);
@@ -92,7 +94,7 @@ class Directory {
     return call_size() >
            (has_pages_ || identity_.details().profile.page ? kLargestMeshOfAPage : kLargestMesh);
   }
-  // All are.
+  // All of the call's links are direct only on demand.
   bool is_large() const { return call_size() > kLargestMesh; }
   // Pages are joining by the dozen, or were within `since` of its end.
   bool is_crowded(Duration since = {}) const {
@@ -119,9 +121,9 @@ class Directory {
   bool is_listed(const Link& link) const;
   uint32_t changes() const { return changes_; }
 
-  // Rises when a member's current card may say otherwise of its devices, or of being away.
+  // Rises when a member's current card may have changed its devices, or whether it is away.
   uint32_t devices_revision() const { return devices_revision_; }
-  // The same for two peers that are in touch with the same runs.
+  // A digest that is equal at two peers that are in touch with the same runs.
   uint16_t contacts_digest() const;
 
   void outline(Footprint& footprint) const;
@@ -153,7 +155,7 @@ class Directory {
   IdIndex current_index_;
   std::vector<Ban> bans_;
   std::vector<BootId> tombstones_;  // runs whose links were freed, oldest first
-  uint64_t unused_number_ = 0;      // above all that any freed session has sent
+  uint64_t unused_number_ = 0;      // above every number that a freed session has used
   bool untidy_ = false;
   bool has_pages_ = false;
   size_t present_ = 0;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kUnplayableQueue = 350ms;
 constexpr Duration kUselessQueue = 1s;
 constexpr Duration kQueueShownWithin = 450ms;
-// Longer than that, so that the backlog of a stall does not count.
+// Lateness must last this long, so that the backlog of a stall does not count.
 constexpr Duration kLateFor = 700ms;
 // Beyond this, repair no longer brings all audio in time.
 constexpr float kHeavyLoss = 0.5F;
@@ -54,7 +54,7 @@ void DownlinkHealth::review(Time now, const Directory& directory, float loss) {
   }
   late_since_ = late.carried() ? std::min(late_since_, now) : kNever;
   useless_since_ = useless.carried() ? std::min(useless_since_, now) : kNever;
-  // Each poll is left to chance, so most of them must agree.
+  // Any one poll may come out wrong by chance, so most of the recent ones must agree.
   lossy_votes_ = std::clamp(lossy_votes_ + (lossy.carried() ? 1 : -1), -kMostVotes, kMostVotes);
   lossy_since_ = loss >= kUselessLoss && lossy_votes_ > 0 ? std::min(lossy_since_, now) : kNever;
   deaf_ = useless_since_ <= now - kLateFor || lossy_since_ <= now - kLossyFor;

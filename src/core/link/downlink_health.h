@@ -4,16 +4,17 @@
 
 namespace lanternhall::link {
 
-// Whether this peer's downlink brings so little, or so late, that it can serve nobody. Those whom
-// it serves cannot tell, since what it sends arrives as well as ever.
+// Decides whether this peer's downlink delivers so little, or so late, that the peer can serve
+// nobody. The members that it serves cannot tell, because what it sends still arrives.
 class DownlinkHealth {
  public:
   // `loss` is that of all that comes to this peer.
   void review(Time now, const Directory& directory, float loss);
   bool deaf() const { return deaf_; }
-  // Short of that, it may bring much audio too late to be played.
+  // The downlink is not deaf, but may deliver much audio too late to be played.
   bool late() const { return late_; }
-  // It needs so much repair that media is as late as behind a queue of this length.
+  // The downlink needs so much repair that media is as late as it would be behind a queue of this
+  // length.
   Duration repair_delay() const { return repair_delay_; }
 
  private:

@@ -131,7 +131,8 @@ void DownlinkTrains::on_timer() {
                                        .sent_kbps = train->uplink_kbps * train->arrived_share});
   } else if (train && train->cars > 0 && unanswered_ > 0 &&
              sender_.downlink().loss.share(0) >= kLossOfAFlood / 2) {
-    // It was sent, and a full queue takes far more of a train than of the rest.
+    // The train was sent and lost, since a full queue drops far more of a train than of other
+    // traffic.
     unanswered_ = 0;
     gauge().on_sounding_drowned(context_.now);
   } else {

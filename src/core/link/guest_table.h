@@ -13,7 +13,7 @@ namespace lanternhall {
 enum class Trust : uint8_t {
   kFull,
   kUnsure,    // is left out of gossip, and has nothing relayed
-  kStranger,  // gets no media either, and its word bans nobody
+  kStranger,  // it gets no media either, and bans that it reports are ignored
 };
 
 // What the log says of one run of a member.
@@ -22,11 +22,12 @@ enum class RunStanding : uint8_t { kUnknown, kNewest, kReplaced };
 // What the log says of an identity. Only a peer that has caught up can tell a stranger.
 enum class Acquaintance : uint8_t { kUnknown, kStranger, kMember, kKicked };
 
-// Beside the one that this peer holds.
+// The call's secrets other than the one that this peer holds.
 struct OtherSecrets {
   std::optional<Secret> likely;  // may be the call's, until the log tells
   std::vector<Secret> retired;   // members who are away may still hold them
-  bool own_is_retired = false;   // and not, say, newer than its log
+  // Its own secret is a retired one, and not merely newer than its log.
+  bool own_is_retired = false;
   friend bool operator==(const OtherSecrets&, const OtherSecrets&) = default;
 };
 
@@ -51,15 +52,17 @@ struct GuestTable {
   struct Row {
     MemberId member = kNobody;
     Acquaintance acquaintance = Acquaintance::kUnknown;
-    // A committed kick. It is told so whenever it calls, and gets nothing else.
+    // Its kick is committed. It is told so whenever it calls, and gets nothing else.
     bool banned = false;
     // It gets a link by its identity, whichever invite it holds.
     bool may_be_back = false;
     Trust trust = Trust::kFull;
-    // The links can hear of a ban before the log does, and a stranger may then be its target.
+    // The links can hear of a ban before the log does, and any stranger may then be the banned
+    // person. This is the trust that applies in that case.
     Trust trust_after_a_ban = Trust::kFull;
     std::optional<BootId> newest_run;
-    // Where the log last let it in. A ban names the join that it ended, so a later one outdates it.
+    // The position of its last join. A ban names the join that it ended, so a later join outdates
+    // the ban.
     control::Position last_join = 0;
     bool is_present = false;  // on the roster
     friend bool operator==(const Row&, const Row&) = default;
@@ -76,17 +79,19 @@ struct GuestTable {
   std::vector<MemberId> shunned;
   // Every kick that was committed by then is in the table.
   Time kicks_known_at = kLongAgo;
-  // The room of this peer's invite was the right one to be listed in, as of then.
+  // As of this time, the room of this peer's invite was the right one to be listed in.
   Time door_known_at = kNever;
   // The code of a door whose closing is in this peer's log, and may be stored already. The peer
   // moves to that room at once, since it could be cut off before it hears the servers' answer.
   std::optional<Secret> coming_code;
   // This peer has been away or out of touch, and neither a host nor a keeper has answered since.
   bool is_uninformed = false;
-  bool is_behind = false;       // the keeper
-  bool doubts_hearsay = false;  // of bans, since others follow a branch that this peer disputes
+  bool is_behind = false;  // the keeper has committed entries that this peer lacks
+  // It ignores bans that others report, since they follow a branch that this peer disputes.
+  bool doubts_hearsay = false;
 
-  // While no host can tell them, it shows members who missed it that this peer was unbanned.
+  // Proves to members who missed it that this peer was unbanned. It is needed while no host can
+  // tell them.
   std::vector<uint8_t> own_unban;
 
   bool shuns(MemberId member) const { return std::ranges::count(shunned, member) > 0; }
@@ -95,8 +100,9 @@ struct GuestTable {
     const auto row = std::ranges::lower_bound(rows, member, {}, &Row::member);
     return row != rows.end() && row->member == member ? *row : anyone_else;
   }
-  // A ban may have been lifted unknown to this peer. So only the run that was kicked is told of it
-  // at once, and a later one when the table is newer than its first call.
+  // A ban may have been lifted without this peer knowing. So only the run that was kicked is told
+  // of the ban at once. A later run is told only once the table is newer than that run's first
+  // call.
   bool is_sure_of_ban(MemberId member, BootId boot, Time calling_since) const {
     return of(member).newest_run == boot || kicks_known_at >= calling_since;
   }

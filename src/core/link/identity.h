@@ -19,14 +19,14 @@ class Identity {
 
   struct Note {
     uint8_t version = kWireVersion;
-    Card card;  // of an earlier version only the key, and of a later one nothing
+    Card card;  // from an earlier version only the key is read, and from a later one nothing
   };
 
   explicit Identity(const PeerConfig& config);
 
   const Contact& contact() const { return contact_; }
   const Details& details() const { return card_.details; }
-  // False if nothing changed. The version and the pass are chosen here.
+  // Returns false if nothing changed. This function sets the version and the pass itself.
   bool revise(Details details);
 
   const InviteKey& invite() const { return invite_; }
@@ -47,7 +47,8 @@ class Identity {
   // The same, as if this peer held that invite.
   void write_note(Writer& out, const InviteKey& invite);
   static std::optional<Note> read_note(ByteView note, const InviteKey& invite);
-  // Under a retired invite it keeps its pass, which tells the reader whom not to give it to.
+  // Under a retired invite the card keeps its present pass, which tells the reader whom not to pass
+  // it on to.
   Card card_under(const InviteKey& invite) const;
 
   // Whatever is sealed under an invite starts with its version.

@@ -34,7 +34,7 @@ enum class Stage : uint8_t {
   kGone,  // to be swept away
 };
 
-// What a carrier keeps about one link, and for as long.
+// What a carrier keeps about one link, for as long as the link exists.
 struct CarrierState {
   virtual ~CarrierState() = default;
 };
@@ -43,9 +43,9 @@ struct CarrierState {
 struct Demand {
   static constexpr Duration kLasts = 3s;
 
-  Time until = kLongAgo;  // this peer does
-  bool there = false;     // the other end does
-  bool told = true;       // what the other end was last told of this one
+  Time until = kLongAgo;  // this peer needs it until then
+  bool there = false;     // the other end needs it
+  bool told = true;       // what the other end was last told of this peer's need
   bool sought = false;    // the carrier has been asked to connect
   Time unmet_since = kNever;
   Time failed_at = kLongAgo;
@@ -53,7 +53,7 @@ struct Demand {
 
 // The latest change of a member's details that was worth passing on.
 struct Change {
-  uint32_t number = 0;  // among those of all links
+  uint32_t number = 0;  // counts the changes of all links
   uint32_t uplink_kbps = 0;
   Time at = kLongAgo;
 };
@@ -67,39 +67,39 @@ struct Link {
 
   MemberId id;
   Stage stage = Stage::kStranger;
-  bool needs_proof = false;  // of life: its datagrams could be old ones
-  bool measured = false;     // the round trip, on this kind of route
+  bool needs_proof = false;  // its datagrams could be replays, so it must prove that it is alive
+  bool measured = false;     // the round trip has been measured on this kind of route
   bool after_probe = true;   // the newest datagram was a probe
   uint8_t unanswered = 0;    // probes in a row
   uint8_t punches_left = 0;
   uint16_t contact = 0;         // its place among the contacts, while current
-  uint32_t bans_confirmed = 0;  // the first so many of this peer's
+  uint32_t bans_confirmed = 0;  // how many of this peer's bans it has confirmed
   Route route;
   Time route_heard = kLongAgo;
-  Time last_used = kLongAgo;  // by the parts above
-  Time last_sent = kLongAgo;  // any datagram, straight to it
+  Time last_used = kLongAgo;  // when another part of this peer last sent to it
+  Time last_sent = kLongAgo;  // when any datagram last went straight to it
   Time probe_due = kNever;
-  Time doubt_due = kNever;  // an earlier probe, unless it is heard first
+  Time doubt_due = kNever;  // an earlier probe is due then, unless it is heard first
   Route heard_by;           // the route that `inflow` has timed
   flow::Inflow inflow;
   flow::Outflow outflow;
   flow::SizeLimit size_limit;
   uint16_t messages_split = 0;
-  flow::Statement stated;                       // by the member, of its downlink
+  flow::Statement stated;                       // what the member has stated about its downlink
   std::unique_ptr<flow::PathLimit> bottleneck;  // while more than control goes there
   Session session;
 
   Time since;                // when it entered its stage
-  Time alive_at = kLongAgo;  // as its answers prove, while it is not current
+  Time alive_at = kLongAgo;  // when its answers last proved it alive, while it is not current
   Time forgotten_at = kLongAgo;
   Time listed_at = kLongAgo;  // when the rendezvous last named it
   Time last_probed = kLongAgo;
   Time bans_told_at = kLongAgo;
-  Time answered_at = kLongAgo;  // on its route
-  Time asked_since = kNever;    // by the oldest of the unanswered probes
-  Time sampled_at = kLongAgo;   // the round trip
+  Time answered_at = kLongAgo;  // when it last answered on its route
+  Time asked_since = kNever;    // when the oldest unanswered probe was sent
+  Time sampled_at = kLongAgo;   // when the round trip was last sampled
   Duration last_sample{};
-  uint32_t told_version = 0;  // of this peer's details
+  uint32_t told_version = 0;  // the version of this peer's details that it has been told
   MemberId introducer = kNobody;
   Address hint;     // where else it was last seen
   Address sees_us;  // this peer's address, as it last reported
@@ -120,7 +120,8 @@ struct Link {
   bool is_deaf_to_us(Time now) const {
     return std::max(asked_since, outflow.last_receipt()) <= now - kDeafAfter;
   }
-  // A link that rests is not probed, and has no route until it is used. The roster vouches for it.
+  // A link that rests is not probed, and has no route until it is used. It is kept because its
+  // member is on the roster.
   bool rests() const { return route.relay == id; }
   Time due() const { return std::min(probe_due, doubt_due); }
   BootId boot() const { return card.credentials.boot; }

@@ -16,14 +16,14 @@ struct Rejection {
     kTurnedAway,
   };
   Why why = Why::kKicked;
-  control::Position join = 0;  // that the kick ended
+  control::Position join = 0;  // the join that the kick ended
 };
 
 // What the links tell the parts above them. What they need to know is in the GuestTable.
 class LinkListener {
  public:
   virtual ~LinkListener() = default;
-  // A body left failed is counted as malformed.
+  // If the handler leaves `body` failed, the message is counted as malformed.
   virtual void on_message(const Contact& from, Channel channel, Reader& body) = 0;
   // From a run that is alive, but not its member's current one.
   virtual void on_other_run(const Contact& /*from*/, Channel /*channel*/, Reader& /*body*/) {}
@@ -32,10 +32,11 @@ class LinkListener {
   virtual void on_rejected(const Rejection& rejection) = 0;
   // A member that holds another code has offered a link.
   virtual void on_welcomed() {}
-  // A stranger waits in the lobby under that name. With none, it has given up.
+  // A stranger is waiting in the lobby under that name. An empty name means that it has given up.
   virtual void on_visitor(const control::Seat& /*run*/, std::string_view /*name*/) {}
-  // A message on the log's channel may go with a greeting, and so not wait for its answer.
-  // `is_listed` if the stranger is known from the rendezvous or its own call, not from a member.
+  // Lets a message on the log's channel go out together with a greeting, so that it need not wait
+  // for the greeting's answer. `is_listed` says that the stranger is known from the rendezvous or
+  // from its own call, and not from a member.
   virtual bool write_early_message(MemberId /*stranger*/, bool /*is_listed*/,
                                    Message& /*message*/) {
     return false;

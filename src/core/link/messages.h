@@ -36,8 +36,8 @@ enum class Kind : uint8_t {
 // How a datagram is being relayed.
 struct Passage {
   Priority priority : 4;
-  uint8_t relays : 3;        // that have passed it on so far
-  uint8_t names_sender : 1;  // whose id then follows, so that later relays learn the way back
+  uint8_t relays : 3;        // how many relays have passed it on so far
+  uint8_t names_sender : 1;  // the sender's id follows, so that later relays learn the way back
 };
 
 // Keepalive, hole punch and handshake in one. It may both answer a probe and ask for an answer.

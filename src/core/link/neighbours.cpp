@@ -9,7 +9,7 @@ namespace {
 // A browser takes up to a second at 20% loss, and a hidden one a second more.
 constexpr Duration kConnectWithin = 2500ms;
 constexpr Duration kFailureHoldsFor = 1min;
-// Then this peer's own network is probably what is in the way.
+// After this many failures in a row, this peer's own network is probably the cause.
 constexpr uint32_t kFailuresToGiveUp = 3;
 constexpr Duration kIdleAfter = 1s;
 
@@ -92,7 +92,8 @@ void Neighbours::note_outcome(Link& link) {
     if (std::exchange(demand.unmet_since, kNever) != kNever) failures_in_a_row_ = 0;
     demand.failed_at = kLongAgo;
   } else if (demand.unmet_since <= now - kConnectWithin) {
-    // One that is not heard by a relay either says nothing of the NATs.
+    // A member that is not heard through a relay either may simply be gone, so it does not count as
+    // a failure to connect.
     if (contact.last_heard > demand.unmet_since && now - demand.failed_at >= kFailureHoldsFor) {
       demand.failed_at = now;
       ++failures_in_a_row_;
@@ -111,7 +112,7 @@ void Neighbours::close_spares(std::vector<Link*> spares, size_t count) {
   for (Link* link : std::span(spares).first(std::min(count, spares.size()))) paths_.close(*link);
 }
 
-// They are drawn by lot, so that no member is everybody's choice.
+// Spare links are chosen at random, so that no member is everybody's choice.
 void Neighbours::open_spares(size_t count) {
   std::vector<Link*> choice;
   for (const auto& link : directory_.links()) {

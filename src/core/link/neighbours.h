@@ -16,7 +16,7 @@ class Neighbours {
         carrier_(carrier),
         paths_(paths) {}
 
-  // A few times a second.
+  // Call this a few times a second.
   void review();
 
  private:

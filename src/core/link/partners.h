@@ -5,8 +5,8 @@
 
 namespace lanternhall {
 
-// The runs that one run has met, or is ready to meet, by a port hunt. Each is named by 16 bits.
-// A full list may leave out some that it has met, and their own lists then speak for both.
+// The runs that one run has met, or is ready to meet, by a port hunt. Each is named by 16 bits. A
+// full list may leave out some runs that it has met, and their own lists then count for both sides.
 class Partners {
  public:
   static constexpr size_t kMost = 8;

@@ -7,7 +7,8 @@ namespace {
 
 // One exchange serves both ends. With its retries it fits twice into a NAT's usual 30 s.
 constexpr Duration kKeepalive = 11500ms;
-// A member that is sent to but not heard is probed after this. A relay is one more thing to fail.
+// A member that is sent to but not heard is probed after this long. A relayed path is doubted
+// sooner, since the relay can fail too.
 constexpr Duration kDoubtDirectAfter = 1500ms;
 constexpr Duration kDoubtStreamAfter = 500ms;
 constexpr Duration kDoubtRelayedAfter = 250ms;
@@ -26,21 +27,23 @@ constexpr uint8_t kStrangerTries = 12;
 constexpr Duration kPressStrangerFor = 6s;
 constexpr Duration kLostAfterSilence = 3s;
 constexpr Duration kDroppedAfterSilence = 5min;
-// A member that has left is heard for up to this long, and has not come back unless it goes on.
+// A member that has left may still be heard for this long. It counts as having come back only if it
+// is heard after that.
 constexpr Duration kLeavingTakes = 3s;
 constexpr Duration kUnmeasuredAnswerTime = 120ms;
 constexpr Duration kShortestAnswerTime = 50ms;
 constexpr Duration kTimeToDial = 400ms;
 constexpr Duration kLongestRoundTrip = 3s;
-// Two samples that agree on a change this large are believed. Two that one stall has held begin
-// or end closer together than the second figure.
+// Two samples that agree on a change this large are believed. Two that the same stall has delayed
+// begin or end less than kSamplesApart apart, and count as one.
 constexpr Duration kRoundTripLeap = 100ms;
 constexpr Duration kSamplesApart = 20ms;
 // Retries slow down with the silence, between these.
 constexpr Duration kEarlyRetryCap = 1s;
 constexpr Duration kLateRetryCap = 8s;
 
-// The route in use gives way to another after this silence; a direct one to a relay, the second.
+// The route in use gives way to another after the first of these silences. A direct route gives way
+// to a relay only after the second.
 constexpr Duration kRouteYieldsAfter = 100ms;
 constexpr Duration kDirectYieldsAfter = 500ms;
 constexpr Duration kRelayLiveFor = 120ms;
@@ -51,7 +54,8 @@ constexpr size_t kEnoughRelays = 3;
 constexpr Duration kProbeCost = 4ms;
 constexpr Duration kSearchCost = 16ms;
 constexpr Duration kProbeBurst = 160ms;
-// In a large call it may have to greet a hundred newcomers a second.
+// The root of a large call may probe this many times faster, since it may have to greet a hundred
+// newcomers a second.
 constexpr int kRootIsFaster = 8;
 constexpr Duration kSpreadDetailsEach = 30ms;
 // Between tries of a link that nothing uses, for each member beyond a small call's.
@@ -187,7 +191,8 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   if (link.told_version < identity_.details().version && !may_not_know_us) {
     probe.details = identity_.details();
   }
-  // A round waits for room once. Its first probe may take all of that, and go to a stale address.
+  // Only a routine probe waits for room in the pacer. The first probe of a round may use all the
+  // room and go to a stale address, and the others must still follow.
   const bool routine = probe.echo == 0 && route == link.route;
   LinkMessage message(Kind::kProbe, routine ? priority_ : Priority::kControl);
   Encoder{message}(probe);
@@ -248,7 +253,8 @@ Duration Paths::idle_retry_wait() const {
 
 bool Paths::in_use(const Link& link) const { return context_.now - link.last_used <= kInUseFor; }
 
-// Its next try may have been put off while nothing needed it.
+// A link's next probe may have been put off while nothing needed the link, so it is brought
+// forward.
 void Paths::take_into_use(Link& link) {
   const bool put_off = !in_use(link) && link.unanswered > 0 && idle_retry_wait() > Duration{};
   link.last_used = context_.now;
@@ -292,8 +298,9 @@ void Paths::on_wanted(Link& link) {
   }
 }
 
-// Where NATs are what is in the way, any member that both can meet will do. So a relay that has
-// gone quiet is swapped, without asking, for one that is being heard, such as this peer's parent.
+// If only NATs prevent a direct path, any member that both ends can reach will do as a relay. So a
+// relay that has gone quiet is replaced, without a probe, by one that is being heard, such as this
+// peer's parent.
 void Paths::follow_live_relay(Link& link) {
   if (directory_.routes_along_tree()) {
     const MemberId next = sender_.tree_routes().next_hop(link.id);
@@ -425,7 +432,8 @@ void Paths::sample_round_trip(Link& link, Duration round_trip) {
       context_.now - last_sampled - step >= std::max(kSamplesApart, 2 * abs(step));
   const bool leap =
       link.measured && apart && began_apart && abs(error) > std::max(kRoundTripLeap, 4 * abs(step));
-  // A pause holds many answers for seconds, and a quiet link would get no samples to undo them.
+  // One sample can raise the estimate only so far. A pause delays many answers by seconds, and a
+  // quiet link would get no later samples to undo that.
   const Duration most = std::max(kRoundTripLeap, contact.round_trip);
   const Duration believed = leap || last_sampled == kLongAgo ? error : std::min(error, most);
   if (!std::exchange(link.measured, true) || leap) {
@@ -555,7 +563,7 @@ void Paths::close(Link& link) {
   on_closed(link);
 }
 
-// The carrier may be what is calling, so it is told only at the next review.
+// The carrier may be the caller of this function, so it is told only at the next review.
 void Paths::on_closed(Link& link) {
   link.demand.there = false;
   link.demand.sought = true;

@@ -6,7 +6,9 @@
 
 namespace lanternhall::link {
 
-// Finds a route for each link and keeps it open and measured, all by probes.
+// Finds a route for each link, keeps it open and measures it. One message, the probe, does all of
+// that. When probes go unanswered, this class searches: it tries every address on the card and a
+// different relay each time, and adopts a route on which a probe is answered.
 class Paths {
  public:
   Paths(Context& context, Identity& identity, Directory& directory, Sender& sender,
@@ -26,20 +28,20 @@ class Paths {
 
   // A current link's newest datagram came this way.
   void on_heard(Link& link, const Route& route);
-  // A part above is sending to it.
+  // Another part of this peer is sending to the link.
   void on_used(Link& link);
   // The same, for a link that is not current.
   void on_wanted(Link& link);
-  // For a link at any stage. Comes after on_heard.
+  // The link may be at any stage. Call this after on_heard().
   void on_probe(Link& link, const Route& route, const Probe& probe);
   // When the probe that this one answers was sent.
   std::optional<Time> asked_at(const Probe& probe) const;
 
   // Searches for the link shortly, unless it is being probed already or answers first.
   void watch(Link& link);
-  // One probe along a route that is not proven, so that a replay cannot be amplified.
+  // Sends just one probe along an unproven route, so that a replayed datagram cannot be amplified.
   void greet(Link& link, const Route& route);
-  // One probe, in case a run that seemed to be over is not.
+  // Sends one probe, in case a run that seemed to have ended is still alive.
   void ask_after(Link& link) { send_probe(link, link.route, {.stamp = stamp()}); }
   // Tries every way to the link, starting now or after `wait`.
   void search(Link& link, Duration wait = {});
@@ -47,7 +49,7 @@ class Paths {
   void on_introduced(Link& link) { carrier_.on_progress(link, Carrier::Progress::kIntroduced); }
   // A connection of the carrier's has come up. It becomes the route once a probe is answered there.
   void on_up(Link& link, const Address& address);
-  // One has failed or been closed, so whatever went over it needs another route.
+  // A connection has failed or been closed, so whatever went over it needs another route.
   void on_down(const Address& address);
   // This peer's address is new, so other members' NATs no longer know it.
   void search_all();
@@ -57,22 +59,25 @@ class Paths {
   void retry_unanswered();
   // Probes one member, to tell a quiet call from a dead connection.
   void sound_out();
-  // Nothing else that a peer sends is of use while it hears nobody, so its probes then yield to
-  // none.
+  // While a peer hears nobody, nothing else that it sends is of use, so its probes get the highest
+  // priority.
   void set_alone(bool alone) { priority_ = alone ? Priority::kControl : Priority::kRoutine; }
   // Probes a quiet link well before its keepalive.
   void check_on(Link& link);
-  // Stamps wrap, so after a long freeze they cannot show which datagrams have waited through it.
+  // Stamps wrap around, so after a long freeze they cannot show which datagrams have waited through
+  // it.
   void on_long_freeze() { long_freeze_ended_at_ = context_.now; }
-  // Until a probe that was sent since is answered. The answer waits behind all of those.
+  // Datagrams from before the freeze may still be in the socket. That ends when a probe that was
+  // sent after the freeze is answered, since the answer queues behind all of them.
   bool may_read_backlog() const { return newest_answered_ask_ < long_freeze_ended_at_; }
-  // Unless it is being probed already.
+  // Probes the link at once, unless it is being probed already.
   void probe_now(Link& link) {
     if (link.unanswered == 0) hasten(link, context_.now);
   }
   // The other end of a current link is searching for this peer, so it may have stopped hearing it.
   void on_sought(Link& link);
-  // Datagrams may still arrive by an old path, as they do beside a VPN that has just come up.
+  // No member answers this peer. Datagrams may still arrive by an old path, as they do beside a VPN
+  // that has just come up.
   bool is_heard_by_none() const;
   void spread_details();
   void sample_round_trip(Link& link, Duration round_trip);
@@ -85,7 +90,7 @@ class Paths {
   void close(Link& link);
   void on_closed(Link& link);
   void rest(Link& link);
-  // It is relayed, and no NAT is known to be the cause.
+  // The link is relayed, and no NAT is known to be the reason.
   bool is_connectable(const Link& link) const;
   bool is_called_in_vain(const Link& link) const;
 

@@ -10,19 +10,22 @@ namespace {
 constexpr size_t kForwardBytes =
     sizeof(Kind) + sizeof(MemberId) + sizeof(Passage) + Sender::kSealBytes;
 constexpr size_t kHelloBytes = 3 + Identity::kMaxNoteBytes;
-// Nobody knows the second leg of a relayed route, so it gets the least of the worst case.
+// The second leg of a relayed route is unknown, so it is assumed to have the smallest MTU and the
+// largest headers.
 constexpr size_t kRelayedBytes = flow::kIpv6AndUdpBytes + kForwardBytes;
 constexpr size_t kMostForwardedBytes = flow::kLeastMtu - kRelayedBytes;
 static_assert(kMaxMessageBytes / 2 + sizeof(Kind) + Piece::kMostHeaderBytes + Sender::kSealBytes <=
               kMostForwardedBytes);
 
-// More uplink than this makes no better a relay, so the work is spread.
+// A relay is no better for having more uplink than this, so the work is spread over all that have
+// enough.
 constexpr uint32_t kAmpleUplinkKbps = 20'000;
 
-// Others' control and audio may join a queue this much shorter than this peer's own control may.
+// Control and audio that this peer relays for others are dropped at a queue this much shorter than
+// the limit for its own control.
 constexpr Duration kOwnFirst = 280ms;
 
-// The most of a page's uplink from which others' control takes its share.
+// Control that a page relays for others gets a share of its uplink, counted as at most this.
 constexpr uint32_t kCrossroadsOfAPageKbps = 4000;
 
 constexpr Duration kAskCarrierAgain = 10ms;
@@ -253,7 +256,8 @@ bool Sender::takes_padding(const Link& link, size_t datagrams) {
 }
 
 void Sender::tell_banned(Link& link, const Route& route) {
-  // The notice ends its program, so it needs the log's word.
+  // The notice of a ban ends the receiver's program, so it is sent only for a ban that is in the
+  // log.
   const Ban* ban = directory_.ban_of(link.id);
   if (ban == nullptr || ban->ground != Ban::Ground::kLog) return;
   if (!directory_.guests().is_sure_of_ban(link.id, link.boot(), link.since)) return;
@@ -323,7 +327,7 @@ bool Sender::is_linked(const Contact& relay, const Link& target) const {
 bool Sender::may_time_trains(const Link& link) const {
   if (!directory_.is_large()) return true;
   const Place& place = context_.place;
-  // Every newcomer has a link to those whom the rendezvous names.
+  // Every newcomer has a link to the members that the rendezvous names.
   const bool is_everyones = place.is_hub(link.id) || link.listed_at != kLongAgo;
   return place.source != kNobody && link.route.direct() &&
          (!is_everyones || std::ranges::count(place.children, link.id) > 0);
@@ -347,7 +351,8 @@ MemberId Sender::pick_relay(const Link& target) {
     if (profile.last_resort) weight /= profile.saves_data ? 256 : 16;
     // A housemate's datagrams pass this peer's own link.
     if (profile.lag_ms > 0 || contact.housemate) weight /= 16;
-    // A link is mostly woken because one of these two has died.
+    // A resting link is mostly woken because the root or the parent has died, so those are poor
+    // relays for it.
     if (target.rests() && (link->id == context_.place.root || link->id == context_.place.parent))
       weight /= 16;
     // The other hubs can do this as well, and have less else to do.

@@ -8,8 +8,9 @@
 
 namespace lanternhall::link {
 
-// The one way out: it splits messages that are too large for their path, seals them, and charges
-// each datagram to the pacers that it must pass. It also carries datagrams between other members.
+// Sends every datagram of the links. It splits messages that are too large for their path, seals
+// them, and charges each datagram to the pacers that it must pass. It also relays datagrams between
+// other members.
 class Sender {
  public:
   // A hello brings this peer's note along, for a receiver that may not have its card.
@@ -28,8 +29,9 @@ class Sender {
   bool send(Link& link, const Route& route, const Message& message,
             Wrapping wrapping = Wrapping::kPlain, uint8_t hops = kAllTheWay);
   void send_raw(const Address& to, ByteView datagram, Priority priority, uint8_t hops = kAllTheWay);
-  // To the carrier at the other end, by the link's route, which may be through a member. It may be
-  // lost like any message. False if there is no route, or the ticket does not fit in a message.
+  // Sends a ticket to the carrier at the other end, by the link's route, which may go through a
+  // member. It may be lost like any message. Returns false if there is no route, or if the ticket
+  // does not fit in a message.
   bool send_ticket(Link& link, ByteView ticket);
   // As in Carrier.
   bool takes_padding(const Link& link, size_t datagrams);
@@ -47,13 +49,14 @@ class Sender {
   void make_way_until(Time time) { way_made_until_ = time; }
   flow::Bottleneck& uplink() { return uplink_; }
   const flow::Bottleneck& uplink() const { return uplink_; }
-  // Of control and of others' datagrams, since the last call.
+  // The bytes of control and of relayed datagrams since the last call.
   size_t take_other_bytes() { return std::exchange(other_bytes_, 0); }
   flow::Workload& workload() { return workload_; }
   flow::Downlink& downlink() { return downlink_; }
   TreeRoutes& tree_routes() { return tree_routes_; }
 
-  // In a large call, hundreds of newcomers would otherwise all measure their links at the hubs.
+  // Whether that member may be asked to time this peer's trains. In a large call, hundreds of
+  // newcomers would otherwise all measure their links at the hubs.
   bool may_time_trains(const Link& link) const;
   // Whether that member can be expected to have a direct link to `target`.
   bool is_linked(const Contact& relay, const Link& target) const;

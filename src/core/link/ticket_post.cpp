@@ -6,7 +6,8 @@
 namespace lanternhall::link {
 namespace {
 
-// No message has it, so a signal cannot pass for a datagram of the link's, nor the other way round.
+// No other message uses this channel, so a signal cannot be mistaken for one of the link's
+// datagrams, or the other way round.
 constexpr uint8_t kSignalChannel = UINT8_MAX;
 static_assert(gateway::Ticket::kMaxBytes + Session::kOverheadBytes <= gateway::kMaxSignalBytes);
 

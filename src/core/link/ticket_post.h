@@ -5,9 +5,10 @@
 
 namespace lanternhall::link {
 
-// Joins a Dialler to the links. Tickets go by the link's own route, which may be through a member.
-// While that is missing or in doubt, they also go through the rendezvous as signals, under the same
-// keys. So only a member whose card this peer holds can have it open a connection.
+// Delivers a Dialler's tickets over the links. A ticket takes the link's own route, which may go
+// through a member. While that route is missing or in doubt, it also goes through the rendezvous as
+// a signal, under the same keys. So only a member whose card this peer holds can make it open a
+// connection.
 class TicketPost final : public gateway::Dialler::Listener {
  public:
   // `to` is where a rendezvous sees the member.
@@ -16,8 +17,8 @@ class TicketPost final : public gateway::Dialler::Listener {
   TicketPost(const CarrierParts& parts, SendSignal send_signal)
       : parts_(parts), send_signal_(std::move(send_signal)) {}
 
-  // What a WebRTC connection to that run goes by. A native member's real address may change, so it
-  // gets a made-up one too.
+  // The made-up address by which a WebRTC connection to that run is known. A native member gets one
+  // too, since its real address may change.
   static Address address_of(const Link& link);
   void on_signal(ByteView sealed, gateway::Dialler& dialler);
 

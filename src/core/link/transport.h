@@ -50,16 +50,17 @@ enum class Nat : uint8_t { kUnknown, kOpen, kCone, kSymmetric };
 
 // What a member says of itself to all the others.
 struct Profile {
-  uint32_t region = 0;  // a hash of its name
+  uint32_t region = 0;  // a hash of the region's name
   uint32_t uplink_kbps = 0;
   uint8_t max_children = 0;
   Nat nat = Nat::kUnknown;
-  // A queue on its own link, either way, that backing off does not clear: a download, say.
+  // The length of a queue on its own link, in either direction, that backing off does not clear. A
+  // download causes such a queue.
   uint16_t lag_ms = 0;
   bool away = false;           // its program runs, but its person is not there
   uint32_t downlink_kbps = 0;  // 0 unless it has found a limit
   bool guessed = false;        // its uplink has been neither measured nor claimed
-  bool page = false;           // a browser's tab, for which each direct connection is dear
+  bool page = false;           // a browser tab, for which each direct connection is expensive
   bool last_resort = false;    // a phone or a hidden tab: it relays or hosts if nobody else can
   bool saves_data = false;     // it is a last resort too, and comes after the others
   Partners partners;
@@ -87,7 +88,8 @@ inline bool can_meet(const Profile& a, const Profile& b) {
          a.partners.met(b.partners);
 }
 
-// What its link can carry as a root, which receives every camera and so more than it sends to any.
+// The rate that its link can carry as a root. A root receives every camera, which is more than it
+// sends to any one child.
 constexpr uint32_t narrowest_kbps(const Profile& profile) {
   return std::min(profile.uplink_kbps,
                   profile.downlink_kbps != 0 ? profile.downlink_kbps / 2 : kNoLimit);
@@ -108,19 +110,20 @@ struct Contact {
   float loss = 0;               // recent share of its datagrams that never arrived
   uint16_t missed = 0;          // their count, which wraps
   Time last_heard = kLongAgo;
-  Duration lateness{};             // how much longer than usual its newest datagram took
-  Duration queue{};                // that stands on the way from it
-  Duration rise{};                 // in that way's delay, which has lasted too long for a queue
-  bool queued_there = false;       // one stands on the way to it
-  uint16_t message_bytes = 0;      // the largest message that is known to get there in one piece
+  Duration lateness{};         // how much longer than usual its newest datagram took
+  Duration queue{};            // the standing queue on the path from it
+  Duration rise{};             // a rise in that path's delay that has lasted too long to be a queue
+  bool queued_there = false;   // there is a standing queue on the path to it
+  uint16_t message_bytes = 0;  // the largest message that is known to get there in one piece
   uint32_t limit_kbps = kNoLimit;  // the rate that it states, or less if the way there is slower
   bool congested = false;          // on that path, so redundancy would do harm
   bool housemate = false;          // on this peer's own network, and behind the same uplink
-  bool connectable = false;        // it is relayed only for want of Transport::need_direct()
+  bool connectable = false;        // it is relayed only because need_direct() was not called
 };
 
-// Half a round trip understates a queue on the way here, and overstates one on the way there. One
-// that is longer than the whole round trip is two clocks drifting apart.
+// Estimates the one-way trip from the sender. Half a round trip would understate a queue on the way
+// here, and overstate one on the way there. A queue that seems longer than the whole round trip is
+// really two clocks drifting apart.
 inline Duration trip_from(const Contact& sender) {
   const Duration queue = std::max(sender.lateness, std::min(sender.queue, sender.round_trip));
   Duration trip = sender.least_round_trip / 2 + queue;
@@ -130,14 +133,15 @@ inline Duration trip_from(const Contact& sender) {
 
 // What this peer's uplink may carry now.
 struct Budget {
-  uint32_t kbps = 0;  // that gets through for long, or a fair share beside housemates and uploads
-  uint32_t room_kbps =
-      0;  // to plan children by: only what can be relied on, but a crowd takes none
+  uint32_t kbps = 0;  // the sustained rate, or a fair share beside housemates and uploads
+  // The rate by which to plan children. It counts only what can be relied on, and ignores a queue
+  // that the whole call shares.
+  uint32_t room_kbps = 0;
   uint32_t other_kbps = 0;  // of that, what control and forwarding have lately taken
   float loss = 0;           // at random, on the way to most contacts
   bool nearly_full = false;
   bool congested = false;  // so redundancy would do harm
-  bool drains = false;     // a queue that has surged, so even audio is rationed
+  bool drains = false;     // a queue that has surged is draining, so even audio is rationed
   bool crowded = false;    // the call has lately overfilled a link that its members share
   bool wary = false;       // or did so not long ago, and may be close to doing it again
   bool deaf = false;  // its downlink brings too little, or too late, to be the root or the host
@@ -162,9 +166,9 @@ class Transport : public Verifier {
   // When the pacer will take a message of this priority. Senders of bulk and media wait for that.
   // For kNobody, only the uplink counts.
   virtual Time clear_at(MemberId to, Priority priority) const = 0;
-  // Only control leaves until then.
+  // Only control messages may leave until that time.
   virtual void make_way_until(Time time) = 0;
-  // A datagram has left by another way than the links, and takes its room in the uplink too.
+  // Charges the uplink for a datagram that was sent by some other way than the links.
   virtual void count_sent(const Address& /*to*/, size_t /*bytes*/) {}
 
   virtual const Contact& self() const = 0;
@@ -186,11 +190,13 @@ class Transport : public Verifier {
 
   // A large call leaves most links out. This opens one, and keeps it for the next few seconds.
   virtual void need_direct(MemberId /*member*/) {}
-  // It has more members than can all link to each other, so nothing should go to each in turn.
+  // The call has too many members for all to link to each other, so nothing should be sent to each
+  // of them in turn.
   virtual bool is_large_call() const { return false; }
   // Pages are joining it by the dozen, so its root and host have nothing to spare.
   virtual bool is_crowded() const { return false; }
-  // False if this peer can reach that hub along the tree, and a link would be dear for either end.
+  // False if this peer can reach that hub along the tree, and a direct link would be expensive for
+  // either end.
   virtual bool must_link_to_hub(MemberId /*hub*/) const { return true; }
   // Sends the member's card to one that will need it at once, and in a large call may lack it.
   virtual void introduce(MemberId /*member*/, MemberId /*to*/) {}
@@ -207,7 +213,7 @@ class Transport : public Verifier {
   // The links go by this table from now on, so it must last as long as they do. Call again whenever
   // its rows change. Its bans are passed on to the other members' links.
   virtual void admit(const GuestTable& guests) = 0;
-  // Heard of from other members, and not in the table.
+  // Whether other members have reported bans that are not in the table.
   virtual bool has_unlogged_bans() const = 0;
   // Newcomers need this secret from now on. Links that are up stay up.
   virtual void replace_secret(const Secret& call_secret) = 0;

@@ -38,7 +38,7 @@ MemberId TreeRoutes::next_hop(MemberId to, MemberId from) const {
   };
   // The way to the root follows the tree as it is now, and so renews all the ways back.
   if (const MemberId next = learned(to); next != kNobody && to != place.root) return next;
-  // It would only come down again.
+  // A datagram that came from above is not sent back up, since it would only come down again.
   if (from != kNobody && (from == place.source || from == place.parent)) return kNobody;
   for (const MemberId above : {place.source, place.parent, place.standby}) {
     if (will_do(above)) return above;

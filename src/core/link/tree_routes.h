@@ -19,8 +19,8 @@ class TreeRoutes {
   void learn(MemberId member, MemberId neighbour);
   // The neighbour that is next on the way to the member, or kNobody. It is never `from`.
   MemberId next_hop(MemberId to, MemberId from = kNobody) const;
-  // For control that is neither from nor for the root. A crowd that opens its links would otherwise
-  // fill the uplinks near the root, and cut everyone off from the host.
+  // Limits relayed control messages that are neither from nor for the root. A crowd that is opening
+  // its links would otherwise fill the uplinks near the root, and cut everyone off from the host.
   bool has_room(size_t bytes, uint32_t uplink_kbps);
 
  private:

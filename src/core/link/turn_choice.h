@@ -7,11 +7,11 @@
 
 namespace lanternhall::link {
 
-// Which of the operator's TURN servers a page uses. The page asks all of them for an allocation at
-// once, which is a round, and takes the quickest of those that answered the newest round. It holds
-// two rounds at first, so that one lost packet does not send it to a far server. It holds another
-// whenever a connection through TURN falls silent, and a server that has died then drops out.
-// A page that has one server, or never needs TURN, asks nobody.
+// Chooses which of the operator's TURN servers a page uses. In a round, the page asks all of them
+// for an allocation at once, and it uses the quickest of those that answered the newest round. It
+// holds two rounds at first, so that one lost packet cannot send it to a distant server. It holds
+// another whenever a connection through TURN falls silent, so a server that has died drops out. A
+// page that has only one server, or never needs TURN, asks none.
 class TurnChoice {
  public:
   // The carrier waits so long for a round's answers.
@@ -28,7 +28,7 @@ class TurnChoice {
   // If true, the carrier is to ask every server now.
   bool begins_round(Time now);
   Time deadline() const { return rounds_due_ > 0 ? next_round_ : kNever; }
-  // The server has made an allocation in the present round, so long after it was asked.
+  // The server has made an allocation in the present round, `took` after it was asked.
   void on_answer(size_t server, Duration took);
 
   // Nothing until a server has answered.

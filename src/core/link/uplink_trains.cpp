@@ -43,7 +43,8 @@ bool UplinkTrains::is_outside(const Link& link) const {
   return !shares_address(identity_.details(), link.card.details);
 }
 
-// A member unlikely to be the train's narrowest link, by lot, so that no one member gets them all.
+// Chooses a member whose own link is unlikely to slow the train. Ties are broken at random, so that
+// no one member gets all trains.
 Link* UplinkTrains::choose_receiver(uint32_t kbps) {
   Link* best = nullptr;
   std::tuple<bool, Path, bool, bool, uint32_t, uint32_t, bool, uint64_t> best_rank;
@@ -66,7 +67,8 @@ bool UplinkTrains::checking_claim() const {
   return context_.config.uplink_kbps != 0 && !claim_.done && claim_.trains < kMostCheckTrains;
 }
 
-// Short trains bring pictures back after a collapse, but a bucket that has refilled passes those.
+// After a collapse, short trains bring pictures back, but they may pass only because the bucket has
+// refilled. So the claim is checked again.
 void UplinkTrains::renew_claim_check() {
   const flow::Bottleneck& uplink = sender_.uplink();
   if (context_.config.uplink_kbps == 0 || checking_claim() || context_.now < claim_.next) return;
@@ -90,7 +92,8 @@ void UplinkTrains::measure_uplink() {
   if (soak_) return;
   const bool lags =
       identity_.details().profile.lag_ms > 0 && now - uplink.ascent.last_cut() < kTroubledFor;
-  // Behind one link, everyone's trains would come together.
+  // If many members share one link, their trains would all come together, so no more is measured
+  // than is needed.
   const bool wary = uplink.throttle.wary();
   const uint32_t enough_kbps = lags || wary ? needed_kbps(uplink.throttle) : enough_kbps_;
   auto shape = uplink.ascent.train_due(now, uplink.throttle,
@@ -169,7 +172,7 @@ void UplinkTrains::check_claim(uint32_t kbps) {
     return end_claim_check();
   }
   claim_.fastest_kbps = std::max(claim_.fastest_kbps, kbps);
-  // One slow train is reason enough to leave things as the collapse did.
+  // After a collapse, one slow train is reason enough to keep the lowered rate.
   if (!claim_.first) return end_claim_check();
   if (kbps >= claim_.timed_up_to_kbps || ++claim_.refutations < 2) return;
   end_claim_check();
@@ -188,7 +191,8 @@ void UplinkTrains::end_claim_check() {
   claim_rest_ = std::clamp(2 * claim_rest_, kFirstClaimRest, kLongestClaimRest);
 }
 
-// The nearest answer soonest, and so the least padding is under way when the bucket runs dry.
+// The nearest members are chosen, since they answer soonest, and so the least padding is under way
+// when the bucket runs dry.
 void UplinkTrains::begin_soak() {
   std::vector<const Link*> fit;
   for (const auto& link : directory_.links()) {

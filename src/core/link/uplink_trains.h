@@ -22,8 +22,9 @@ class UplinkTrains {
   Time deadline() const;
 
  private:
-  // One train can confirm a claim. It takes two to refute one. A train that runs far ahead of the
-  // claim may have fitted a shaper's bucket, so a longer one follows.
+  // Checks the uplink rate that the user has stated. One train can confirm it, and it takes two to
+  // refute it. A train that is much faster than the stated rate may have fitted in a shaper's
+  // bucket, so a longer one follows.
   struct ClaimCheck {
     Time next = kLongAgo;
     bool first = true;  // and not of a rate that has come back after a collapse

@@ -10,9 +10,10 @@ class OwnAddresses {
  public:
   explicit OwnAddresses(const Context& context) : context_(context) {}
 
-  // True if it shows that the peer has moved.
+  // Returns true if the sighting shows that the peer's address has changed.
   bool record(const Sighting& sighting);
-  // It has no NAT before its witnesses, but they are all in its own private network.
+  // No NAT lies between this peer and those who have seen it, but all of them are in its own
+  // private network.
   bool is_open_only_inside() const { return nat_ == Nat::kOpen && is_private_v4(outside_); }
   // The call has a member beyond that network, and so beyond a NAT that nobody has seen yet.
   void on_outsider();

@@ -5,7 +5,8 @@ namespace {
 
 using Phase = Hunt::Phase;
 
-// One to lose, one to go on through, and one more while the first is replaced.
+// This many direct paths are enough: one to lose, one to go on with, and one more while the first
+// is replaced.
 constexpr size_t kEnoughDirect = 3;
 constexpr size_t kEnoughOpen = 2;
 // A peer that does not know its kind of NAT first gives plain punches this long.
@@ -21,7 +22,7 @@ constexpr Duration kListedFor = 2s;
 constexpr Duration kFirstPause = 500ms;
 constexpr uint8_t kMostDoublings = 7;
 constexpr Duration kMappingLifetime = 30s;
-// The driver is told of mappings before they are made, so many and so long ahead.
+// The driver is told of mappings before they are made, up to this many and this long ahead.
 constexpr size_t kKeptAhead = 64;
 constexpr Duration kKeptAheadFor = 500ms;
 
@@ -30,9 +31,9 @@ constexpr Duration kStep = 20ms;
 constexpr uint16_t kOpenedInAStep = 32;
 constexpr uint16_t kTriedInAStep = 8;
 constexpr uint16_t kMostTries = 1280;  // all miss 256 random ports once in 160 hunts
-// To open every socket for one more first path, while tries go on beside that.
+// Enough mappings to open every socket for one more first path, while other tries go on.
 constexpr size_t kReserve = PortHunt::kSocketsForAFirstPath + 64;
-// For eight members with no path, on average.
+// Enough mappings, on average, for eight members that have no path yet.
 constexpr size_t kAnchorsReserve = 1024;
 constexpr uint8_t kMostGreetings = 8;
 constexpr Duration kGreetAgainAfter = 150ms;
@@ -65,7 +66,8 @@ bool may_be_running(const Link& link) {
 
 }  // namespace
 
-// The earlier run's count does not say when each was made, so all are taken for its latest.
+// The earlier run's count does not say when each mapping was made, so all are dated to its last
+// one.
 PortHunt::PortHunt(Context& context, const Identity& identity, Directory& directory, Sender& sender,
                    Paths& paths)
     : context_(context),
@@ -94,15 +96,16 @@ bool PortHunt::is_gamble(const Link& link) const {
   return identity_.details().profile.nat == Nat::kUnknown && may_be_symmetric(link.profile().nat);
 }
 
-// A further path must not take what a first one needs: this peer's own after a move or a restart,
-// or that of a member who can ask only the anchors.
+// A further path must not use the mappings that a first path needs. That may be this peer's own
+// after a move or a restart, or that of a member who can ask only the anchors.
 size_t PortHunt::kept_for_first_paths(const Link& link) const {
   if (!answers(link)) return 0;
   if (opens_for(link)) return kReserve;
   return is_anchor_ && link.profile().partners.has_met_anyone() ? kAnchorsReserve : 0;
 }
 
-// Two who cannot meet must still be able to meet the next to come.
+// Two members that keep failing to connect must still have mappings left for the next member to
+// come.
 size_t PortHunt::mappings_to_begin(const Link& link) const {
   return kSockets +
          (is_gamble(link) && hunt_of(link).walks > 0 ? kReserve : kept_for_first_paths(link));
@@ -112,8 +115,8 @@ size_t PortHunt::kept_from_tries(const Link& link) const {
   return is_gamble(link) ? kReserve : kept_for_first_paths(link);
 }
 
-// A peer that gambles with several at once is more likely the cone, which needs its mappings for
-// tries.
+// A peer that hunts with several others while its kind of NAT is unknown more likely has a cone
+// NAT, and then needs its mappings for tries.
 uint16_t PortHunt::sockets_for(const Link& link) const {
   const auto hunts = std::ranges::count_if(
       directory_.links(), [](const auto& each) { return hunt_of(*each).phase == Phase::kHunting; });
@@ -154,7 +157,7 @@ bool PortHunt::answers(const Link& link) const {
          (link.unanswered < 2 || context_.now - link.route_heard < kLostAfter);
 }
 
-// A card that has been hunted on before may be a dead member's.
+// A card that an earlier hunt has already used may be a dead member's, so only a newer one counts.
 bool PortHunt::names_us(const Link& link) const {
   return link.card.details.version > hunt_of(link).spent_version &&
          link.profile().partners.names(identity_.contact().boot);
@@ -189,7 +192,8 @@ bool PortHunt::review(std::span<const MemberId> needed, bool is_anchor) {
   return by_rendezvous;
 }
 
-// Hunts come first, or a home that had met eight phones could agree to no ninth.
+// Hunts under way are listed first. Otherwise a member that had connected to eight phones would
+// have no room to agree to a ninth.
 void PortHunt::list_partners() {
   partners_ = Partners{identity_.contact().boot};
   for (const bool met : {false, true}) {
@@ -331,8 +335,8 @@ void PortHunt::step(Link& link) {
   }
 }
 
-// It is under no key, since a link's datagrams are numbered and these would read as loss. A hit
-// only earns a probe, which proves the route.
+// A try is not encrypted, since a link's datagrams are numbered and the tries that miss would count
+// as loss. A hit only causes a probe, which proves the route.
 void PortHunt::send(const Link& link, const Address& to) {
   std::array<uint8_t, kTryBytes> bytes;
   Writer out(bytes);

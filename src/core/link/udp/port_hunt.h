@@ -18,24 +18,25 @@ namespace lanternhall::link {
 class PortHunt {
  public:
   static constexpr uint16_t kSockets = 256;
-  // Each further socket saves the other side tries, and those of the anchors are what runs out.
+  // Each further socket saves the other side some tries, and an anchor's tries are what runs out
+  // first.
   static constexpr uint16_t kSocketsForAFirstPath = 512;
-  // In any 30 s, whatever the restarts. Some NATs hold only 2,000 for one customer.
+  // The limit for any 30 s, even across restarts. Some NATs hold only 2,000 for one customer.
   static constexpr size_t kMostMappings = 1700;
 
   PortHunt(Context& context, const Identity& identity, Directory& directory, Sender& sender,
            Paths& paths);
 
-  // Asks, agrees and gives up. `needed` are the members that it is worth reaching directly. True if
-  // a member who can learn of that only at the rendezvous was named.
+  // Asks for hunts, agrees to them and gives them up. `needed` lists the members that are worth
+  // reaching directly. Returns true if it has named a partner that can learn of that only at the
+  // rendezvous.
   bool review(std::span<const MemberId> needed, bool is_anchor);
   const Partners& partners() const { return partners_; }
   bool hunting() const { return due_ != kNever; }
 
   void on_timer();
   Time deadline() const { return due_; }
-  // One of the other side's tries came through.
-  // False if it belongs to no hunt.
+  // One of the other side's tries has arrived. Returns false if it belongs to no hunt.
   bool on_hit(const Address& from, ByteView datagram);
   bool is_open(uint16_t socket) const;
 

@@ -5,7 +5,7 @@
 namespace lanternhall::link {
 namespace {
 
-// Past a home's router, then past a carrier's NAT too.
+// Hop limits that take a datagram past a home's router, and then past a carrier's NAT too.
 constexpr std::array<uint8_t, 2> kOpeningHops{2, 4};
 
 // Linux forgets an unanswered flow after 30 s. Each end calls once in a cycle, half a cycle after

@@ -6,13 +6,15 @@
 
 namespace lanternhall::link {
 
-// How far punches toward one member's NAT may travel.
+// Decides how far hole punches toward one member's NAT may travel.
 //
 // A router that accepts strangers' packets, as plain Linux does, records a punch that arrives
-// before its own side has sent. That takes the port for 30 s, and every retry keeps it taken. So
-// whoever starts is the opener, whose first punches end a few hops out, and the caller goes all the
-// way once it has been told to. If a router refuses a punch all the same, the two take turns: one
-// keeps its own mapping open and sends no further, until the other's router has forgotten.
+// before its own side has sent anything. That blocks the port for 30 s, and every retry keeps it
+// blocked. So the side that starts sends its first punches with a low hop limit, which only opens
+// its own NAT. The other side punches all the way once it has been told to.
+//
+// If a router refuses a punch all the same, the two sides take turns. One keeps its own mapping
+// open and sends no further, until the other's router has forgotten.
 class Puncher {
  public:
   // The other end has been told of this peer, so its NAT is open.

@@ -17,7 +17,7 @@ struct Hunt {
   uint16_t opened = 0;
   uint16_t tried = 0;
   uint8_t walks = 0;           // each starts a port further on, so as to repeat no try
-  uint32_t spent_version = 0;  // of the last card of its that a hunt rested on
+  uint32_t spent_version = 0;  // the version of its last card on which a hunt was based
   Address found;               // worth trying for as long as a NAT keeps it
   Time found_at = kLongAgo;
   Time greeted_at = kLongAgo;
@@ -30,12 +30,14 @@ struct Traversal final : CarrierState {
   Hunt hunt;
 };
 
-// Then a browser makes the connection, and crosses the NATs by itself.
+// Whether either end is a page. A browser then makes the connection, and crosses the NATs by
+// itself.
 inline bool is_or_meets_page(const Details& ours, const Address& other) {
   return gateway::is_page(ours.outside) || gateway::is_page(other);
 }
 
-// Where its NAT is. A card does not say that until someone outside has seen its member.
+// The public address of the link's NAT. A card does not have that until someone outside has seen
+// its member.
 inline const Address& outside_of(const Link& link) {
   const Address& on_card = link.card.details.outside;
   return is_private_v4(on_card) && is_public(link.hint) && is_ipv4(link.hint) ? link.hint : on_card;
