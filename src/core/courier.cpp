@@ -125,7 +125,8 @@ void Courier::on_message(const Contact& from, Reader& body) {
   if (!is_in_call(from.id)) return;
   if (const auto known = std::ranges::find(held_, message.name, &Held::name); known != held_.end())
     known->handing(from.id).again_at = kNever;
-  // Its author's join may be on its way, and the neighbour then tries again.
+  // A message from an unknown author is not acknowledged. Its join may be on its way, and the
+  // neighbour then tries again.
   if (kind == Kind::kGot || !is_in_call(message.name.author)) return;
   Message got(Channel::kCourier, Priority::kRoutine);
   Encoder{got}(Kind::kGot, message.name);

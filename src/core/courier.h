@@ -30,7 +30,7 @@ class Courier {
   void on_message(const Contact& from, Reader& body);
   Time deadline() const { return next_round_; }
   void on_timer();
-  // The peer stops.
+  // Call this when the peer stops.
   void close();
 
  private:
@@ -49,7 +49,7 @@ class Courier {
   struct Held {
     Name name;
     MemberId to = kNobody;
-    bool is_receipt = false;  // whose body names the message
+    bool is_receipt = false;  // it acknowledges the private message that its body names
     Bytes body;
     Time expires;
     std::vector<Handing> handings;
@@ -75,7 +75,7 @@ class Courier {
   std::set<Name> seen_;
   std::vector<std::pair<Name, Time>> seen_until_;  // oldest first
   std::map<MemberId, RateLimit> paces_;            // by neighbour
-  std::map<MemberId, Name> latest_;                // that each author has sent to everyone
+  std::map<MemberId, Name> latest_;  // the latest message that each author has sent to everyone
   RateLimit own_pace_;
   uint64_t last_number_ = 0;
   Time next_round_ = kNever;

@@ -22,11 +22,11 @@ class DeviceBoard {
 
   void review(const link::Directory& directory, const Roster& roster,
               std::span<const MemberId> silent, Driver& driver);
-  // As last told.
+  // That member's entry, as it was last reported to the application.
   Entry of(MemberId member) const;
 
  private:
-  std::vector<Entry> unusual_;  // only those who have a device off, or are not all there
+  std::vector<Entry> unusual_;  // only members with a device off, or who are away or silent
   IdIndex index_;
 };
 

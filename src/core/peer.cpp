@@ -20,7 +20,8 @@ constexpr Duration kThaw = 50ms;
 constexpr Duration kLongFreeze = 4s;
 
 uint64_t seed_from(const Secret& entropy) {
-  // Draws show on the wire, so the seed is a fold of the entropy and not a piece of it.
+  // Random draws can be seen on the wire, so the seed is folded from all of the entropy and is not
+  // a piece of it.
   Reader in(entropy);
   uint64_t seed = 0;
   while (in.remaining() > 0) seed ^= in.fixed<uint64_t>();
@@ -53,7 +54,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   template <class Input>
   void handle(Time now, Input input) {
     if (stopped()) return;
-    // Some timer is always due well within that.
+    // A long gap between inputs means that the process was frozen, since some timer is always due
+    // much sooner.
     const Duration freeze = status.begun() ? now - context.now : Duration{};
     if (freeze > media::kPlayable) context.thawed_at = now + kThaw;
     context.now = std::max(context.now, now);
@@ -108,7 +110,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     media.on_devices_changed(before);
   }
 
-  // As at a mute, the devices go off, so that none goes live with the floor before its owner knows.
+  // A limit on speech switches the devices off, as a mute does, so that none goes live when this
+  // member is given the floor before its owner knows.
   void follow_limit_on_speech() {
     const bool is_in_audience = log.view().is_in_audience(links.self().id);
     if (is_in_audience == context.gate.is_in_audience()) return;
@@ -224,7 +227,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
 
   bool beats_slowly() const override { return tree.upstream().beats_slowly(); }
 
-  // After the end, a wait for sleepers to take over would only hold off the next meeting.
+  // Once the meeting has ended, waiting for sleeping members to take over would only delay the next
+  // meeting.
   bool is_last() const {
     const auto is_heard = [this](const Member& member) {
       const Contact* contact = links.find(member.id);
@@ -308,7 +312,7 @@ void Peer::submit(Time now, const Request& request) {
   const bool is_for_tree =
       request.kind == RequestKind::kMove || request.kind == RequestKind::kTransferHost;
   if (parts_->stopped()) {
-    // The log may know it for a retry.
+    // The log may recognise the request as a retry, and answer it.
     if (!is_for_tree && request.kind != RequestKind::kMessage) return parts_->log.submit(request);
     parts_->context.driver.notify(Refused{request.id, "this peer is no longer in the call"});
     return;

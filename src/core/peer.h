@@ -35,34 +35,35 @@ class Peer {
 
   void submit(Time now, const Request& request);
   void publish(Time now, const MediaPacket& packet);
-  // Of that member's camera and screen. False if it sends no video.
+  // Asks for keyframes of that member's camera and screen. Returns false if it sends no video.
   bool request_keyframe(Time now, MemberId speaker);
   void watch(Time now, Watching watch);
-  // What goes on was off until now, or until `since` if that is earlier. Packets that were taken in
-  // before then are not sent.
+  // A device that is switched on counts as having been off until now, or until `since` if that is
+  // earlier. Packets that were taken in before then are not sent.
   void set_devices(Time now, Devices devices, Time since = kNever);
-  // Its encoder has said goodbye, or has begun again.
+  // The screen's encoder has sent an RTCP BYE, or has begun again.
   void set_screen_ended(Time now, bool ended);
-  // Withdraws part of what is kept of this peer's screen for those who lack it. Asks of each packet
-  // in turn, and the first that stays must open a keyframe.
+  // Withdraws part of this peer's stored screen, which is kept for members who lack its picture.
+  // `stays` is asked about each packet in turn, and the first that stays must start a keyframe.
   void sift_screen(Time now, const std::function<bool(ByteView)>& stays);
-  // Meanwhile no further request goes to the log.
+  // While `holds` is set, no further request goes to the log.
   void hold_requests(Time now, bool holds);
-  // A person or an encoder is attached, so this member is no mere listener though it is quiet.
+  // Says that a person or an encoder is attached, so this member is more than a listener even while
+  // it is quiet.
   void expect_voice();
-  // Meanwhile all devices count as off.
+  // While the member is away, all its devices count as off.
   void set_away(Time now, bool away, Time since = kNever);
   // For a phone, or a tab that is hidden or stalls: it then relays or hosts only when nobody else
   // can.
   void set_last_resort(Time now, bool last_resort);
-  // So many, sent and received together, would fill the processor. It then offers no more room than
-  // it can feed.
+  // Sets how many datagrams a second, sent and received together, would fill the processor. The
+  // peer then offers no more room for children than it can feed.
   void set_processor(Time now, uint32_t datagrams_per_second);
   // Hands over, then ends in PeerState::kLeft within 3 s, unless its leave is extended.
   void leave(Time now);
   const OwnDeparture& departure() const;
-  // Gives away children, the host role and its seat. Any later network_changed() takes duties
-  // again.
+  // Gives away this peer's children, its host's role and its seat. After any later
+  // network_changed(), it takes duties again.
   void prepare_to_sleep(Time now);
   bool ready_to_sleep() const;
   // For a tab that is about to be closed or reloaded, and has no time to leave. It counts as a
@@ -70,7 +71,8 @@ class Peer {
   void announce_closing(Time now);
   void set_local_addresses(std::vector<Address> addresses,
                            const std::array<Address, 2>& default_sources = {});
-  // Unlike network_changed(), it ends no sleep: addresses also go as a machine suspends.
+  // Unlike network_changed(), this does not end a sleep, since addresses also disappear as a
+  // machine suspends.
   void look_for_paths(Time now);
   void network_changed(Time now);
   // That address answered a datagram with "port unreachable".
@@ -82,7 +84,7 @@ class Peer {
 
   MemberId id() const;
   PeerState state() const;
-  // It has caught up with the orders from before this run.
+  // This run has caught up with the orders from before it began.
   bool may_send() const;
   const SendGate& gate() const;
   // Empty until the member's join has been applied here.
@@ -90,7 +92,7 @@ class Peer {
   // kNobody if no member has that name.
   MemberId id_of(std::string_view name) const;
   PeerStats stats() const;
-  // To each member that has been heard in the last few seconds.
+  // The paths to all members that have been heard in the last few seconds.
   std::vector<PathSummary> paths() const;
   const MeetingState& meeting() const;
   // What the next media packet will touch, for a driver that runs more peers than its cache holds.

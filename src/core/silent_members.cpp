@@ -11,13 +11,14 @@ namespace {
 
 constexpr Duration kRound = 40ms;
 constexpr Duration kOverdueAfter = tree::kReportInterval + 100ms;
-// The root asks down the tree for a member that this many rounds of hails have not roused.
+// If a member has not answered this many rounds of hails, the root asks for it down the tree.
 constexpr Duration kAskAfter = 3 * kRound;
 // At 20% loss each way, that many hails in a row go unanswered five times in a million.
 constexpr Duration kSilentAfter = 12 * kRound;
 // A root whose own link is failing finds everyone overdue, and must not add to its load.
 constexpr size_t kHailsPerRound = 4;
-// While a list is changing or asks for somebody, and while it stands.
+// A list is repeated at the first interval while it is changing or asks for somebody, and otherwise
+// at the second.
 constexpr Duration kTellNewsEvery = 2 * kRound;
 constexpr Duration kTellEvery = 250ms;
 // A list that the parent does not repeat is out of date, and is checked.
@@ -115,7 +116,8 @@ void SilentMembers::judge(const Roster& roster) {
   believe(std::move(silent));
 }
 
-// They take turns, and the silent get only what is left.
+// Overdue members take turns at being hailed, and those already found silent get only the turns
+// that are left.
 void SilentMembers::hail_overdue() {
   const Time now = context_.now;
   std::ranges::sort(overdue_, {}, [](const Overdue& one) {

@@ -21,7 +21,8 @@ class SilentMembers {
   SilentMembers(Context& context, Transport& transport)
       : context_(context), transport_(transport) {}
 
-  // It is run beside the other timers, and sets one of its own only while somebody is in doubt.
+  // This runs along with the other timers, and has a deadline of its own only while somebody is in
+  // doubt.
   Time deadline() const { return in_doubt_ ? next_round_ : kNever; }
   bool due() const { return context_.now >= next_round_; }
   void run(const Roster& roster);
@@ -55,7 +56,7 @@ class SilentMembers {
   Transport& transport_;
   Time next_round_ = kLongAgo;
 
-  // As the root, or alone.
+  // These are used while this peer is the root, or is alone.
   Time watching_since_ = kNever;
   bool alone_ = false;
   std::vector<MemberId> silent_before_alone_;
@@ -63,7 +64,7 @@ class SilentMembers {
   std::vector<Overdue> overdue_;
   std::map<MemberId, Time> heard_afar_;  // by way of the tree, lately
 
-  // As a member that the root has missed.
+  // These are used while the root has missed this peer.
   Time missed_at_ = kLongAgo;    // it last found itself on a list
   Time answered_at_ = kLongAgo;  // it last said that it is here
   Time reached_at_ = kLongAgo;   // the root last answered that

@@ -10,9 +10,9 @@ using media::kFreshWithin;
 constexpr Duration kRecoveringAfter = 500ms;
 // The promise is 6 s. The rest is margin for a late timer and a slow reader.
 constexpr Duration kDisconnectedAfter = 5s;
-// One syllable between two silences is no recovery.
+// Media must flow for this long to count as a recovery. One syllable between two silences does not.
 constexpr Duration kSteadyFor = 400ms;
-// A host that lasts this long has served, though nothing was asked of it.
+// A host that lasts this long counts as having worked, even if nothing was asked of it.
 constexpr Duration kTimeToServe = 1s;
 // A queue this long is a large part of why speech is late.
 constexpr Duration kTellingQueue = 150ms;
@@ -38,7 +38,8 @@ void Status::review() {
   announce(derive());
 }
 
-// Each thing that a peer needs is dated by when it last had it, and never by when it found out.
+// Each thing that a peer needs is dated by when the peer last had it, and not by when it noticed
+// the loss.
 bool Status::is_overdue(Time last_had) const {
   return last_had <= context_.now - kDisconnectedAfter;
 }
@@ -93,8 +94,9 @@ void Status::note_host() {
   if (is_overdue(hosted_at_)) served_at_ = now;
 }
 
-// Each brings word of an able host, which would put off `disconnected` for as long as they come.
-// One is no sign of trouble, since the winner of an election may hand over to the root at once.
+// Each new host announces itself as able, so a series of hosts that all give up would put off
+// `disconnected` for ever. One such host is no sign of trouble, since the winner of an election may
+// hand over to the root at once.
 bool Status::hosts_only_give_up() const {
   const Time now = context_.now;
   const bool newest_may_last = now - std::max(host_seen_at_, term_since_) < kRecoveringAfter;
@@ -110,7 +112,8 @@ PeerState Status::derive() const {
   const bool caught_up = !call_.roster().members().empty() && call_.incarnation != 0;
   if (is_overdue(call_.minority_since) || is_speech_overdue()) return PeerState::kDisconnected;
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
-  // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
+  // While this peer was the root, its own beacons made it seem fed, although it heard nothing in
+  // time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
   if (is_overdue(in_touch_at_)) return PeerState::kDisconnected;
   if (is_overdue(started_) && (!hosted || is_overdue(fed_at_))) {

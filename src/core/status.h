@@ -10,10 +10,12 @@
 
 namespace lanternhall {
 
-// The state that the application is told, derived here alone, from what really reaches this peer.
-// It is `connected` while a root's packets arrive fresh, that tree hears this peer, and it has the
-// events of a host in the same tree that can acknowledge, and does answer this peer's chat. Any
-// part of a split call has a root, so the first alone proves little.
+// Derives the state that the application is told, from what really reaches this peer.
+//
+// The state is `connected` while all of these hold: a root's packets arrive fresh, that root's tree
+// hears this peer, and this peer has the events of a host in the same tree that can acknowledge and
+// does answer its chat. Fresh packets alone prove little, because every part of a split call has a
+// root.
 class Status {
  public:
   Status(Context& context, const Links& links, const CallView& call, const HostTrouble& trouble,

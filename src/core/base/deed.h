@@ -4,8 +4,8 @@
 
 namespace lanternhall {
 
-// Whose a call is, and who started it. Both moderate from the start, and every other moderator's
-// right leads back to one of them. Calls from before release 0.6 have no deed.
+// Names a call's owner and its founder. Both are moderators from the start, and every other
+// moderator's right leads back to one of them. Calls from before release 0.6 have no deed.
 struct Deed {
   PublicKey owner{};
   MemberId founder = kNobody;

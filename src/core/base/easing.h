@@ -19,12 +19,13 @@ class Easing {
     Time due;
   };
 
-  // How long the last item to be let go was held.
+  // How long the last released item was held.
   Duration applied() const { return applied_; }
   bool active() const { return target_ > Duration{} || holding(); }
   Time deadline() const { return holding() ? line_->front().due : kNever; }
 
-  // Zero holds back nothing more. What is held keeps its time, unless it is flushed.
+  // With a lag of zero, nothing more is held back. Items that are already held keep their times,
+  // unless they are flushed.
   void aim_for(Duration lag) {
     target_ = std::max(lag, Duration{});
     if (lag > Duration{}) return;

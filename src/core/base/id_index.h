@@ -13,7 +13,7 @@ namespace lanternhall {
 // in that vector, and stays empty while the vector is short enough to search.
 class IdIndex {
  public:
-  // After items have been appended.
+  // Call this after items have been appended.
   void extend(const auto& items, const auto& id_of) {
     if (items.size() <= kMostSearched) return;
     if (2 * items.size() > slots_.size()) {
@@ -27,7 +27,7 @@ class IdIndex {
     }
   }
 
-  // After any other change of their places.
+  // Call this after any other change to the items' places.
   void rebuild(const auto& items, const auto& id_of) {
     slots_.clear();
     extend(items, id_of);

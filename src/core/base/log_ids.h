@@ -11,7 +11,8 @@ using Position = uint64_t;
 // A call that is reopened goes on under a new history. The first is 0, and a later one is greater.
 using HistoryId = uint64_t;
 
-// A vote belongs to one run of a member, because a later run may have lost what that one stored.
+// One run of one member. A seat in the council belongs to a run and not to the member, because a
+// later run may have lost what that one stored.
 struct Seat {
   MemberId member = kNobody;
   BootId boot{};

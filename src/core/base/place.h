@@ -21,7 +21,8 @@ struct Place {
   MemberId root = kNobody;
   // May be the root next, and gets the speakers' audio meanwhile.
   MemberId backup = kNobody;
-  // Follows the backup in turn. Every member keeps a direct link to these three.
+  // Comes after the backup in the line of succession. The root, the backup and this member are the
+  // hubs.
   MemberId next_in_turn = kNobody;
 
   bool is_root = false;

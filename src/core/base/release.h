@@ -19,7 +19,7 @@ struct Release {
   static constexpr Release of(uint32_t major, uint32_t minor, uint32_t patch) {
     return {(major * kParts + minor) * kParts + patch - kFirst};
   }
-  // Nothing unless to_string() could have written it.
+  // Returns nothing unless to_string() could have written that text.
   static std::optional<Release> parse(std::string_view text);
 
   friend auto operator<=>(const Release&, const Release&) = default;
@@ -29,7 +29,7 @@ struct Release {
   static constexpr uint32_t kFirst = 6 * kParts;
 };
 
-// Of this program.
+// The release of this program.
 Release this_release();
 // Such as "0.6.0".
 std::string to_string(Release release);

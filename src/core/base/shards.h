@@ -11,7 +11,7 @@
 // another thread. The simulator gives a server one shard.
 namespace lanternhall {
 
-// Of a real server. Its store and its partners' journals depend on this.
+// The number of shards in a real server. Its store and its partners' journals depend on this.
 inline constexpr size_t kShards = 16;
 
 // A server that is behind on its input puts off the costly work that newcomers bring.

@@ -24,8 +24,8 @@ constexpr Duration scaled(Duration duration, double factor) {
 constexpr double to_ms(Duration duration) { return static_cast<double>(duration.count()) / 1e3; }
 constexpr double to_seconds(Duration duration) { return to_ms(duration) / 1e3; }
 
-// The holder's share of a lease. It ends before the granter's even while both clocks are being
-// slewed, which chrony does by up to a twelfth.
+// How long the holder of a lease may use it. That ends before the granter's lease does, even while
+// both clocks are being slewed, which chrony does by up to a twelfth.
 constexpr Duration less_drift(Duration lease) { return lease - lease / 6; }
 
 // The earliest instant at which a part has asked to run again.

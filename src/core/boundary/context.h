@@ -23,10 +23,10 @@ struct Context {
   SendGate gate;
   OwnDeparture departure;
   bool capped = false;       // the application limits the rate of what it receives
-  bool last_resort = false;  // as in Profile
+  bool last_resort = false;  // see Profile::last_resort
   DataUse data_use = DataUse::kNormal;
-  uint32_t datagrams_per_second = 0;  // that would fill its processor, if it knows
-  bool holds_log = false;             // any of the call's
+  uint32_t datagrams_per_second = 0;  // how many would fill its processor, or 0 if unknown
+  bool holds_log = false;             // it holds some of the call's log
   Place place;
   Time thawed_at = kLongAgo;
 

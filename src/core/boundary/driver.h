@@ -26,18 +26,20 @@ class Driver {
     send(to, datagram, Cargo::kControl);
   }
   virtual void close_socket(uint16_t /*spare*/) {}
-  // So many mappings of port hunts may stand. The next run needs that, in its PeerConfig.
+  // This many NAT mappings of port hunts may still exist. The driver must store that, and pass it
+  // to the next run in PeerConfig.
   virtual void keep_mappings(uint32_t /*count*/) {}
-  // Likewise, and stored before any later write.
+  // The driver must pass these to the next run too, and store them before any later write.
   virtual void keep_applied_requests(const Bytes& /*requests*/) {}
   // Answered later by Peer::handle_write_done.
   virtual void write(DiskWrite write) = 0;
   // Answered later by Peer::handle_read_done, in order, with as much as could be read.
   virtual void read(const DiskRead& /*read*/) {}
   virtual void deliver(MemberId speaker, const MediaPacket& packet) = 0;
-  // A packet that was delivered before its screen left `showing`, and is of its picture again.
+  // Names a packet that was delivered before its screen left `showing`, and that is part of the
+  // screen's picture again.
   virtual void recall(MemberId /*speaker*/, const MediaPacket& /*packet*/) {}
-  // A repeat of one that was delivered for the picture that is being shown.
+  // Names a repeat of a packet that was already delivered for the picture that is being shown.
   virtual void remind(MemberId /*speaker*/, ByteView /*payload*/) {}
   // That member's camera has lost its tile here, so the gap that follows is no fault.
   virtual void put_away(MemberId /*camera*/) {}
@@ -46,8 +48,8 @@ class Driver {
   virtual uint64_t taken_through() const { return UINT64_MAX; }
   // Unix time, from a clock that may have been set since the start.
   virtual std::optional<Duration> date() const { return std::nullopt; }
-  // The log holds this run's join. So its name is right, and so is its invite, but for what an
-  // InviteReplaced says. It may be repeated.
+  // The log has this run's join. That confirms its name and its invite, apart from what an
+  // InviteReplaced says. This may be called more than once.
   virtual void confirm_entry() {}
   // Trouble that the user should hear of, though the call goes on.
   virtual void warn(std::string_view /*text*/) {}

@@ -25,7 +25,7 @@ enum class PeerState : uint8_t {
 struct StateChanged {
   PeerState state = PeerState::kJoining;
   std::string why;               // set with kDisconnected
-  bool needs_reopening = false;  // and the cause is one that only `reopen` or the operator mends
+  bool needs_reopening = false;  // the cause is one that only `reopen` or the operator can mend
   std::vector<std::string> reopening_waits_for;  // absent members, once this peer has asked for it
 };
 
@@ -136,9 +136,9 @@ struct MessageCame {
   bool is_private = false;
 };
 
-// A line of chat that cannot be stored just now. It is told of once as it arrives, and once more
-// when its fate is known: just before its Applied, or once its author can never save it.
-// In between comes kUnknown, as soon as this peer may never learn that.
+// A line of chat that cannot be stored at the moment. The application is told of it once when it
+// arrives, and again when its fate is known. That is just before its Applied, or once its author
+// can no longer save it. If this peer may never learn the fate, kUnknown comes in between.
 struct UnsavedLine {
   enum class Fate : uint8_t { kWaiting, kSaved, kLost, kUnknown };
   enum class Loss : uint8_t { kAuthorGone, kRefused, kForgotten };
@@ -158,7 +158,7 @@ constexpr std::string_view word_for(UnsavedLine::Loss why) {
 // Whose media is held back by a mute or kick that is yet to be applied.
 struct UnsavedMutes {
   std::vector<std::string> names;
-  // The author of a new one that is of this peer, though its unmute may have come with it.
+  // The author of a new mute of this peer. Its unmute may have arrived together with it.
   std::string self_muted_by;
 };
 
@@ -203,15 +203,15 @@ constexpr std::string_view word_for(OrderApplied::Kind kind) {
   return kWords[static_cast<size_t>(kind)];
 }
 
-// The event with that index asks this member to switch its microphone off. It may be an old one.
+// The event with that index tells this member to switch its microphone off. It may be an old event.
 struct MicrophoneMuted {
   uint64_t index = 0;  // 0 while the order is not yet saved
   std::string by;
-  bool came_ahead = false;     // it was told of then, and only its index is news
+  bool came_ahead = false;     // it was already announced while unsaved, so only its index is new
   bool is_whole_mute = false;  // so camera and screen go off too
 
-  // No moderator asks: this member has heard nobody for 30 s, or its meeting has ended without it.
-  // Camera and screen go off too.
+  // No moderator gave the order. This member has heard nobody for 30 s, or its meeting has ended
+  // without it. Its camera and screen go off too.
   bool is_by_absence() const { return by.empty(); }
 };
 
@@ -220,14 +220,15 @@ struct Acked {
   std::optional<uint64_t> index;
 };
 
-// The request will never be acknowledged. Nor does it ever take effect, unless it says so.
+// The request will never be acknowledged. It never takes effect either, unless `may_have_applied`
+// is set.
 struct Refused {
   RequestId request = 0;
   std::string why;
   bool may_have_applied = false;  // or may yet: it was sent, and this peer cannot learn its fate
 };
 
-// Why the fate is not known of a microphone mute that the log has refused.
+// The reason why the fate of a microphone mute is unknown, although the log has refused it.
 inline constexpr std::string_view kMayHaveBeenObeyed =
     "it was not stored, but may have switched microphones off while it waited";
 

@@ -25,7 +25,8 @@ struct Watching {
   uint32_t tile_height = 0;
 };
 
-// Another member has stopped or restarted one of them. All start with all on.
+// Another member has switched one of its devices off or on. Every member starts with all of them
+// on.
 struct DevicesChanged {
   std::string name;
   Devices devices;
@@ -38,7 +39,7 @@ struct Availability {
   friend bool operator==(const Availability&, const Availability&) = default;
 };
 
-// Of another member. All start with neither.
+// Another member's availability has changed. Every member starts as neither away nor silent.
 struct PresenceChanged {
   std::string name;
   Availability availability;

@@ -53,7 +53,7 @@ enum class RequestKind : uint8_t {
 // As the target of kReopen: it does not wait for absent members.
 inline constexpr std::string_view kForce = "force";
 
-// It is stored and deleted as chat.
+// Whether the request is stored and deleted as chat is.
 constexpr bool has_text(RequestKind kind) {
   return kind == RequestKind::kChat || kind == RequestKind::kPost;
 }
@@ -64,7 +64,8 @@ constexpr bool takes_text(RequestKind kind) {
 }
 
 using RequestId = uint64_t;
-// Is the same for a request and its retry by a later run, and otherwise as good as random.
+// A token is the same for a request and for its retry by a later run, and is otherwise as good as
+// random.
 using RequestToken = uint64_t;
 inline constexpr size_t kRequestsRemembered = 10'000;
 
@@ -74,8 +75,9 @@ struct Request {
   RequestKind kind = RequestKind::kChat;
   std::string target;  // a member's name
   std::string text;
-  MemberId meant = kNobody;  // if given, an order is refused unless its name still leads there
-  RequestToken token = 0;    // 0 if it is never retried
+  // If given, an order is refused unless its name still belongs to this member.
+  MemberId meant = kNobody;
+  RequestToken token = 0;  // 0 if it is never retried
   bool may_be_retry = false;
   std::string account;     // in place of a target, for an order about whoever has its grant
   uint64_t vote = 0;       // of a kVote: the index of the event that opened it

@@ -51,7 +51,8 @@ class IpsecMbGcm final : public Gcm {
 
   bool open(const Nonce& nonce, ByteView header, std::span<uint8_t> text, Tag tag) override {
     gcm_context_data scratch;
-    // The library only works out the tag. Were it to refuse the call, this one could not match.
+    // The library only computes the tag, and does not compare it. The buffer starts as the tag's
+    // complement, so that it cannot match if the library refuses the call.
     std::array<uint8_t, kTagBytes> expected;
     std::ranges::transform(tag, expected.begin(), std::bit_not{});
     routines_.decrypt(&key_, &scratch, text.data(), text.data(), text.size(), nonce.data(),

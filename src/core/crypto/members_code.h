@@ -9,8 +9,8 @@
 namespace lanternhall {
 
 // Behind a lobby or a lock, the invite's code only names the members' room at the rendezvous. It
-// admits nobody, and users are never shown it. It says so itself, since a state folder's invite is
-// shown before its log is read.
+// admits nobody, and users are never shown it. Such a code begins with this mark, because a state
+// folder's invite is shown before its log has been read.
 inline constexpr std::array<uint8_t, 8> kMembersCodeMark{'m', 'e', 'm', 'b', 'e', 'r', 's', 0};
 
 inline Secret as_members_code(Secret code) {

@@ -6,7 +6,8 @@ namespace lanternhall::discovery {
 namespace {
 
 constexpr Duration kSendEvery = 200ms;
-// A parent forgets a child that it has dropped for a moment.
+// A child asks for changes again at this interval, since a parent forgets a child that it has
+// dropped even for a moment.
 constexpr Duration kAskEvery = 4s;
 // A change may reach one parent this much sooner than another.
 constexpr Duration kSpreadsWithin = 4s;

@@ -6,8 +6,9 @@
 
 namespace lanternhall::discovery {
 
-// In a sparse call, a member tells only its neighbours that its card has changed, as when its
-// microphone goes off. The root is one of those, and the change flows from there down the tree.
+// Spreads changes of members' cards in a call where not all members are linked directly. A member
+// tells only its neighbours that its card has changed, for example when its microphone goes off.
+// The root is one of those, and the change flows from there down the tree.
 class CardChanges {
  public:
   CardChanges(Context& context, link::Directory& directory, link::Sender& sender,
@@ -18,14 +19,14 @@ class CardChanges {
         invites_(invites),
         current_at_(context.now) {}
 
-  // A few times a second.
+  // Call this a few times a second.
   void review();
   void on_timer();
   Time deadline() const;
 
   void on_wanted(const link::Link& child, Reader& body);
   void on_changes(link::Link& parent, Reader& body);
-  // Cards have come, which may be older than changes that came before them.
+  // Call this when cards have arrived. They may be older than changes that arrived before them.
   void apply_early_changes();
 
  private:

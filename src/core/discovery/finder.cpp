@@ -10,7 +10,7 @@ namespace {
 static_assert(link::Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
 
 constexpr Duration kFindingHoldsFor = Obstacles::kFindingHoldsFor;
-// One that is listed under another secret writes again within this.
+// A member that is listed under another secret writes to the server again within this time.
 constexpr Duration kUnlistedHoldsFor = 3s;
 constexpr Duration kSoughtFor = 1s;
 constexpr Duration kDoorKnownFor = 5s;
@@ -18,7 +18,7 @@ constexpr Duration kKeeperAnswersWithin = 1500ms;
 // An introduced member gets this long to open its NAT, counted from when this peer asked.
 constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
-// Its sender does not stay for an answer.
+// A withdrawal is sent twice, since its sender does not stay for an answer.
 constexpr int kCopiesOfAWithdrawal = 2;
 // A newcomer that is fed later than this cannot tell whether others are still coming.
 constexpr Duration kCrowdLasts = 8s;
@@ -85,7 +85,8 @@ bool has_its_hands_full(const Contact& self, const Place& place, const link::Dir
 
 }  // namespace
 
-// Such a member has the server's public address. Its port is a guess, which most routers make true.
+// A member on the server's machine or behind its router has the server's public address. Its port
+// is a guess, which is right for most routers.
 Address as_seen_from_here(Address listed, const Address& server, const Address& own) {
   const bool on_its_machine = link::is_own_machines(listed) && !link::is_own_machines(server);
   const bool behind_its_router = link::is_private_v4(listed) && is_ipv4(server) &&
@@ -200,9 +201,10 @@ void Finder::check_on_open_anchors() {
   }
 }
 
-// The door may have closed unknown to this peer, whose room would then be the strangers'. One who
-// has been away waits to be told, and is meanwhile only introduced to those who are listed. One who
-// has stayed with the others gives the keeper a moment, since a call must be found without it too.
+// The door may have closed without this peer knowing, and its room would then be the one that
+// strangers see. A member that has been away waits to be told, and is meanwhile only introduced to
+// those who are listed. One that has stayed with the others waits only a moment for the keeper,
+// since a call must be found even without one.
 bool Finder::doubts_door() const {
   const GuestTable& guests = directory_.guests();
   // Whoever is listed in its room has made sure of the door.
@@ -212,7 +214,7 @@ bool Finder::doubts_door() const {
          (guests.is_uninformed || client_.answered_since() > context_.now - wait);
 }
 
-// A kicked person holds the code that was before.
+// The call moves to a new room when its code changes, since a kicked person holds the old code.
 void Finder::follow_code() {
   if (code_ == letters_.code_of_room()) return;
   code_ = letters_.code_of_room();
@@ -238,12 +240,13 @@ void Finder::review_role(bool alone, bool settled) {
   role_.hides = doubts_door();
   role_.seeking = alone || context_.now - sought_at_ < kSoughtFor;
   if (role_.seeking) knocker_.knock_if_due();
-  // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
+  // Members behind symmetric NATs can reach nobody else, so the only member without a NAT lists
+  // itself without waiting to be sure.
   const bool only_door = identity_.details().profile.nat == Nat::kOpen &&
                          !directory_.knows_open_member() &&
                          std::ranges::none_of(directory_.links(), is_open_door);
-  // Among the few that it knows, a newcomer in a crowd may take itself for an anchor, and push the
-  // root off the list. A root that is a page has enough to do without the door.
+  // A newcomer in a crowd knows few members, and may wrongly take itself for an anchor and push the
+  // root off the list. So the root lists itself again, unless it is a page, which has enough to do.
   const size_t known = directory_.contacts().size();
   if (std::exchange(known_, known) + kCrowd <= known && context_.place.is_root &&
       !identity_.details().profile.page) {
@@ -270,9 +273,9 @@ void Finder::review_role(bool alone, bool settled) {
   client_.set_role(role_);
 }
 
-// Three tabs cannot let a crowd in, and have no seats for it. So whoever has queued lists itself
-// once it is fed, until the next pushes it off the list. Its own seats are all free, so the next
-// newcomers need no second connection.
+// Three tabs cannot let a crowd in, and have no slots for it. So a newcomer that had to queue lists
+// itself as an anchor once it is fed, until the next one pushes it off the list. Its own slots are
+// all free, so the next newcomers need no second connection.
 bool Finder::takes_turn_at_door() {
   const Time now = context_.now;
   const Profile& own = identity_.details().profile;
@@ -312,10 +315,11 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
     ++context_.counters.replayed_dropped;
     return std::nullopt;
   }
-  // It may have missed that this room is to have the place of the last.
+  // The server may have missed that this room is to replace the last one.
   if (reply->full) send_withdrawals(client_.moves_told(*server));
   const Duration round_trip = context_.now - client_.asked_at(*server);
-  // They are told of this peer by its first request with a cookie, which may only now be leaving.
+  // The listed members are told of this peer by its first request with a cookie, which may only now
+  // be leaving.
   std::optional<Duration> opened_in;
   if (role_.seeking) {
     opened_in =
@@ -430,7 +434,7 @@ void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting
     found_own_identity_at_ = context_.now;
     if (!it_is_looking) return;
   }
-  // It goes on asking, and is introduced again.
+  // A busy page ignores a newcomer, which goes on asking and is introduced again.
   if (it_is_looking && (is_busy_page(self, context_.place, directory_) ||
                         has_its_hands_full(self, context_.place, directory_)))
     return;

@@ -8,8 +8,8 @@
 
 namespace lanternhall::discovery {
 
-// A rendezvous sees a member on its own machine, or behind its own router, at an address that is of
-// no use elsewhere. `own` is where it sees this peer.
+// A rendezvous sees a member on its own machine, or behind its own router, at an address that is
+// useless elsewhere. This corrects such an address. `own` is where the rendezvous sees this peer.
 Address as_seen_from_here(Address listed, const Address& server, const Address& own);
 
 // A peer's dealings with the rendezvous: finding the call while it hears no member, and keeping
@@ -24,24 +24,25 @@ class Finder {
     return std::max(client_.deadline(), role_.seeking ? asks_again_at_ : kLongAgo);
   }
 
-  // `alone`: no member is heard. `settled`: long enough in the call to know who else is in it.
+  // `alone` says that no member is heard. `settled` says that this peer has been in the call for
+  // long enough to know who else is in it.
   void review_role(bool alone, bool settled);
   void set_host(MemberId host) { host_ = host; }
   MemberId host() const { return host_; }
   bool is_anchor() const { return is_anchor_; }
-  // It is one of the first two anchors, or hears nobody who could be.
+  // This peer is one of the first two anchors, or hears nobody who could be one.
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
-  // For one who waits in the lobby: when it last knew that it still has to.
+  // For a peer in the lobby: when it was last told that it still has to wait.
   Time door_heard_at() const;
   // The same by lists that show nobody inside. It is kLongAgo again once one shows somebody.
   Time door_seemed_empty_at() const;
   bool is_behind_door_empty() const { return knocker_.have_all_gone(); }
   bool any_server_answers() const { return client_.any_server_answers(); }
-  // Its room, or whether it has a place there, is not what the log now asks for.
+  // This peer is not listed in the room, or in the way, that the log now calls for.
   bool is_misplaced() const {
     return code_ != letters_.code_of_room() || only_looks_ != knocker_.is_outside();
   }
-  // What the servers hold of this peer is out of date.
+  // Call this when this peer's address has changed, so that the servers' listing is out of date.
   void on_moved() { client_.hurry(); }
   void on_server_moved(size_t server);
   void on_reconnected(const Address& server) { client_.on_reconnected(server); }
@@ -52,16 +53,17 @@ class Finder {
   std::optional<link::Sighting> on_reply(ByteView datagram);
   void on_introduction(ByteView datagram);
   void on_delivery(const rendezvous::Delivery& delivery);
-  // For a letter of this peer's own identity, under any invite.
+  // Handles a letter that was sent under this peer's own identity, with any invite.
   void hear_duplicate(const LetterBody& letter);
 
-  // Has the servers called often for a while, as when no member is heard.
+  // Makes this peer ask the servers often for a while, as it does when it hears no member.
   void seek_members();
-  // `had_company`: it has reached members from its present address, so no NAT is to blame.
+  // `had_company` says that this peer has reached members from its present address, so that no NAT
+  // is to blame.
   std::string_view why_alone(bool had_company, std::string_view carriers_trouble) const;
 
  private:
-  // How this peer came by a card.
+  // How this peer learned of a member's card.
   struct Meeting {
     Address address;
     bool it_is_looking = false;
@@ -80,7 +82,7 @@ class Finder {
   bool takes_turn_at_door();
   bool is_queueing() const;
   void meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
-  // The same, for one that holds another code.
+  // Like meet(), but for a peer that holds another code.
   void hear(size_t server, const rendezvous::Delivery& delivery, bool is_listed);
   bool is_nobody_listed() const;
   void note_who_is_inside();
@@ -93,13 +95,13 @@ class Finder {
   link::Sender& sender_;
   link::Paths& paths_;
   Letters& letters_;
-  std::optional<Secret> code_;  // that it is listed under
+  std::optional<Secret> code_;  // the code under which this peer is listed
   Knocker knocker_{context_, directory_, letters_};
   Time nobody_inside_since_ = kNever;
   bool only_looks_ = false;
   RendezvousClient client_;
   RendezvousClient::Role role_;
-  std::vector<Address> seen_at_;    // by each server
+  std::vector<Address> seen_at_;    // where each server sees this peer
   std::vector<bool> shows_nobody_;  // likewise
   Time shown_list_at_ = kLongAgo;
   Time queued_since_ = kNever;     // when it was first shown every anchor, and a seeker besides
@@ -113,7 +115,7 @@ class Finder {
   Time found_own_identity_at_ = kLongAgo;
   Time found_other_code_at_ = kLongAgo;
   Time found_other_version_at_ = kLongAgo;
-  bool held_log_ = false;    // as its sealed identity says
+  bool held_log_ = false;    // as stated in its sealed identity
   bool was_inside_ = false;  // likewise
   bool found_older_ = false;
   Obstacles obstacles_{context_, identity_.details()};

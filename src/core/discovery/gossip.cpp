@@ -15,7 +15,8 @@ constexpr int kDatagramsPerAnswer = 2;
 // At most about 400 kbit/s of cards.
 constexpr Duration kAnswerCost = 50ms;
 constexpr Duration kAnswerBurst = 200ms;
-// Whatever it costs, so that no newcomer depends on one member. The others then tell it the rest.
+// A newcomer is told of this many members whatever it costs, so that it never depends on only one.
+// Those members then tell it of the rest.
 constexpr size_t kFewestKnown = 3;
 // About as many as one answer has room for.
 constexpr size_t kMostNames = 12;

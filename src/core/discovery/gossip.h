@@ -20,12 +20,13 @@ class Gossip {
   void on_timer();
   Time deadline() const { return ask_due_; }
 
-  // This peer was out of touch, and has now heard `link`.
+  // Call this when this peer was out of touch, and has now heard `link`.
   void catch_up(link::Link& link);
-  // A part above has a message for a member that is not known here.
+  // Another part of this peer has a message for a member that has no link yet.
   void look_for(MemberId member);
   void compare_contacts(const link::Link& link, uint16_t theirs);
-  // A sparse call goes by its roster, and not by digests. Call a few times a second.
+  // A sparse call finds missing cards by its roster instead of by digests. Call this a few times a
+  // second.
   void look_for_missing();
 
   void on_ask(link::Link& link, Reader& body);
@@ -51,7 +52,7 @@ class Gossip {
   Time ask_due_ = kNever;
   Time last_asked_ = kLongAgo;
   int tries_left_ = 0;
-  MemberId differing_ = kNobody;  // is in touch with other runs than this peer is
+  MemberId differing_ = kNobody;  // a member that is in touch with other runs than this peer is
   MemberId wanted_ = kNobody;
   Time wanted_at_ = kLongAgo;
   RateLimit searches_;

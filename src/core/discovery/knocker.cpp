@@ -48,11 +48,13 @@ void Knocker::knock_if_due() {
   for (const Listed& member : inside_) {
     if (vain_knocks_at(member) < vain_knocks_at(*next)) next = &member;
   }
-  // After a blip, a crowd's quick retries would leave the server no room for the answers.
+  // After a short outage, the quick retries of a crowd would leave the server no room for the
+  // answers.
   const Duration retry = std::max(
       kSoonestKnock * (1 << std::min(vain_knocks_at(*next), kMostDoublings)), crowding() / 2);
   if (context_.now - knocked_at_ < (unanswered_.empty() ? rest_ : std::min(retry, turn_))) return;
-  // An offer has led to no link. A hunt for ports needs several cards from one and the same member.
+  // If an offer has led to no link, all members are knocked at, since a port hunt needs several
+  // cards from the same member.
   const bool hunts = unanswered_.empty() && rest_ == kBetweenOffers;
   for (const Listed& member : inside_) {
     if (hunts || &member == next) letters_.knock(member.envelope);

@@ -6,23 +6,24 @@
 
 namespace lanternhall::discovery {
 
-// A peer's way in through a door that is not open. The rendezvous would show it to everyone else
-// who is outside, and a crowd would take all places there. So it takes none: it only looks who is
-// inside, and knocks at one of them by letter.
+// Asks to be let in through a door that is not open. If a visitor were listed at the rendezvous, it
+// would be shown to everyone else who is outside, and a crowd would fill the list. So it is not
+// listed. It only looks up who is inside, and knocks at one of them by letter.
 class Knocker {
  public:
   Knocker(Context& context, const link::Directory& directory, Letters& letters)
       : context_(context), directory_(directory), letters_(letters) {}
 
   bool is_outside() const;
-  // For each sealed identity in a reply of the rendezvous, and then once for the reply.
+  // Call on_listed() for each sealed identity in a reply of the rendezvous, and then on_reply()
+  // once.
   void on_listed(const Letters::Envelope& envelope, const LetterBody& sealed_identity);
   void on_reply();
   // Call a few times a second, while this peer hears no member.
   void knock_if_due();
   void on_answer(const LetterBody& letter);
   void on_left();
-  // From when the members' silence counts.
+  // The time from which the members' silence is counted.
   Time informed_at() const;
   // Since when the rendezvous has shown nobody inside, or kNever.
   Time empty_since() const { return empty_since_; }
@@ -37,7 +38,7 @@ class Knocker {
   };
 
   int vain_knocks_at(const Listed& member) const;
-  // How much longer than usual the size of the lobby makes the rest between two knocks.
+  // How much longer than usual the pause between two knocks is, because of the size of the lobby.
   Duration crowding() const;
 
   Context& context_;

@@ -5,8 +5,9 @@
 
 namespace lanternhall::discovery {
 
-// What a peer says, through the rendezvous, to one that holds the same secret and another code. A
-// kicked person can read it, so only an offer or an answer tells where its sender is.
+// A letter is what a peer says, through the rendezvous, to one that holds the same secret but
+// another code. A kicked person can read letters, so only an offer or an answer says where its
+// sender is.
 struct LetterBody {
   enum class Kind : uint8_t {
     kIdentity,  // "I am here"
@@ -31,10 +32,10 @@ struct LetterBody {
   bool is_inside = false;  // its sender is in the call, and can answer a knock
   uint64_t to = 0;         // a handle, unless it is a sealed identity
   control::Position kicked_join = 0;
-  Duration turn{};  // of a visitor's knocks, if they are to leave a server room for other letters
+  Duration turn{};  // how often a visitor may knock, so that the server has room for other letters
   std::optional<link::Card> card;
   std::string name;
-  uint8_t version = kWireVersion;  // of another, no more is known than of its note
+  uint8_t version = kWireVersion;  // if this differs, no other field can be relied on
 
   static void name_field(const LetterBody& self, Encoder& out) { out(std::string_view(self.name)); }
   static void name_field(LetterBody& self, Decoder& in) {
@@ -55,10 +56,11 @@ struct LetterBody {
   }
 };
 
-// Signed together with the handle of `token`, so that nobody can show it as their own.
+// The letter is signed together with the handle of `token`, so that nobody else can pass it off as
+// their own.
 Bytes seal_letter(const CipherSuite& suite, link::Identity& identity, const InviteKey& invite,
                   uint64_t token, const LetterBody& letter);
-// Nothing unless the owner of its key sent it, under that handle.
+// Returns nothing unless the owner of the letter's key sent it, under that handle.
 std::optional<LetterBody> open_letter(const CipherSuite& suite, const InviteKey& invite,
                                       uint64_t handle, ByteView sealed);
 

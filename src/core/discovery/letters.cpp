@@ -92,8 +92,8 @@ bool Letters::is_from_member(const LetterBody& letter) const {
   return directory_.guests().of(sender_of(letter)).acquaintance == Acquaintance::kMember;
 }
 
-// As at the host's door: it has been a member or is admitted, or holds the code, or the call has
-// none.
+// The same test as at the host's door: the sender has been a member or has been admitted, or it
+// holds the code, or the call has no code.
 bool Letters::is_welcome(const LetterBody& letter) const {
   const Acquaintance known = directory_.guests().of(sender_of(letter)).acquaintance;
   if (known == Acquaintance::kMember) return true;
@@ -101,7 +101,8 @@ bool Letters::is_welcome(const LetterBody& letter) const {
   const GuestTable& guests = directory_.guests();
   if (guests.coming_code || (guests.door.state != DoorState::kOpen && !context_.config.invite_code))
     return false;
-  // The host has sent it to the lobby, as it does a former member whom the log has forgotten.
+  // The host has sent this knocker to the lobby, as it does with a former member whom the log has
+  // forgotten.
   if (letter.kind == Kind::kKnock && is_members_code(context_.config.invite_code)) return false;
   return holds_own_code(letter) ||
          (known == Acquaintance::kStranger && !context_.config.invite_code && is_up_to_date());
@@ -155,7 +156,8 @@ void Letters::attend_to(Caller& caller) {
       offer(caller.envelope, caller.letter);
     return;
   }
-  // A refusal is final, and the code that it holds may be one that this peer has yet to learn.
+  // No answer is given until this peer's log is current. A refusal is final, and the caller may
+  // hold a code that this peer has yet to learn.
   const Time since = calling_since(caller.envelope);
   if (guests.door.state == DoorState::kOpen || guests.kicks_known_at < since) return;
   const control::Seat run{sender_of(caller.letter), caller.letter.boot};
@@ -194,7 +196,7 @@ bool Letters::on_letter(const Envelope& envelope, const LetterBody& letter) {
     listener_.on_visitor({sender_of(letter), letter.boot}, {});
     return false;
   }
-  // One that is behind must trust those who have joined since.
+  // A peer whose log is behind must trust members who may have joined since.
   if (is_kicked(letter.key) || (is_up_to_date() && !is_welcome(letter))) return false;
   if (const auto why = rejection_in(letter.kind)) listener_.on_rejected({*why, letter.kicked_join});
   if (letter.card && letter.is_inside) listener_.on_welcomed();

@@ -8,8 +8,9 @@
 
 namespace lanternhall::discovery {
 
-// Decides what a peer that holds another invite to the call is told. The rendezvous shows neither
-// the other's address, so a stranger can wait or be refused without learning any.
+// Decides what to tell a peer that holds another invite to the call. The rendezvous shows neither
+// side the other's address, so a stranger can be kept waiting or refused without learning any
+// address.
 class Letters {
  public:
   // How a letter came, and so how to answer it.
@@ -32,10 +33,10 @@ class Letters {
   Bytes sealed_identity(const InviteKey& invite, uint64_t token);
   // Nothing if it is forged, or meant for someone else.
   std::optional<LetterBody> open(const Envelope& envelope, ByteView sealed) const;
-  // To a member, from a peer that the rendezvous does not list.
+  // Asks a member to let this peer in, without being listed at the rendezvous.
   void knock(const Envelope& envelope);
   void say_goodbye(const Envelope& envelope);
-  // Tells the strangers who have just called of any new answer, so that none has to ask again.
+  // Tells the strangers who have recently knocked of any new answer, so that none has to ask again.
   void review();
   bool has_callers() const { return !callers_.empty(); }
   // The code that this peer is listed under.
@@ -44,14 +45,15 @@ class Letters {
     return letter.pass == pass_for(letter.key);
   }
   bool is_from_member(const LetterBody& letter) const;
-  // Under this peer's own invite. True if the letter has a card, and its sender is to be called.
+  // Handles a letter under this peer's own invite. Returns true if it has a card, and its sender
+  // should be contacted.
   bool on_letter(const Envelope& envelope, const LetterBody& letter);
   // Shows this peer's address, unless the sender of that sealed identity has been kicked.
   void offer(const Envelope& envelope, const LetterBody& sealed_identity);
   bool is_kicked(const PublicKey& key) const;
 
  private:
-  // A stranger, for as long as the rendezvous would pass it a letter.
+  // A stranger who has knocked, kept for as long as the rendezvous would pass it a letter.
   struct Caller {
     Envelope envelope;
     LetterBody letter;

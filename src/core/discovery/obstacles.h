@@ -19,9 +19,10 @@ class Obstacles {
   // `address` is where the rendezvous leads to that member.
   void on_listed(MemberId member, const link::Details& theirs, const Address& address);
 
-  // While no server answers.
+  // Why no server answers.
   std::string_view to_rendezvous() const;
-  // `had_company`: it has reached members from its present address, so no NAT is to blame.
+  // Why no member can be reached. `had_company` says that this peer has reached members from its
+  // present address, so that no NAT is to blame.
   std::string_view to_members(bool had_company, std::string_view carriers_trouble) const;
 
  private:
@@ -36,7 +37,8 @@ class Obstacles {
   // False if the machine's addresses are not known.
   bool lacks_addresses_of(bool ipv4) const;
   bool has_only(bool ipv4) const;
-  // It cannot see the public address of this peer, or of those whom it lists.
+  // The server is inside a private network, so it cannot see the public address of this peer or of
+  // those whom it lists.
   bool is_server_inside() const;
 
   const Context& context_;

@@ -7,8 +7,9 @@
 
 namespace lanternhall::discovery {
 
-// Looks at the rendezvous under the call's other secrets, for members who hold one of those. This
-// peer is never listed there, so a replaced invite shows nobody, until a member is calling with it.
+// Looks at the rendezvous under the call's other secrets, to find members who hold one of those.
+// This peer is never listed there. So a replaced invite reveals nobody, unless a member is
+// searching with it.
 class OtherInvites {
  public:
   OtherInvites(Context& context, link::Identity& identity, link::Directory& directory,
@@ -21,13 +22,14 @@ class OtherInvites {
         letters_(letters),
         finder_(finder) {}
 
-  // Call a few times a second. Two members `look` for the call, and so does one who hears nobody.
+  // Call this a few times a second. `look` is set for two members of the call, and for any that
+  // hears nobody.
   void review(bool look);
-  // Both are false if it answers nothing from here.
+  // Both return false if the message answers no request of this class.
   bool on_reply(ByteView datagram);
   bool on_delivery(const Address& server, const rendezvous::Delivery& delivery);
-  // A card is for holders of its owner's invite. Only a log that has that invite can tell who else
-  // is owed it, and this peer's may be from before a replacement.
+  // A card may be given only to holders of its owner's invite. Only a log that has that invite can
+  // say who else is entitled to it, and this peer's log may be from before the invite was replaced.
   bool may_pass_on(const link::Card& card, const link::Link& to) const;
 
  private:
@@ -41,7 +43,8 @@ class OtherInvites {
   void begin_round();
   void ask(const Lookup& lookup, size_t server, bool introduce);
   bool is_sought(const Lookup& lookup, const PublicKey& key) const;
-  // The letter, unless it is of another run of this identity, with which there is no link to make.
+  // Returns nothing if the letter is from another run of this peer's own identity, with which there
+  // is no link to make.
   std::optional<LetterBody> open(const Letters::Envelope& envelope, ByteView sealed);
   void write_to(const Lookup& lookup, const Letters::Envelope& envelope, ByteView sealed_identity);
   bool meet(const Lookup& lookup, const link::Card& card, const Address& address);

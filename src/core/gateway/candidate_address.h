@@ -7,7 +7,7 @@
 
 namespace lanternhall::gateway {
 
-// Unknown if it is an mDNS name.
+// Returns an unknown address if the candidate has an mDNS name instead of an IP address.
 inline Address address_of(const Candidate& candidate) {
   Address address = Address::v4(0, candidate.port);
   const bool is_read =

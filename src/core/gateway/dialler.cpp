@@ -147,8 +147,8 @@ void Dialler::on_ticket(Time now, const Address& from, ByteView bytes) {
   if (ticket->number < other->newest_ticket) return;
   if (ticket->number == other->newest_ticket && !answers_attempt) return;
   other->newest_ticket = ticket->number;
-  // Its sender has paired it with a connection that is gone or taken here. A fresh ticket from this
-  // end will have the sender start again too.
+  // The ticket answers a connection that is gone or already in use here. A fresh ticket from this
+  // end makes the sender start again too.
   if (ticket->answers != 0 && !answers_attempt) {
     if (!is_free) begin_attempt(now, from, *other);
     return;

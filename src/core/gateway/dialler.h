@@ -24,13 +24,15 @@ class End {
   ConnectionId id() const { return id_; }
   // The number of the other end's ticket, or 0.
   virtual uint32_t paired_with() const = 0;
-  // To be sent now, once its numbers are filled in. Nothing if it is too early.
+  // The ticket to send now, whose numbers the caller fills in. Returns nothing if it is not ready
+  // yet.
   virtual std::optional<Ticket> ticket(Time now) = 0;
-  // Takes that ticket, and then whatever later copies of it add. True if an answer is due.
+  // Pairs this end with the other's ticket, or takes what a later copy of that ticket adds. Returns
+  // true if an answer should be sent.
   virtual bool pair(Time now, const Ticket& theirs) = 0;
-  // It is up, and still needs an answer to its ticket.
+  // The connection is up, but this end still needs an answer to its ticket.
   virtual bool awaits_answer() const { return false; }
-  // True if its ticket has changed.
+  // Returns true if this end's ticket has changed.
   virtual bool on_timer(Time now) = 0;
   virtual Time deadline() const = 0;
 
@@ -38,15 +40,16 @@ class End {
   ConnectionId id_;
 };
 
-// A member's WebRTC connections to others, who go by made-up addresses. It decides when to open
-// one, which ticket pairs with which, and when to give up. A connection that has gone quiet stays
-// in use until its replacement is up. Pages and native members differ only in their kind of End.
+// Manages a member's WebRTC connections to other members, each of whom is known by a made-up
+// address. It decides when to open a connection, which ticket pairs with which, and when to give
+// up. A connection that has gone quiet stays in use until its replacement is up. Pages and native
+// members share this class, and differ only in their kind of End.
 class Dialler {
  public:
   class Listener {
    public:
     virtual ~Listener() = default;
-    // It may be lost, and is sent again until the connection is up.
+    // The ticket may be lost, so it is sent again until the connection is up.
     virtual void send_ticket(const Address& to, ByteView ticket) = 0;
     virtual void on_up(const Address& other) = 0;
     virtual void on_down(const Address& other) = 0;
@@ -56,20 +59,20 @@ class Dialler {
       : listener_(listener), most_others_(most_others) {}
   virtual ~Dialler() = default;
 
-  // That member is being probed for a direct route. Unless it is `urgent`, because there is no
-  // route through a member either, a pair that keeps failing tries less and less often.
+  // Asks for a connection, because that member is being probed for a direct route. After failures,
+  // the attempts become rarer, unless it is `urgent` because no other member can relay either.
   void want(Time now, const Address& address, bool urgent);
-  // Of a member that the caller is willing to connect to.
+  // The caller must be willing to connect to the ticket's sender.
   void on_ticket(Time now, const Address& from, ByteView bytes);
-  // The listener is not told.
+  // Closes the connection without telling the listener.
   void close(const Address& address);
 
-  // These may speak of connections that have been closed.
+  // These may be called for connections that have already been closed.
   void on_connected(Time now, ConnectionId id);
   void on_failed(ConnectionId id);
-  // A datagram has come. Gives its sender.
+  // Notes that a datagram has arrived on that connection, and returns its sender.
   std::optional<Address> on_received(ConnectionId id);
-  // It is open, and not yet known to be up.
+  // The connection is open, but not yet known to be up.
   bool is_attempt(ConnectionId id);
 
   virtual void on_timer(Time now);
@@ -79,17 +82,17 @@ class Dialler {
   struct Other {
     std::unique_ptr<End> live;
     std::unique_ptr<End> attempt;
-    uint32_t newest_ticket = 0;  // of its own that a connection here has been paired with
+    uint32_t newest_ticket = 0;  // its newest ticket that a connection here was paired with
     uint32_t failures = 0;       // attempts in a row that were paired and never came up
     uint32_t unanswered = 0;     // attempts in a row for which no ticket came
     uint32_t unheard = 0;        // connections that have come up since it was last heard
-    uint32_t tickets_sent = 0;   // since there was news for one
+    uint32_t tickets_sent = 0;   // counted since the ticket last changed
     bool is_urgent = false;
     Time ticket_due = kNever;
     Time paired_at = kNever;
     Time attempt_ends = kNever;
     Time next_attempt = kLongAgo;
-    Time doubted_since = kNever;  // probed over `live` since then, and not heard
+    Time doubted_since = kNever;  // since when probes over `live` have had no answer
     Time last_used;
   };
   using Others = std::map<Address, Other>;
@@ -101,7 +104,7 @@ class Dialler {
   End* find(ConnectionId id);
   // The connection that is up, for sending. Null if there is none.
   End* use(Time now, const Address& address);
-  // Its ticket has changed.
+  // Sends that connection's ticket again, because it has changed.
   void announce(Time now, ConnectionId id);
   void begin_attempts_afresh(Time now);
 

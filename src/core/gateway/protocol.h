@@ -9,8 +9,8 @@
 // binary message of the WebSocket is one Message.
 namespace lanternhall::gateway {
 
-// It rises with anything that parts an open page from a new one, so that the page is told to
-// reload.
+// This must rise with any change that stops an open page from working with a new one, so that the
+// old page is told to reload.
 inline constexpr uint8_t kVersion = 3;
 static_assert(kWireVersion == 7, "raise kVersion too");
 inline constexpr size_t kMaxPayloadBytes = 4000;
@@ -23,20 +23,22 @@ inline constexpr size_t kMostBytesOfTurnUrls = 1500;
 // A page gets a new password for TURN with each Welcome, long before the last runs out.
 inline constexpr Duration kTurnPasswordLasts = 1h;
 inline constexpr Duration kRenewTurnEvery = 20min;
-// At most, while a page hears nothing else from that server.
+// The longest time between two pings, while a page hears nothing else from that server.
 inline constexpr Duration kPingEvery = 40s;
 
-// A page goes by an address that is made up from a secret of its own. So the address is the same at
-// every server and after every reconnection, and nobody else can take it.
+// A page is known by an address that is derived from a secret of its own. So the address is the
+// same at every server and after every reconnection, and nobody else can take it.
 Address address_of_page(const CipherSuite& suite, const Secret& token);
-// One of the same kind, from bytes that are random already.
+// Makes an address of the same kind from bytes that are already random.
 Address made_up_address(const Secret& hash);
-// No datagram can be sent to such an address over UDP, and it says nothing of where the page is.
+// Whether the address is a made-up one. No UDP datagram can be sent to it, and it does not say
+// where the page is.
 bool is_page(const Address& address);
-// Nothing unless it is http://HOST or https://HOST, with at most a port after that.
+// Returns the host of a URL of the form http://HOST or https://HOST, with at most a port after it.
 std::optional<std::string_view> host_in(std::string_view url);
-// Whoever serves a link's page learns its secret, and a server's word comes by plain UDP. So the
-// page must be under that server's own host name, or under a domain that this is in.
+// Whoever serves a link's page can learn its secret, and a server names its page over plain UDP,
+// which could be forged. So the page must be under that server's own host name, or under a domain
+// that contains it.
 bool may_serve_page_of(std::string_view page_host, std::string_view server_host);
 
 // The page's first message. A second connection with the same token replaces the first.
@@ -74,9 +76,9 @@ struct Turn {
 struct Welcome {
   uint8_t version = kVersion;
   uint16_t udp_port = 0;                    // of the rendezvous, which also answers STUN there
-  bool wants_token = false;                 // of whoever starts a meeting
+  bool wants_token = false;                 // whoever starts a meeting needs a token
   ShortList<Server, kMostServers> servers;  // empty if it is alone
-  uint8_t place = 0;                        // its own, among those
+  uint8_t place = 0;                        // this server's index in `servers`
   std::optional<Turn> turn;
   bool wants_statistics = false;
 
@@ -90,7 +92,8 @@ struct Welcome {
   }
 };
 
-// For the rendezvous or from it, as over UDP. It may be dropped under load.
+// A datagram to or from the rendezvous, exactly as it would go over UDP. It may be dropped under
+// load.
 struct Datagram {
   ByteView bytes;
 
@@ -114,8 +117,8 @@ struct Signal {
   static constexpr DatagramKind kKind = DatagramKind::kSignal;
 };
 
-// The server sends it back. A browser hides the WebSocket's own pings from the page, and takes
-// minutes to notice a dead connection.
+// The server sends this back. A page needs it because a browser hides the WebSocket's own pings,
+// and takes minutes to notice a dead connection.
 struct Ping {
   static void fields(auto& /*self*/, auto& /*codec*/) {}
 };
@@ -151,7 +154,7 @@ inline bool is_of_later_kind(ByteView bytes) {
 
 // A native member sends and gets signals by UDP. It also asks there where the server's page is.
 
-// It is padded, so that the answer is no longer.
+// The request is padded so that the answer is never longer.
 struct PageAsk {
   uint64_t nonce = 0;
   std::array<uint8_t, kMaxUrlBytes + 2> padding{};

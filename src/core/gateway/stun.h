@@ -25,7 +25,7 @@ struct BindingRequest {
 // Gives views into the datagram.
 std::optional<BindingRequest> read_binding_request(ByteView datagram);
 
-// A message is whole after each of these.
+// The message is complete and valid after each of these calls.
 Bytes begin_stun(uint16_t type, ByteView transaction);
 void add_attribute(Bytes& message, uint16_t type, ByteView value);
 Bytes binding_success(const BindingRequest& request, const Address& from);

@@ -34,7 +34,7 @@ struct Ticket {
 
   uint32_t number = 0;       // of the sender's connection. A later one has a higher number
   uint32_t answers = 0;      // the receiver's connection that it is paired with, or 0 for none yet
-  uint8_t tracks_known = 0;  // of that connection. If it has more, its ticket is wanted again
+  uint8_t tracks_known = 0;  // how many of that connection's tracks the sender knows
   // Its sender is no browser. It sends on one track, takes any number, and never starts DTLS.
   bool is_native = false;
   Start start = Start::kAtOnce;
@@ -46,9 +46,9 @@ struct Ticket {
   friend bool operator==(const Ticket&, const Ticket&) = default;
 };
 
-// STUN has answered its sender.
+// STUN has told the ticket's sender its public address.
 bool has_public_address(const Ticket& ticket);
-// The candidates leave room for the largest that the rest of a ticket can be.
+// Whether the candidates fit in a ticket, however large its other fields are.
 bool fit_in_a_ticket(const std::vector<Candidate>& candidates);
 bool is_well_formed(const Candidate& candidate);
 bool is_well_formed(const Ticket& ticket);

@@ -12,7 +12,7 @@ using link::Stage;
 
 namespace {
 
-// Silences, from every member at once.
+// How long all members must be silent at once before each of these steps.
 constexpr Duration kSoundOutAfter = 400ms;
 constexpr Duration kAloneAfter = 1200ms;
 constexpr Duration kAloneAfterMove = 150ms;
@@ -22,8 +22,8 @@ constexpr Duration kSoundOutEvery = 200ms;
 constexpr Duration kSettledAfter = 1s;
 constexpr Duration kKeepIdleKeysFor = 5min;
 constexpr Duration kProofOfLifeHolds = 2s;
-// A run that has been heard so lately may be running still. The second is for a rival that has lost
-// to it before, and outlasts the probing of a quiet link.
+// A run that was heard this recently may still be running. The second time applies to a rival that
+// has lost to it before, and is longer than the interval between probes of a quiet link.
 constexpr Duration kIncumbentHoldsFor = 250ms;
 constexpr Duration kWinnerHoldsFor = 3s;
 
@@ -118,7 +118,7 @@ void Links::on_hello(const Route& route, std::span<uint8_t> datagram) {
   }
   const bool opened = on_sealed(route, datagram.last(in.remaining()));
   if (opened && link != nullptr && link->stage == Stage::kCurrent) paths_.on_sought(*link);
-  // It was calling this member's previous run.
+  // The sender was calling this member's previous run.
   if (!opened && link != nullptr && link->stage == Stage::kStranger) paths_.greet(*link, route);
 }
 
@@ -286,7 +286,8 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
   if (kind == Kind::kUnban) return;
   if (kind == Kind::kBanned) {
     const control::Position join = body.varint();
-    // A keeper that lost its kick may have let the sender kick back.
+    // A notice from a member whom this peer knows to be kicked is ignored. A keeper that lost that
+    // kick may have let it kick back.
     if (body.ok() && directory_.guests().of(link.id).acquaintance != Acquaintance::kKicked)
       listener_.on_rejected({Rejection::Why::kKicked, join});
     return;
@@ -384,7 +385,8 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
   return true;
 }
 
-// In a sparse call the roster's word stands in for a greeting, which everyone would owe everyone.
+// In a sparse call, being on the roster takes the place of a greeting. Otherwise everyone would
+// have to greet everyone.
 void Links::accept_listed() {
   for (const auto& link : directory_.links()) {
     const bool is_idle = link->probe_due == kNever &&
@@ -499,7 +501,8 @@ void Links::review() {
   card_changes_.review();
   for (const auto& link : directory_.links()) {
     const bool idle = link->stage != Stage::kCurrent && link->probe_due == kNever;
-    // Another who has come with this peer may be let in, and would then pass on what it learns.
+    // A visitor in the lobby keeps no links. Another who came with it may be let in, and would then
+    // pass on what it learns.
     const bool waits = directory_.guests().reception == Reception::kWaiting;
     if (waits || (idle && now - link->since >= kKeepIdleKeysFor)) directory_.drop(*link);
   }

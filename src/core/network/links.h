@@ -26,8 +26,8 @@ class Links final : public Transport {
   // The peer woke, or its address may have changed.
   void on_network_changed();
   void on_long_freeze() { paths_.on_long_freeze(); }
-  // Whether the datagram that has just come from it may have waited through that freeze. If so, the
-  // member is asked for proof that the next has not.
+  // Whether the datagram that has just come from that member may have waited through a long freeze.
+  // If so, the member is asked to prove that the next one has not.
   bool doubts_age(MemberId sender);
   void on_left() { finder_.on_left(); }
   // That address answered a datagram with "port unreachable".
@@ -132,7 +132,7 @@ class Links final : public Transport {
   Time review_due_;
   Time moved_at_ = kLongAgo;
   bool alone_ = true;
-  bool was_answered_ = false;  // a greeting alone may be from a member that then drops the link
+  bool was_answered_ = false;  // a greeting is not enough, since its sender may then drop the link
 };
 
 }  // namespace lanternhall

@@ -19,7 +19,8 @@ constexpr uint32_t kQuickRetries = 3;
 constexpr uint32_t kTriesAfterLoss = 12;
 constexpr Duration kEagerSeekerRetry = 800ms;
 constexpr Duration kSlowestRetry = 3s;
-// A visitor is `disconnected` after 5 s without an answer, which a blip of 2 s must not make.
+// A visitor is `disconnected` after 5 s without an answer. It retries this often, so that an outage
+// of 2 s does not cause that.
 constexpr Duration kVisitorsRetry = 2s;
 // A seeker asks every server after the first of these, and slows down after the second.
 constexpr Duration kSeekWidelyAfter = 2s;
@@ -52,7 +53,8 @@ void RendezvousClient::set_role(Role role) {
   if (starts_seeking) seeking_since_ = context_->now;
   role_ = role;
   if (gains_duty) return hurry();
-  // New anchors are coming, and each evicts the oldest entry. That should be a dead one's.
+  // New anchors are coming, and each evicts the oldest entry. A living anchor refreshes its own, so
+  // that a dead one's goes.
   for (Server& server : servers_) {
     const bool fresh = server.holds_identity && server.answered == server.asked &&
                        context_->now - server.asked_at < rendezvous::kQuickRefresh;
@@ -136,9 +138,9 @@ void RendezvousClient::plan() {
     if (!widely && has_holders && position > first_working) continue;
     held |= !server.failing();
     holders += !server.failing();
-    // The first anchor takes the head of the list, and the second the rest, so that they agree
-    // whatever their lists. While a server fails its own anchor may be dead, or its one request
-    // lost, so both try it.
+    // The first anchor refreshes quickly at the first server of the list, and the second at the
+    // others, so that they agree even if their lists differ. While a server fails, its anchor may
+    // be dead or its one request lost, so both try it.
     const bool own = server.failing() ? i < kHolders && role_.rank < kHolders
                                       : role_.rank == (position == first_working ? 0 : 1);
     const bool quick = wants_address_ || own;
@@ -195,7 +197,8 @@ std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
   const Duration kept = role_.anchor ? rendezvous::kAnchorLifetime : rendezvous::kSeekerLifetime;
   server.listed_until = std::max(server.listed_until, context_->now + kept);
   await_refresh(server);
-  // Anchors are a whole fleet, and must not fall on a server as it comes back.
+  // Only seekers retry a failing server quickly. The anchors of all calls together would overwhelm
+  // it as it comes back.
   if (role_.seeking || !server.failing()) server.due = context_->now + retry_wait(server);
   // However seldom a visitor asks, a lost request must not pass for seconds without a server.
   const bool was_heard =
@@ -210,7 +213,8 @@ std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
   return outgoing;
 }
 
-// An earlier release's server cannot delete, so there the note must open for nobody.
+// A server of an earlier release cannot delete an entry, so the withdrawal replaces it with a note
+// that nobody can open.
 std::optional<RendezvousClient::Outgoing> RendezvousClient::withdrawal(size_t position) {
   static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kBlank{};
   Server& server = servers_[position];
@@ -261,7 +265,8 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
     server.due = context_->now;  // nothing was stored, and nobody was told of this peer
     // A join depends on that request, and by now it is known how long an answer takes.
     server.repeat_after = std::max(2 * (context_->now - server.asked_at), kSoonestRetry);
-    // Or every newcomer would leave an entry behind, for others to call in vain.
+    // A newcomer that has been shown an anchor does not list itself at once. Otherwise every
+    // newcomer would leave an entry behind, which others would call in vain.
     if (reply.count > 0 && is_known(reply.entries[0].address))
       server.passing_until = server.asked_at + kFirstRetry;
   }

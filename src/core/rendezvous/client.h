@@ -7,7 +7,8 @@
 
 namespace lanternhall {
 
-// Decides when a peer asks which of the rendezvous servers about one call id.
+// A peer's client for the rendezvous servers, for one call id. It decides when to ask which server,
+// and keeps the peer listed there while it is an anchor or is looking for members.
 class RendezvousClient {
  public:
   struct Role {
@@ -20,36 +21,37 @@ class RendezvousClient {
 
   struct Outgoing {
     Address server;
-    rendezvous::Request request;  // lacks only the note
-    bool needs_identity = false;  // and that
+    rendezvous::Request request;  // complete except for the note
+    bool needs_identity = false;  // the sealed identity must be added too
   };
 
   RendezvousClient(Context& context, const CallId& call, const SigningKey& key);
 
   void set_role(Role role);
-  // It is outside a closed door, and the servers are all that it hears.
+  // The peer is outside a closed door, so it hears only the servers.
   void set_visiting(bool is_visiting) { is_visiting_ = is_visiting; }
-  // The peer's address has changed, so what the servers hold is wrong.
+  // Refreshes the listings at once, because the peer's address has changed.
   void hurry();
   // That server may have restarted, and so lost this peer's entry.
   void on_reconnected(const Address& server);
-  // Moves to another room. Gives the withdrawals from this one, which are to be sent at once.
+  // Moves to another room. Returns the withdrawals from the old one, which must be sent at once.
   std::vector<Outgoing> move_to(const CallId& call, const SigningKey& key);
-  // The next requests carry it again.
+  // Makes the next requests carry the sealed identity again.
   void on_identity_changed();
 
-  // The next request that is due, taken as sent.
+  // Returns the next request that is due, and counts it as sent.
   std::optional<Outgoing> poll();
   Time deadline() const { return deadline_; }
   // A last request, complete with its note, for each server that may still list this peer. It
   // empties this peer's place.
   std::vector<Outgoing> withdrawals();
-  // Those of recent moves, oldest first, until that server has given a place in the new room.
+  // The withdrawals of recent moves, oldest first. They are kept until that server has listed the
+  // peer in the new room.
   std::span<const Outgoing> moves_told(size_t server) const { return servers_[server].moves; }
 
   // The server that was given this token, as its position in PeerConfig::rendezvous.
   std::optional<size_t> server_of(uint64_t token) const;
-  // False for a reply that is repeated or overtaken.
+  // Returns false for a reply that is a duplicate, or older than one already seen.
   bool on_reply(size_t server, const rendezvous::Reply& reply);
   bool answers(size_t server) const { return servers_[server].answers(); }
   bool is_spare(size_t server) const;
@@ -67,12 +69,12 @@ class RendezvousClient {
     std::optional<Signature> signature;  // for that cookie
     uint32_t asked = 0;                  // serial of the last request
     uint32_t answered = 0;
-    uint32_t identity_sent_after =
-        0;                 // an answer to an earlier request does not show that it holds it
+    // An answer to an earlier request does not prove that the server holds the identity.
+    uint32_t identity_sent_after = 0;
     uint32_t retries = 0;  // requests since the last that settled anything
     Time due = kLongAgo;
     Time quick_due = kNever;  // if this peer is its quick anchor by then, or wants its address
-    Time lost_at = kNever;    // its last request is taken to be
+    Time lost_at = kNever;    // when its last request counts as lost
     Time asked_at = kLongAgo;
     Time passing_until = kLongAgo;  // it has been shown members, and may soon need no place
     Time listed_until = kLongAgo;
@@ -82,7 +84,7 @@ class RendezvousClient {
     bool full = false;
 
     bool silent() const;
-    // Of no use to this call, so another stands in.
+    // The server is of no use to this call at present, so another is used in its place.
     bool failing() const { return silent() || full; }
     bool answers() const { return answered > 0 && !failing(); }
   };

@@ -21,7 +21,7 @@ inline constexpr size_t kEntriesPerCall = kAnchorsPerCall + kSeekersPerCall;
 // empty after a restart. The rest need only keep a NAT mapping open for introductions.
 inline constexpr Duration kQuickRefresh = 3200ms;
 inline constexpr Duration kSlowRefresh = 15s;
-// A page needs neither, since its socket stays open and tells it of a restart.
+// A page needs neither kind of refresh, since its socket stays open and tells it of a restart.
 inline constexpr Duration kPagesRefresh = 23s;  // at most
 inline constexpr Duration kAnchorLifetime = 25s;
 inline constexpr Duration kSeekerLifetime = 5s;
@@ -43,13 +43,14 @@ struct Destination {
   static void fields(auto& self, auto& codec) { codec.fixed(self.call, self.key, self.token); }
 };
 
-// Requests under one key are listed together, in a room that only its holders can enter or see
-// into. Earlier releases show no key, and share a room that anyone can enter.
+// Proves a request's right to enter a room. Requests under one key are listed together, in a room
+// that only the holders of that key can enter or see into. Earlier releases show no key, and share
+// a room that anyone can enter.
 struct Warrant {
   enum class Wish : uint8_t { kPlace, kIntroductionOnly, kWithdrawal };
 
   PublicKey key{};
-  // Only a renewal of a place does without these two.
+  // These two may be left out only when a place is renewed.
   std::optional<Signature> signature;  // of signed_part()
   ByteView sealed_identity;            // all that other rooms are shown
   Wish wish = Wish::kPlace;
@@ -68,10 +69,12 @@ struct Request {
   uint32_t serial = 0;  // repeated in the reply
   uint64_t cookie = 0;  // from an earlier reply; proves that the sender receives at its address
   bool anchor = false;
-  bool seeking = false;  // asks to be introduced; padded to earn a full reply unproven
+  // Asks to be introduced; it is padded, so that even an unproven address gets a full reply.
+  bool seeking = false;
   ByteView note;
   std::optional<Warrant> warrant;  // follows the fields, where an earlier server ignores it
-  // Of a member that looks under a replaced invite: the call's id now. It follows the warrant.
+  // Set by a member that is searching under a replaced invite, to the call's present id. It follows
+  // the warrant.
   std::optional<CallId> moved_to;
 
   static void fields(auto& self, auto& codec) {
@@ -99,8 +102,8 @@ uint64_t handle_of(const CipherSuite& suite, uint64_t token);
 
 struct Entry {
   Address address;  // as the server saw it; unknown if it is in another room
-  ByteView note;    // and then its sealed identity
-  Origin origin;    // only then
+  ByteView note;    // its note, or if it is in another room, its sealed identity
+  Origin origin;    // set only if it is in another room
 
   static void fields(auto& self, auto& codec) {
     codec(self.address, self.note);

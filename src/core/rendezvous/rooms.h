@@ -25,11 +25,11 @@ struct Slot {
   uint64_t token = 0;
   Address address;
   bool anchor = false;
-  bool introduced = true;  // to its room, as a new anchor
+  bool introduced = true;  // it has been introduced to its room as a new anchor
   Bytes note;
   Bytes sealed_identity;  // empty in the room of earlier releases
-  // With one, its room neither lists it nor tells it of anyone. Other rooms may, since anyone can
-  // have that by opening a room of its own.
+  // While its signature is unchecked, its room neither lists it nor tells it of anyone. Other rooms
+  // may do so, since anyone can get that much by opening a room of their own.
   std::unique_ptr<Claim> claim;
 
   bool is_listed(Time now) const { return expires > now && !claim; }
@@ -40,9 +40,9 @@ using RoomKey = std::optional<PublicKey>;
 struct Room {
   CallId call{};
   RoomKey key;
-  std::list<Room>::iterator age;                   // among its shard's
-  std::list<Room*>::iterator place;                // among its call's
-  std::optional<std::list<Room*>::iterator> turn;  // among those that never had an anchor
+  std::list<Room>::iterator age;                   // its place in its shard's list
+  std::list<Room*>::iterator place;                // its place in its call's list
+  std::optional<std::list<Room*>::iterator> turn;  // its place among rooms that never had an anchor
   Time stored_at;
   std::optional<std::pair<Address, uint64_t>> kept_for;  // and its token, until anyone is stored
   RateLimit introductions;
@@ -52,7 +52,7 @@ struct Room {
 
 struct Call {
   std::list<Room*> rooms;  // oldest first
-  RateLimit crossings;     // from one room to another
+  RateLimit crossings;     // limits messages from one room to another
 };
 
 inline RoomKey key_of(const Request& request) {
@@ -63,7 +63,7 @@ inline Warrant::Wish wish_of(const Request& request) {
   return request.warrant ? request.warrant->wish : Warrant::Wish::kPlace;
 }
 
-// Whatever concerns a call needs a Hold on its shard.
+// All rooms of a server, divided into shards. Any access to a call needs a Hold on its shard.
 class Rooms {
  public:
   class Hold {
@@ -72,8 +72,9 @@ class Rooms {
     Hold(const Hold&) = delete;
     ~Hold();
 
-    // Takes every shard if the request may need others: a call changes its id with its invite, and
-    // a full server looks for room anywhere. Nothing that was found before stays valid.
+    // Locks every shard if the request may need more than one. That is so when a call changes its
+    // id with its invite, and when a full server looks for room anywhere. Pointers that were found
+    // before are then invalid.
     void widen_for(const Request& request);
 
     // These need widen_for() first.
@@ -97,13 +98,13 @@ class Rooms {
 
   Call* find_call(const CallId& call);
   Room* find(const CallId& call, const RoomKey& key);
-  // `waits`: it may be taken over until it has had an anchor.
+  // With `waits`, the room may be taken over until it has had an anchor.
   Room& open(const Request& request, bool waits);
   void close(Room& room);
   void renew(Room& room, Time now, bool by_anchor);
   void expire(size_t shard, Time now, size_t most);
   void note_move(const CallId& from, const CallId& to);
-  // False if it is known already, since a call's members keep asking.
+  // Returns false if that call's refusal has already been noted, since its members keep asking.
   bool note_refusal(const CallId& call);
   bool was_refused(const CallId& call) { return shard_of(call).refused.contains(call); }
 
@@ -115,14 +116,15 @@ class Rooms {
     std::list<Room> rooms;     // least recently stored first
     std::list<Room*> waiting;  // those that never had an anchor, oldest first
     std::unordered_map<CallId, Call, SeededHash<CallId>> calls;
-    // Those that were not their call's first.
+    // The rooms that were not their call's first.
     std::map<std::pair<CallId, RoomKey>, Room*> later_rooms;
     std::set<CallId> refused;
     std::map<CallId, CallId> moved_to;
   };
 
   Shard& shard_of(const CallId& call) { return shards_[call[kShardByte] % shards_.size()]; }
-  // Under that id or a later one. A member that has missed a new invite calls under the old id.
+  // Whether the call is held under that id or a later one. A member that has missed a new invite
+  // asks under the old id.
   bool is_held(CallId id);
   void end_turn(Room& room);
 

@@ -16,14 +16,16 @@ constexpr Duration kCookiePeriod = 10min;
 // Enough for a whole call to restart at once, and no use for flooding its members.
 constexpr Duration kIntroductionSpacing = 10ms;
 constexpr Duration kIntroductionBurst = 2s;
-// Checking a signature costs more than all the rest of a join, and so few crowd nobody out.
+// Claims that come this seldom are accepted unchecked. Checking a signature costs more than all the
+// rest of a join, and so few claims crowd nobody out.
 constexpr Duration kUncheckedSpacing = 200ms;
 // A server that comes back, or stands in, gets a whole fleet's anchors within seconds. Each shard
 // checks their signatures at this pace, and sooner only for a room that somebody is waiting to
 // enter.
 constexpr Duration kCheckSpacing = 1ms;
 constexpr Duration kCheckBurst = 2s;
-// More than one, so that forgetting outruns the arrival of new calls.
+// Each request removes up to this many expired calls. It is more than one, so that they are removed
+// faster than new calls arrive.
 constexpr size_t kExpiriesPerRequest = 4;
 // Anyone can open a room, so only the oldest hear of callers in others.
 constexpr size_t kRoomsInSight = 16;
@@ -42,7 +44,7 @@ struct Addressee {
   }
 };
 
-// So does any wish that this release does not know.
+// A wish that this release does not know also counts as asking for a place.
 bool wants_place(const Request& request) {
   return wish_of(request) != Warrant::Wish::kIntroductionOnly &&
          wish_of(request) != Warrant::Wish::kWithdrawal;
@@ -108,7 +110,8 @@ Urgency urgency_of(Room& room, Time now, const Address& from, const Request& req
   if (!has_cookie || !request.warrant || !wants_place(request))
     return request.seeking && !request.anchor ? Urgency::kOne : Urgency::kNone;
   if (request.seeking) return Urgency::kAll;
-  // No false claim may keep its place while a member loses one.
+  // All claims are checked before a member is evicted, so that no false claim keeps its place
+  // instead.
   const bool is_new = own_slot(&room, now, from, request) == nullptr;
   return is_new && would_evict(room, now, from, request) ? Urgency::kAll : Urgency::kNone;
 }
@@ -230,7 +233,7 @@ class RendezvousServer::Desk {
       slot.claim = std::make_unique<Claim>(*claim);
   }
 
-  // Nothing if that takes a check for which there is no time.
+  // Returns nothing if a signature would have to be checked and there is no time for that.
   std::optional<Standing> judge(Room* room, const Slot* own, Time now, const Address& from,
                                 const Request& request) {
     if (own != nullptr) return own->claim ? Standing::kClaimant : Standing::kMember;
@@ -296,7 +299,7 @@ class RendezvousServer::Desk {
   void list_other_rooms(Call& call, Time now, const Request& request, bool calls, Reply& reply) {
     const Address& from = reply.seen_at;
     std::vector<const Slot*> others = outsiders(call, now, from, request);
-    // Nobody is told of one who only looks, so it must be shown everyone sooner or later.
+    // Nobody is told of a peer that only looks, so it must be shown every member sooner or later.
     if (only_looks(request)) shuffle(others);
     others.resize(std::min(others.size(), kOutsidersInSight));
     for (const Slot* slot : others) {

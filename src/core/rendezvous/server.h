@@ -49,9 +49,10 @@ class RendezvousServer {
   void handle_datagram(Time now, const Address& from, ByteView datagram) {
     handle_datagram(now, from, datagram, output_, Pace::kKeepingUp);
   }
-  // For one of several threads. Those that keep to their own shards seldom wait for each other.
+  // This form may be called from several threads. Those that keep to their own shards seldom wait
+  // for each other.
   void handle_datagram(Time now, const Address& from, ByteView datagram, Output& output, Pace pace);
-  // For shards that get no datagrams.
+  // Expires old entries in shards that get no datagrams.
   void forget_ended_calls(Time now);
   RendezvousCounters counters() const;
 

@@ -6,16 +6,16 @@
 
 namespace lanternhall {
 
-// How the 3 s of a leave are spent. Each is counted from its beginning. The rest is slack: a
-// busy machine takes 200 ms to deliver a signal and end a process.
+// How the 3 s of a leave are spent. Each of these deadlines is counted from the start of the leave.
+// The rest is slack, since a busy machine takes 200 ms to deliver a signal and end a process.
 namespace leave_budget {
 
 inline constexpr Duration kQueuedRequests = 1500ms;  // then those that have no number are refused
-inline constexpr Duration kHandOver = 2100ms;        // of children and the root's role
-inline constexpr Duration kSignOff = 2400ms;         // then the others log the leave by themselves
-inline constexpr Duration kLastWrite = 2500ms;       // a slow disk is waited for no longer
-inline constexpr Duration kClose = 2600ms;           // of storage
-inline constexpr Duration kExit = 2650ms;            // of the process, whatever it waits for
+inline constexpr Duration kHandOver = 2100ms;   // for handing over the children and the root's role
+inline constexpr Duration kSignOff = 2400ms;    // then the others log the leave by themselves
+inline constexpr Duration kLastWrite = 2500ms;  // a slow disk is waited for no longer
+inline constexpr Duration kClose = 2600ms;      // for closing the storage
+inline constexpr Duration kExit = 2650ms;       // the process exits, whatever it is waiting for
 // Seats change hands one at a time. This is enough for all of them on round trips of a second.
 inline constexpr Duration kLongestExtension = 20s;
 inline constexpr Duration kLastWriteAfterExtension = 500ms;
@@ -38,7 +38,7 @@ class OwnDeparture {
 
   bool has_reached(Stage stage) const { return stage_ >= stage; }
   bool is_extended() const { return stage_ == Stage::kExtended; }
-  // It was asked to leave. That stays so once it has gone.
+  // This member was asked to leave. That stays true after it has gone.
   bool is_leaving() const { return began_at_ != kNever; }
   // When that part of leave_budget runs out. kNever unless it is leaving.
   Time end_of(Duration budget) const { return is_leaving() ? began_at_ + budget : kNever; }

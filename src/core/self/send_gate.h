@@ -18,16 +18,17 @@ struct Devices {
   friend bool operator==(const Devices&, const Devices&) = default;
 };
 
-// "May I send?" It alone holds this member's switches, and all else that keeps its media in: being
-// away, and a mute. It goes by when a packet was taken in, since one from
-// behind a switch or a mute may be read long after.
+// Decides whether this member may send a packet. It alone holds the member's switches, and
+// everything else that keeps its media in, such as being away or muted. It goes by the time at
+// which a packet was taken in, because a packet from the time of a switch or a mute may be read
+// long afterwards.
 class SendGate {
  public:
   enum class Source : uint8_t { kMicrophone, kCamera, kScreen };
   enum class Verdict : uint8_t {
     kOpen,
     kOff,     // its source is not live
-    kHidden,  // it is from behind a switch or a mute
+    kHidden,  // it was taken in while a switch was off, or during a mute
   };
 
   Verdict judge(Source source, Time taken) const;
@@ -35,11 +36,11 @@ class SendGate {
   bool is_away() const { return away_; }
   // As the member has set them.
   const Devices& switches() const { return switches_; }
-  // What the others are told: none while away or in the audience, and no screen that is barred or
-  // whose encoder has ended.
+  // The devices as the others are told of them. None is live while the member is away or in the
+  // audience, and the screen is not while it is barred or its encoder has ended.
   Devices live() const;
 
-  // What these three switch on was off until `since`.
+  // Whatever the next four functions switch on was off until `since`.
   void set_switches(Devices switches, Time since);
   void set_away(bool away, Time since);
   void set_screen_barred(bool barred, Time since);
@@ -48,9 +49,9 @@ class SendGate {
   bool is_screen_barred() const { return screen_barred_; }
   void set_screen_ended(bool ended) { screen_ended_ = ended; }
   bool has_screen_ended() const { return screen_ended_; }
-  // With what the log says: whether this member is muted, and a time by which its last mute had
-  // ended. Gives nothing if it has been unmuted all along. Otherwise it gives that time if a mute
-  // came and went unseen, and else kNever.
+  // Takes what the log says: whether this member is muted, and a time by which its last mute had
+  // ended. Returns nothing if it has been unmuted all along. Returns that time if a mute came and
+  // went unseen, and otherwise kNever.
   std::optional<Time> follow_mute(Time now, bool muted, Time unmuted_at);
 
  private:
