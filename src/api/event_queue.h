@@ -21,8 +21,9 @@ class EventQueue {
 
   EventQueue();
 
-  // False once there have been too many other events. From then on only kEnded is taken.
-  // One that is `inherited` raises the limit, until the application has made up for it.
+  // Returns false once too many events other than media are waiting. From then on only kEnded is
+  // accepted. An `inherited` event, which is from before this run, raises the limit until the
+  // application has caught up.
   bool push(CallEvent event, bool inherited = false);
   std::optional<CallEvent> pop(std::chrono::milliseconds timeout);
 

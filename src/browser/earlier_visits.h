@@ -21,11 +21,12 @@ struct Recollection {
   bool is_moderator = false;
 };
 
-// The members of one call that this browser has been. It is one for each name, so that housemates
-// can share it, and no two calls see the same identity.
+// The members of one call that this browser has been. There is one for each name, so that people
+// can share a browser. No two calls see the same identity.
 class EarlierVisits {
  public:
-  // With an empty name, what all of that call's keys begin with.
+  // The key under which that member is stored. With an empty name, it is the prefix of all of that
+  // call's keys.
   static std::string key_of(const Invite& invite, std::string_view name);
 
   // One that is damaged, or that the call never knew, is left out.

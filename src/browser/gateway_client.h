@@ -7,8 +7,8 @@
 
 namespace lanternhall::browser {
 
-// The browser's WebSockets, by the numbers of their servers. A page has one at a time to each, and
-// hears nothing more of one that it has closed.
+// The browser's WebSockets, named by the numbers of their servers. A page has at most one to each
+// server, and hears nothing more from one that it has closed.
 class WebSocket {
  public:
   virtual ~WebSocket() = default;

@@ -7,9 +7,10 @@
 
 namespace lanternhall::browser {
 
-// Leases need a clock that counts sleep, and a browser has none: its steady clock stops on most
-// systems, and its wall clock can be set. So this adds to the first whatever the second leaps
-// ahead. A wall clock that is set forward passes for a sleep, which only ends leases early.
+// Leases need a clock that counts time asleep, and a browser has none: its steady clock stops on
+// most systems, and its wall clock can be set. So this adds each forward leap of the wall clock to
+// the steady clock. A wall clock that is set forward looks like a sleep, which only ends leases
+// early.
 class PageClock {
  public:
   Time read(Duration steady, Duration wall) {

@@ -25,7 +25,7 @@ struct KeptMember {
   StoredProfile profile;
   StoredState state;
   room::UnloggedLines unsaved;
-  std::vector<Bytes> forks;  // all this as it was at each, in the form of a stored entry
+  std::vector<Bytes> forks;  // the whole member as it was at each fork, as a stored entry
 
   void set_log_aside();
 };

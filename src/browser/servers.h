@@ -83,7 +83,7 @@ class Servers {
     size_t server = 0;
   };
 
-  // The signals to one page since its last.
+  // The signals that have been sent to one page since it last sent one.
   struct Unanswered {
     Time first;
     Time last;

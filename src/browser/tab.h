@@ -13,8 +13,8 @@ class Page {
  public:
   virtual ~Page() = default;
 
-  // Gives Tab::on_listed() the entries under each key that begins so, and takes no lock. Then it
-  // calls Tab::on_all_listed().
+  // Gives Tab::on_listed() the entries under each key with this prefix, without taking a lock. Then
+  // it calls Tab::on_all_listed().
   virtual void list(std::string_view prefix) = 0;
   // Takes the lock of that name, reads the entries under it, and answers with Tab::on_loaded().
   virtual void load(std::string_view key) = 0;
@@ -23,7 +23,7 @@ class Page {
   // A message of the room's, or before that one of "visits", "kept_minutes", "removed" and
   // "wants_grant".
   virtual void post(std::string_view message) = 0;
-  // One of sound and picture, for the page's endpoint::Endpoint.
+  // Posts a message about sound or pictures, for the page's endpoint::Endpoint.
   virtual void post_media(ByteView message) = 0;
   // An event as `lanternhall --json` prints it. Requests are numbered from 1 in each run.
   virtual void report(std::string_view line) = 0;
@@ -58,8 +58,8 @@ class Tab final : private Platform, private PageStore::Listener {
   void look(Time now, std::string_view link);
   // Posts the files of one of the meetings that look() has told of.
   void save_kept_minutes(size_t number, int utc_offset_minutes);
-  // Called once. An empty link starts a meeting, which may take the operator's token. In a
-  // browser whose member was removed, a new name joins only if its user says that they are another.
+  // Called once. An empty link starts a meeting, which may need the operator's token. In a browser
+  // whose member was removed, a new name joins only if its user says that they are someone else.
   void join(Time now, std::string_view given_name, std::string_view link,
             std::string_view token = {}, bool is_someone_else = false, bool awaits_grant = false);
   // Answers "wants_grant", which is posted with the call's id and the device's key.

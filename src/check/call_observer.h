@@ -73,7 +73,7 @@ class CallObserver {
   // `from` is who put it on the wire, and is no seat for a server.
   void on_control_received(Time now, Seat seat, Seat from = kNoSeat);
 
-  // Of a peer on another machine, whose datagrams are counted there.
+  // A datagram has reached a peer on another machine, where it is counted.
   void on_arrival(Time now, Seat seat, Seat from);
   // About every kTickInterval.
   void tick(Time now);

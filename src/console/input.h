@@ -12,7 +12,7 @@ namespace lanternhall {
 // end. It reads on a thread, since stdin may be a file, and must stay blocking for the shell.
 class Input {
  public:
-  // Goes only after the loop has stopped.
+  // It may be destroyed only after the loop has stopped.
   Input(EventLoop& loop, int fd, std::function<void(std::string_view)> handler);
   ~Input();
 

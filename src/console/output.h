@@ -26,7 +26,7 @@ class Output {
   // After a failure for good, or once the reader has fallen behind by the whole backlog, text is
   // discarded.
   void write(std::string_view text);
-  // While that holds, what is written raises the limit, until the reader has made up for it.
+  // While this is set, what is written raises the backlog's limit, until the reader has caught up.
   void set_inheriting(bool inheriting) { inheriting_ = inheriting; }
   bool overflowed() const { return overflowed_; }
   // Waits for the backlog. False if the reader takes nothing for that long.

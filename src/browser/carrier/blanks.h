@@ -7,23 +7,25 @@
 
 namespace lanternhall::browser {
 
-// Counts the blanks that one connection holds, and spends them on datagrams. Each track brings 100
-// a second in Chromium and 50 in Firefox, so a stock of them takes the bursts.
+// A browser sends a datagram as the payload of a blank, which is an empty audio frame that its
+// encoder has made. This class counts the blanks that one connection holds, and spends them on
+// datagrams. Each track makes 100 a second in Chromium and 50 in Firefox, so a stock of them covers
+// bursts.
 //
-// Where the browser sends copies of a frame, one **model** on the first track does for all
+// If the browser can send copies of a frame, one model frame on the first track serves for all
 // datagrams. The tracks then rest for good, and nothing waits here.
 class Blanks {
  public:
   static constexpr size_t kMostOfATrack = 200;
-  // Datagrams that wait while the stock is empty. More would wait long enough to be taken for the
-  // queue of a thin link.
+  // The most datagrams that may wait while the stock is empty. More would wait so long that it
+  // would look like the queue of a thin link.
   static constexpr size_t kMostWaiting = 6;
-  // What padding must leave of the stock: a key frame's worth.
+  // Padding must leave this many blanks in the stock, which is enough for a keyframe.
   static constexpr size_t kReserve = 128;
 
   Blanks(WebRtc& web_rtc, ConnectionId id) : web_rtc_(web_rtc), id_(id) {}
 
-  // The other end receives only so many.
+  // Uses only this many tracks, since the other end receives no more.
   void use_tracks(size_t count);
   size_t tracks() const { return held_.size(); }
   void on_blank(size_t track);

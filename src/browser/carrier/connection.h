@@ -9,13 +9,14 @@ namespace lanternhall::browser {
 // One RTCPeerConnection, from its offer until it is closed.
 class Connection final : public gateway::End {
  public:
-  // Their stock carries a feed that begins without warning, until there are more.
+  // A connection starts with this many tracks. Their stock of blanks carries a feed that begins
+  // without warning, until more tracks have been added.
   static constexpr size_t kFirstTracks = 2;
 
   Connection(WebRtc& web_rtc, ConnectionId id, std::string_view ice_servers);
   ~Connection() override { web_rtc_.close(id()); }
 
-  // Before it is paired. Of two pages exactly one `leads`, and starts DTLS.
+  // Call this before the connection is paired. Of two pages, exactly one `leads` and starts DTLS.
   void assign(bool leads, bool starts_jointly);
   // The browser's local description, again with each candidate. False if it is of no use.
   bool on_offer(Time now, std::string_view sdp, std::span<const RelayMapping> relays);

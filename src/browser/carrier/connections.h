@@ -24,7 +24,7 @@ class Connections final : public gateway::Dialler {
 
   // From the browser, which may still speak of connections that have been closed.
   void on_offer(Time now, ConnectionId id, std::string_view sdp);
-  // It was offered TURN, and has found a way without.
+  // The connection was offered TURN, and has found a path without it.
   void on_direct(ConnectionId id);
   void on_blank(ConnectionId id, size_t track);
   void on_model(ConnectionId id);
@@ -59,7 +59,8 @@ class Connections final : public gateway::Dialler {
   TurnProbes probes_{web_rtc_, servers_};
   Address seen_at_;
   Network network_ = Network::kPlain;
-  // The most that offers have shown since gathering began, and when that is taken for the truth.
+  // The best network that offers have shown since gathering began, and the time from which that is
+  // believed.
   Network gathered_ = Network::kNone;
   Time gathered_by_ = kNever;
   bool needs_turn_ = false;  // while it has no direct connection

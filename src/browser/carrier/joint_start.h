@@ -5,18 +5,18 @@
 
 namespace lanternhall::browser {
 
-// Has two browsers send their first checks at the same instant. A router with no firewall records a
-// check that comes before its own side has sent, and then gives that side another port. A browser
-// cannot limit hops, so the two checks must cross on the way.
+// Makes two browsers send their first ICE checks at the same instant. If a check arrives before the
+// router's own side has sent one, a router with no firewall records it, and then gives its own side
+// another port. A browser cannot limit hops, so the two checks must cross on the way.
 //
 // The leader times a ticket's round trip, says "go", and starts half that time later. The other end
-// starts when it hears that. This takes three more tickets, so only a retry does it.
+// starts when it hears that. This takes three more tickets, so it is done only on a retry.
 class JointStart {
  public:
   using Step = gateway::Ticket::Start;
 
   JointStart() = default;
-  // It is also used if the other end `wants` it.
+  // A joint start is made if either end wants one.
   JointStart(bool leads, bool wants) : leads_(leads), step_(wants ? Step::kHeld : Step::kAtOnce) {}
 
   Step step() const { return step_; }

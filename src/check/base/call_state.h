@@ -18,12 +18,12 @@ inline constexpr Duration kOnTime = 400ms;
 // The promised bound on a recovery, and the length of a gap's window.
 inline constexpr Duration kRecoveryLimit = 6s;
 
-// Terms and epochs can be compared only within one.
+// Terms and epochs can be compared only within one history.
 using HistoryId = uint64_t;
 
 struct Council {
   std::vector<MemberId> voters;
-  // While changes are under way, nobody can know which of these or `voters` rules.
+  // While the council is changing, nobody can know whether `voters` or one of these is in force.
   std::vector<std::vector<MemberId>> proposed;
 };
 
@@ -133,8 +133,8 @@ class CallState {
   void violated(Violation kind, Seat culprit, fmt::format_string<Args...> reason, Args&&... args) {
     count(kind, culprit, reason, fmt::make_format_args(args...));
   }
-  // Whether a peer is let off for what it lacks only because it cannot learn an address. One that
-  // has yet to join knows only the rendezvous, and always is.
+  // Whether a peer is excused for what it lacks only because it cannot learn an address. One that
+  // has yet to join knows only the rendezvous, and is always excused.
   bool needs_addresses(Seat seat) const { return excuses_lost_addresses || !members[seat].joined; }
   void excuse_orphan(Seat seat);
   void excuse_missed_floor();

@@ -29,7 +29,8 @@ struct Sealed {
   bool for_others = false;  // inside a datagram between two others, which the peer only relays
 };
 
-// More than the headers of any packet, so it may be parity or the rest of a split packet.
+// A run of this many unrecognised bytes is longer than any packet's headers, so it may be parity or
+// the rest of a split packet.
 inline constexpr size_t kOpaqueBytes = 256;
 
 // A peer's cipher suite, which shows the checker what really came and went, and over which link.

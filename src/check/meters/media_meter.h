@@ -28,7 +28,7 @@ class MediaMeter {
     uint64_t got = 0;
   };
 
-  // On any floor. Playout explains each.
+  // What a listener would have noticed, on any floor. See Playout for the meaning of each.
   struct Noticed {
     bool lost_sound = false;
     bool missed_sound = false;

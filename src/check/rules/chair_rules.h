@@ -8,7 +8,8 @@
 
 namespace lanternhall::check {
 
-// Works out the door and the queue of hands from the events alone, for `outsider` and `hands`.
+// Works out the door and the queue of hands from the events alone, and reports the violations
+// `outsider` and `hands`.
 class ChairRules {
  public:
   explicit ChairRules(CallState& call) : call_(call) {}
@@ -28,7 +29,7 @@ class ChairRules {
   void on_datagram(Seat seat, Seat from);
   void tick();
 
-  // It has met a door that is not open, and was never let in. So it is owed nothing.
+  // The peer has met a door that is not open and was never let in, so it is owed nothing.
   bool is_outside(Seat seat) const;
 
  private:

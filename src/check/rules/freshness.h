@@ -5,7 +5,8 @@
 
 namespace lanternhall::check {
 
-// Says which deliveries came too late to count, for orphaned and silent_failure.
+// Decides which deliveries came too late to count, for the violations `orphaned` and
+// `silent_failure`.
 class Freshness {
  public:
   explicit Freshness(const CallState& call) : call_(call), rooted_at_(call.truth.floors) {}

@@ -6,8 +6,8 @@
 
 namespace lanternhall::check {
 
-// Times how long each peer goes without a host, for orphaned and silent_failure. Each such stretch
-// counts once.
+// Times how long each peer goes without a host, and reports the violations `orphaned` and
+// `silent_failure`. Each such stretch counts once.
 class HostlessRules {
  public:
   HostlessRules(CallState& call, const LogRules& log) : call_(call), log_(log) {}
@@ -21,7 +21,7 @@ class HostlessRules {
   void on_transfer_ordered();
 
  private:
-  // For how long something has been so, without a break.
+  // Times how long a condition has held without a break.
   class Stretch {
    public:
     // Returns true once, when it has passed the limit and `may_count`.

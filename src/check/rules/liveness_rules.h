@@ -5,7 +5,8 @@
 
 namespace lanternhall::check {
 
-// Times each peer's silences, for orphaned and silent_failure. Each long silence counts once.
+// Times each peer's silences, and reports the violations `orphaned` and `silent_failure`. Each long
+// silence counts once.
 class LivenessRules {
  public:
   LivenessRules(CallState& call, const LogRules& log)

@@ -10,8 +10,9 @@
 
 namespace lanternhall::check {
 
-// Compares what peers apply with each other and with what was requested and acknowledged, for
-// order, gap, acked_lost and duplicate requests. An index names one event, in every history.
+// Compares what peers apply with each other, and with what was requested and acknowledged. It
+// reports the violations `order`, `gap` and `acked_lost`, and requests that were applied twice. An
+// index must name one event, in every history.
 class LogRules {
  public:
   explicit LogRules(CallState& call) : call_(call) {}

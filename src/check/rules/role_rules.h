@@ -7,7 +7,7 @@
 
 namespace lanternhall::check {
 
-// Follows who hosts, who votes and who is a root, for two_hosts.
+// Follows who hosts, who votes and who is a root, and reports the violation `two_hosts`.
 class RoleRules {
  public:
   explicit RoleRules(CallState& call) : call_(call) {}
@@ -26,7 +26,7 @@ class RoleRules {
     std::map<Position, std::vector<MemberId>> proposals;
     Position voters_position;
   };
-  // Two roots that could be one.
+  // Two roots that can reach each other, and so should become one.
   struct Duel {
     Time since;
     Duration round_trip{};  // the longest since then

@@ -7,7 +7,8 @@
 
 namespace lanternhall::check {
 
-// Follows each parent's slots and standby grants through the trace, for overbooked and revived.
+// Follows each parent's slots and standby grants through the trace, and reports the violations
+// `overbooked` and `revived`.
 class SlotRules {
  public:
   explicit SlotRules(CallState& call) : call_(call) {}

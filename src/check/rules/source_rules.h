@@ -8,9 +8,9 @@
 
 namespace lanternhall::check {
 
-// Traces each packet that a peer delivers or passes down back to a datagram from its parent, for
-// two_parents. Of the trace it takes who the parent is and which datagrams are uploads, and never
-// an admission.
+// Traces each packet that a peer delivers or passes down back to a datagram from its parent, and
+// reports the violation `two_parents`. From the peer's own trace it takes only who the parent is
+// and which datagrams are uploads, and never that a datagram was admitted.
 class SourceRules {
  public:
   explicit SourceRules(CallState& call) : call_(call) {}
@@ -59,7 +59,7 @@ class SourceRules {
     Arrival arrival;
     uint32_t check;
   };
-  // One packet, at 64 seats.
+  // Where one packet has been, with a bit for each of 64 seats.
   struct Passage {
     Time captured;
     uint64_t traced = 0;

@@ -7,8 +7,8 @@
 
 namespace lanternhall::check {
 
-// Follows the child's side of each edge through the trace, for two_parents, stale_forward, loop and
-// revived.
+// Follows the child's side of each edge through the trace, and reports the violations
+// `two_parents`, `stale_forward`, `loop` and `revived`.
 class TreeRules {
  public:
   explicit TreeRules(CallState& call) : call_(call) {}

@@ -7,10 +7,10 @@
 
 namespace lanternhall::check {
 
-// Weighs what each parent keeps against its true uplink, for overbooked. Every slot and standby
-// grant takes each floor's audio, and a child takes the floors' video that it is booked for or is
-// sent. Other tiles are extras that no slot promises. Media that it relays for others counts as it
-// is sent.
+// Compares each parent's load with its true uplink, and reports the violation `overbooked`. Every
+// slot and standby grant takes each floor's audio, and a child also takes the floors' video that it
+// is booked for or is sent. Other tiles are extras that no slot promises. Media that a parent
+// relays for others counts as it is sent.
 class UplinkRules {
  public:
   UplinkRules(CallState& call, const SlotRules& slots) : call_(call), slots_(slots) {}

@@ -8,11 +8,12 @@
 
 namespace lanternhall::endpoint {
 
-// Turns one speaker's packets into steady sound. It waits as long as 99% of the recent ones needed,
-// reaches that delay by stretching the sound, and conceals what is not there in time.
+// Turns one speaker's packets into steady sound. It delays the sound by as much as 99% of the
+// recent packets needed, reaches that delay by stretching the sound, and conceals what has not
+// arrived in time.
 //
-// Its `clock` is the place of the next block in the mix. Arrivals are timed by that too, so the
-// sound card's drift and its habit of asking in bursts need no handling of their own.
+// Its `clock` is the position of the next block in the mix. Arrivals are timed by that clock too,
+// so a sound card that drifts or asks in bursts needs no special handling.
 class JitterBuffer {
  public:
   static constexpr DelayEstimator::Options kDelay{

@@ -7,8 +7,9 @@
 
 namespace lanternhall::endpoint {
 
-// Finds how late to play a stream so that nearly all of it has arrived. A transit is an arrival by
-// the listener's clock less a timestamp by the sender's, so only differences mean anything.
+// Finds how late to play a stream so that nearly all of it has arrived. A transit is a packet's
+// arrival on the listener's clock minus its timestamp on the sender's, so only the differences
+// between transits mean anything.
 class DelayEstimator {
  public:
   struct Options {
