@@ -12,7 +12,7 @@ its two or three runs, and its control passed. Browsers and `--council members` 
 | Six ways in which an order that had waited through an outage undid a later one, or counted after its author's removal. | Nothing ordered one moderator's runs, or let an order lapse with its meeting. |
 | A member crashes. The chair ends the meeting in an outage and everyone leaves, or a restore loses the `end`. The member restarts within 30 s, and a stranger reads the ended meeting. | A quick restart counted as having stayed. It now does so only for a member who was alone, at a server that has lost nothing. |
 
-`RandomFaults.NorDoTheyWhileTheKeeperFailsToo` then found two more, at seeds 167 and 333 as clang draws them.
+`RandomFaults.BreakNoPromiseWhileTheKeeperFailsToo` then found two more, at seeds 167 and 333 as clang draws them.
 
 | story | cause |
 | --- | --- |

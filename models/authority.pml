@@ -1,6 +1,6 @@
 /* Who may reopen a call at a server that has lost everything, its key included, and which of two
- * rivals keeps it: authority.cpp in src/core/keeper/wire, and desk.cpp and elections.cpp in
- * src/core/keeper/server.
+ * rivals keeps it: authority.cpp in src/core/keeper/wire, and access_policy.cpp and elections.cpp
+ * in src/core/keeper/server.
  *
  * The owner appoints moderators, who appoint and kick others. Anyone may miss the later orders. Then
  * the server loses the call, and all four try to reopen it, in any order and any number of times.

@@ -76,16 +76,16 @@ typedef Disk {
   bit doubted
 };
 Disk disk[3], backup;
-typedef Memory { byte runs, awaited; bit vouched };
+typedef Memory { byte runs, awaited; bit attested };
 Memory memory[3];
-#define serves(s) (!memory[s].awaited || memory[s].vouched)
+#define serves(s) (!memory[s].awaited || memory[s].attested)
 
 byte backed_up = 3, bad = 3; /* a server, or 3 */
 byte acknowledged = 1;
 
 /* The scene, and what is left of its budget. */
 byte bad_disks, restarts;
-bit may_vouch, has_faults = 1, votes_late;
+bit may_attest, has_faults = 1, votes_late;
 #ifndef LATE /* -DLATE=0 lets hosts stand between the faults of every scene, which takes minutes */
 #define LATE 1
 #endif
@@ -202,7 +202,7 @@ inline forget_replies(h) { for (i : 0 .. 2) { host[h].said[i] = 0; host[h].tip[i
        memory[s].awaited = (CATCHING_UP_WITH_BOTH -> memory[s].awaited & ~only(t) : 0); \
        if \
        :: !memory[s].awaited -> \
-          memory[s].vouched = 0; disk[s].doubted = 0; \
+          memory[s].attested = 0; disk[s].doubted = 0; \
           if :: bad == s -> bad = 3 :: else fi \
        :: else \
        fi \
@@ -211,7 +211,7 @@ inline forget_replies(h) { for (i : 0 .. 2) { host[h].said[i] = 0; host[h].tip[i
 inline start(n) {
   memory[n].runs = (memory[n].runs & run_of(n)) + only(2 * n);
   memory[n].awaited = others(n);
-  memory[n].vouched = 0;
+  memory[n].attested = 0;
   raise(disk[n].promised, disk[n].heard)
 }
 
@@ -238,13 +238,13 @@ inline start(n) {
        start(s) \
      }
 
-#define VOUCH(s) \
+#define ATTEST(s) \
   :: d_step { \
-       may_vouch && !serves(s) && memory[s].awaited != others(s) && !disk[s].doubted -> memory[s].vouched = 1 \
+       may_attest && !serves(s) && memory[s].awaited != others(s) && !disk[s].doubted -> memory[s].attested = 1 \
      }
 
 #define PAIR(s, t) FOLLOW(s, t) FETCH_BASE(s, t)
-#define SERVER(s) VOTE(1, s) VOTE(2, s) WRITE(0, s) WRITE(1, s) WRITE(2, s) VOUCH(s)
+#define SERVER(s) VOTE(1, s) VOTE(2, s) WRITE(0, s) WRITE(1, s) WRITE(2, s) ATTEST(s)
 
 init {
   atomic {
@@ -256,7 +256,7 @@ init {
     /* Three terms, so that a base may rank below another log. */
     :: terms[3] = 3; has_faults = 0; for (i : 0 .. 2) { disk[i].passed = 7; disk[i].unread = others(i) }
     /* A bad disk, a restart and a silent partner. */
-    :: bad_disks = 1; restarts = 1; may_vouch = 1; votes_late = LATE
+    :: bad_disks = 1; restarts = 1; may_attest = 1; votes_late = LATE
     /* Two disks are put back, one after the other. */
     :: bad_disks = 2; votes_late = LATE
     fi

@@ -86,7 +86,7 @@ inline acknowledge(s, t) {
   QUORUM(p, m, counted[p] == m) \
   :: d_step { counted[p] == m -> facts[p] = facts[p] | facts[m]; has_moved[p] = 1 } \
   :: d_step { counted[p] == m -> facts[m] = facts[m] | facts[p]; has_met[p] = has_met[p] || m == NEW } \
-  /* Either of the others vouches for p, with what it has just copied from the third. */ \
+  /* Either of the others attests to p, with what it has just copied from the third. */ \
   :: d_step { \
        !trusted[p] && counted[p] == m && counted[other(p)] == m -> \
        facts[m] = facts[m] | facts[other(p)]; facts[p] = facts[p] | facts[m]; trust(p) \

@@ -7,7 +7,7 @@
  * a machine from which the server had been moved away.
  *
  * Each WITHOUT_ switch takes one rule out, and must break the promise. Without a pledge, any partner
- * vouches, as in release 0.5.0.
+ * attests, as in release 0.5.0.
  */
 
 #ifdef WITHOUT_A_PLEDGE
@@ -114,7 +114,7 @@ inline hear(t, s) {
   fi
 }
 inline follow(s, t) { hear(t, s); hear(s, t); facts[s] = facts[s] | facts[t] }
-inline vouch(t, s) {
+inline attest(t, s) {
   follow(s, t); drop(bound[s], third(s, t));
   if :: has(holds[t], s) -> add(pledged[s], t) :: else fi;
   resumes[s] = 0; trust(s)
@@ -149,9 +149,9 @@ inline back_up() {
   :: d_step { \
        !trusted[s] -> \
        if :: RELEASE_BY_RELAY -> drop(holds[third(s, t)], s) :: else fi; \
-       meet(third(s, t), s); follow(t, third(s, t)); vouch(t, s) \
+       meet(third(s, t), s); follow(t, third(s, t)); attest(t, s) \
      } \
-  :: d_step { !trusted[s] && (has(holds[t], s) && is_sound(t, s) || !A_PLEDGE) -> vouch(t, s) } \
+  :: d_step { !trusted[s] && (has(holds[t], s) && is_sound(t, s) || !A_PLEDGE) -> attest(t, s) } \
   :: d_step { \
        resumes[s] && !has(stored[s], third(s, t)) && !(bad == s && has(met, t)) -> \
        follow(s, t); trust(s) \

@@ -1,5 +1,5 @@
-/* A lone server whose disk is put back or emptied, and the receipts that expose that: desk.cpp and
- * elections.cpp in src/core/keeper/server.
+/* A lone server whose disk is put back or emptied, and the receipts that expose that:
+ * access_policy.cpp and elections.cpp in src/core/keeper/server.
  *
  * A step is one request or one fault. Every write earns a receipt, which anyone may show at any time
  * and any number of times. Two members reopen the call: an honest one, and a pest whom it may kick.

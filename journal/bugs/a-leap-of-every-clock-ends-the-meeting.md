@@ -8,6 +8,6 @@
 
 **Fix.** [It first asks](../how-long-without-a-host.md) whether the servers and the other members leapt too.
 
-**Tests.** `BetweenMeetings.ALeapOfEveryClockEndsNoMeetingAndChangesNoHost`. `.AHostWhoSleepsWithItsServersIsNotVouchedForByOneWhoSleptLess` guards the other side.
+**Tests.** `BetweenMeetings.ALeapOfEveryClockEndsNoMeetingAndChangesNoHost`. `.AMeetingEndsWhileItsHostAndServersSleepThoughAGuestSleptLess` guards the other side.
 
 **Cost.** Up to 1.5 s after a long sleep.

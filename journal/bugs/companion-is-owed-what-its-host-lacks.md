@@ -11,6 +11,6 @@ They elect the host, and get no further. Both say `disconnected`, and nothing is
 
 **Fix.** The host logs the guest's `leave` and a new `join`, and offers its snapshot once both are on its disk. The guest then begins before its new join, like any member that was dropped and came back.
 
-**Test.** `EmptyCompanion.AlsoOneThatJoinedBeforeAllThatItsHostHas`, which was an expected failure.
+**Test.** `EmptyCompanion.LetsAPairResumeThoughItJoinedBeforeAllThatItsHostHas`, which was an expected failure.
 
 **Cost.** Everyone sees that `leave` and `join`. The guest, whose own copy was lost, is not shown the events before that snapshot again, even if a third member still has them.

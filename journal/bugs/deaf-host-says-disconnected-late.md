@@ -18,4 +18,4 @@ We first thought of letting each member conclude it from the keeper's refusal of
 that is no deputy stands only after 4 s of silence from its host, and that host is not silent until it has been replaced.
 
 The first version raised two false alarms, which the short run from outside caught. A deaf host told the larger part, which still heard it, that it was the
-smaller. And a new host took a late ballot of its own election for a split, and dated that 4 s back, since nobody had answered it yet. `NorDoesANewHostTakeALateBallotForASplitThatHasLastedSeconds` fails with that mend taken out.
+smaller. And a new host took a late ballot of its own election for a split, and dated that 4 s back, since nobody had answered it yet. `ANewHostDoesNotTakeALateBallotForASplitThatHasLastedSeconds` fails with that mend taken out.

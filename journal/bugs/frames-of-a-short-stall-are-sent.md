@@ -26,7 +26,7 @@ Draining the inputs before a switch does nothing for an unmute, which comes from
 
 **A first try** put no frame in doubt that was already behind a switch. Such a frame could also be from a mute that was not yet known, and 2 of 1,500 random lectures sent it.
 
-**Tests.** `StillScreen.NorIsOneFromAnOutageOfUnderHalfASecond`, `.ASlideStaysPrivateIfThePresenterWasCutOffThroughAWholeMute`, `.SlidesFromWhileItWasOffStayPrivateAfterAShortStallToo`,
+**Tests.** `StillScreen.ASlideFromAMuteInAnOutageOfUnderHalfASecondIsNeverSent`, `.ASlideStaysPrivateIfThePresenterWasCutOffThroughAWholeMute`, `.SlidesFromWhileItWasOffStayPrivateAfterAShortStallToo`,
 `OffMeansOff` for all three devices, `RandomLecture`, and `test_what_waits_in_the_socket_stays_behind_the_switch` on real processes. The two stories of a stall
 used to publish new frames after the switch. They now say how long those had waited, as the ports do.
 

@@ -9,6 +9,6 @@ that a firewall was in the way.
 this peer shares none with any of them. A private address does not count as having a family, since a bridge for containers has one
 too. The same is said of a rendezvous that has only the other family.
 
-**Tests.** `test_a_guest_of_the_other_address_family_is_told_so` and `test_so_is_one_that_cannot_reach_the_rendezvous`.
+**Tests.** `test_a_guest_of_the_other_address_family_is_told_so` and `test_a_guest_whose_address_family_cannot_reach_the_rendezvous_is_told_so`.
 
 **With a bridge.** A machine with only IPv6 and a container bridge still got the general message, since its addresses look like those of a home with both families. The driver now also gives the sources of the default routes, and a family with none counts as lacking. The second test has that case. It replaces an expected failure that gave the core only addresses, which cannot tell.

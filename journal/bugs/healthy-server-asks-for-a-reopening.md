@@ -10,4 +10,4 @@
 
 **Cost.** A moderator whom a reopener has banned cannot take the call back unless her receipt shows his ban. An empty server cannot tell that story from a rightful kick.
 
-**Tests.** `AHealthyServer.AsksNoEarlierHostToReopenAgain` and `TakingBack.NorFromOneWhoHadNoReceipt`.
+**Tests.** `AHealthyServer.AsksNoEarlierHostToReopenAgain` and `TakingBack.NotFromAReopenerWhoHadNoReceipt`.

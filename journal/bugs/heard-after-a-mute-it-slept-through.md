@@ -12,7 +12,7 @@ The target obeys a mute of its own that it holds until it has applied it, even i
 
 **Rejected.** Holding back everyone who wakes until their log is complete. That would cost each pause a gap, and silence a sleeper who wakes without a host.
 
-**Tests.** `WhoIsHeard.AnUnmutedMemberOnlyOnceItHasLearnedOfTheMute` and `.NorBeforeItHasAppliedAMuteThatWaitsForItsDisk`, which failed before.
+**Tests.** `WhoIsHeard.AnUnmutedMemberOnlyOnceItHasLearnedOfTheMute` and `.NotAnUnmutedMemberBeforeItHasAppliedAMuteThatWaitsForItsDisk`, which failed before.
 
 **Cost.** None if the target had the mute before the unmute. Otherwise it is heard from its next word to the host, up to 2 s after it has caught up.
 

@@ -8,6 +8,6 @@
 
 **Fix.** To a banned visitor, the server reports a host as heard only once it holds an entry of that host's term.
 
-**Test.** `MembersAndKeeper.NorDoesOneThatHasANewHostAndHasYetToBeGivenItsLog`, which also checks that a ban that stands is still told.
+**Test.** `MembersAndKeeper.AServerThatHasYetToGetANewHostsLogTellsNobodyThatTheyAreKicked`, which also checks that a ban that stands is still told.
 
 **Cost.** None measured.

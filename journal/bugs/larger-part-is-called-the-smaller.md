@@ -6,4 +6,4 @@
 
 **Fix.** The host's part is fixed when it learns that it is outnumbered: those who follow it then.
 
-**Test.** `KeeperCouncil.NorIsTheLargerPartToldSoByADeafHost`, which failed before.
+**Test.** `KeeperCouncil.ADeafHostDoesNotTellTheLargerPartThatItIsTheSmaller`, which failed before.

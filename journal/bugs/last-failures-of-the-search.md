@@ -28,7 +28,7 @@ Two of the checker's clocks now start where its own documented rule says:
 
 **Undone.** For the third, the clock was made to start at the last brief host once the majority was gone. A second reader showed that this forgave
 all earlier time whenever the majority was out of reach for one tick: 20 s of hosts that never served passed unseen.
-`Roles.NorDoesAMajorityThatBlinks` now guards against that.
+`Roles.AMajorityThatComesAndGoesDoesNotExcuseHostsThatNeverServed` now guards against that.
 
 **Wrong guess.** The second at first took the word of any leaver. `Roles.AHostThatNobodyHearsOfIsNoReasonToSayNothing` failed at once, so it is only the host that the peer names.
 

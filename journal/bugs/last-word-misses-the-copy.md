@@ -21,6 +21,6 @@ while it is an anchor. At first only a host of one or two did, and a copy then w
 
 **What is left.** A full server opens no such room. The word in the run's own place remains for that. A member of a larger call leaves no word unless it is an anchor, and has been the last writer in this run. A word from every anchor would take three more rooms for each call, where a server has two. And a word lasts 5 s, or 25 s after a crash or a sleep.
 
-**Tests.** `LastWord.ACopyFromBefore*`, of which the three stories above were expected failures; `RandomCopies.NorDoTheyAroundANewInvite`. `TheTrueFolderGoesOnAfterANewInviteAndACrash` and `AWordThatIsNotTheLastEndsNoWait` hold the other side.
+**Tests.** `LastWord.ACopyFromBefore*`, of which the three stories above were expected failures; `RandomCopies.NeverGiveAnIndexToTwoEventsAroundANewInvite`. `TheTrueFolderGoesOnAfterANewInviteAndACrash` and `AWordThatIsNotTheLastEndsNoWait` hold the other side.
 
 **Cost.** A restarted host of one or two sends twice the requests until it resumes, and so does such an anchor while its invite is not the first. Each of those rooms stays for 25 s, and at a server of 0.3.0 or earlier it counts as a call.

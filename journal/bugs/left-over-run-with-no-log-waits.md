@@ -1,6 +1,6 @@
 # A run that is left over with no log waits for ever
 
-**Found by** `RandomFaults.NorDoTheyWhileTheKeeperFailsToo`, seed 173, after meetings had got one boundary.
+**Found by** `RandomFaults.BreakNoPromiseWhileTheKeeperFailsToo`, seed 173, after meetings had got one boundary.
 
 **How it showed.** A member with an empty folder knocked for two minutes, and nobody answered.
 

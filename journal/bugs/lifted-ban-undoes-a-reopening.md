@@ -10,4 +10,4 @@
 
 **Cost.** None. It is still a Bloom filter, which with ten bans is wrong about one reopener in a hundred.
 
-**Tests.** `TakingBack.NorFromOneWhoseBanWasLifted`.
+**Tests.** `TakingBack.NotFromAReopenerWhoseBanWasLifted`.

@@ -12,6 +12,6 @@
 
 **What is left.** An invite holds at most 8 servers, so of more some are dropped, live or not.
 
-**Tests.** `test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows[True]` and `test_nor_does_the_invites_only_name_if_the_folder_knows_another_rendezvous`.
+**Tests.** `test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows[True]` and `test_the_invites_only_name_holds_up_no_join_if_the_folder_knows_another_rendezvous`.
 
 **Cost.** One more small file is read by a `join` with no log.

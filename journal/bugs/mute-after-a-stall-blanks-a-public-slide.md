@@ -8,6 +8,6 @@
 
 **Fix.** [That guess is gone](frames-of-a-short-stall-are-sent.md), and a mute spares a frame that the host has echoed.
 
-**Test.** `StillScreen.SoAreThoseThatWereSeenBetweenAnOutageAndAMute`, which fails on the commit before that change.
+**Test.** `StillScreen.ChangesThatWereSeenBetweenAnOutageAndAMuteAreKeptThroughIt`, which fails on the commit before that change.
 
 **Cost.** None beyond that change's.

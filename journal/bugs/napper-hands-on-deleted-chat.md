@@ -18,4 +18,4 @@
 
 **Cost.** If a moderator has vanished or restarted (or, for sleepers, has left), and all who hold a line have napped or been alone, whoever lacks it gets no later event or line until the servers return.
 
-**Tests.** `StaleMembers.NorToOneWhoMissedTheLineWhileTheServersAreDown` and `StaleMembers.ANapper*`.
+**Tests.** `StaleMembers.HandOutNoDeletedLineToOneWhoMissedItWhileTheServersAreDown` and `StaleMembers.ANapper*`.

@@ -9,6 +9,6 @@
 **Fix.** The publisher says how much time each packet stands for, by its timestamps, or by its arrival if the codec is
 unknown. The floor samples the level every 20 ms of that time. Arrival alone would not do, since ffmpeg sends in bursts.
 
-**Tests.** `Rooms.SoItIsInPacketsOfAnyLength`, and `Publishing.SaysHowMuchTimeEachPacketOfSoundStandsFor`.
+**Tests.** `Rooms.AFanIsNoiseAfterFiveSecondsInPacketsOfAnyLength`, and `Publishing.SaysHowMuchTimeEachPacketOfSoundStandsFor`.
 
 **Cost.** None. Packets of 20 ms are judged as before.

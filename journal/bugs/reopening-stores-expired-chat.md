@@ -14,6 +14,6 @@ That alone would let one host with a slow clock have fresh chat erased. So the s
 
 **Cost.** At such a server, an opening takes a datagram for each minute that has chat. Chat of 0.5.0, or from before the server had a limit, can stay for a whole period after the first check.
 
-**Tried for that.** Hosts logged the check at servers with no limit too. That made `AReopeningStoresNoOldChatWhoseDateWasNeverChecked` pass, and was not kept. It adds an entry to every term and meeting of every call, and two fault tests of the log then failed: `BusyChat.LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent` by 1%, and seed 467 of `RandomFaults.NorDoTheyWhileTheKeeperFailsToo`, where the voters elected nobody. That was not traced. Chat of 0.5.0 cannot be helped so: an old line and one from a host with a slow clock leave the same log, and the second must not be erased.
+**Tried for that.** Hosts logged the check at servers with no limit too. That made `AReopeningStoresNoOldChatWhoseDateWasNeverChecked` pass, and was not kept. It adds an entry to every term and meeting of every call, and two fault tests of the log then failed: `BusyChat.LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent` by 1%, and seed 467 of `RandomFaults.BreakNoPromiseWhileTheKeeperFailsToo`, where the voters elected nobody. That was not traced. Chat of 0.5.0 cannot be helped so: an old line and one from a host with a slow clock leave the same log, and the second must not be erased.
 
 **Since 0.6.** [Proven time](../proven-time.md) has replaced this fix.

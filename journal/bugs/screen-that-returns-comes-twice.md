@@ -24,7 +24,7 @@ the SDP ports, where a player may have opened meanwhile. It reaches neither `--s
 
 Keeping the session's copy while the screen is away would have needed no new call, but could replay a slide that had been withdrawn once the next share began.
 
-**Tests.** `StillScreen.OneThatLeavesShowingAndReturnsIsNotDeliveredAgain`, `.NorIsItAfterAMuteOrAfterNoTilesWereWatched`, and
+**Tests.** `StillScreen.OneThatLeavesShowingAndReturnsIsNotDeliveredAgain`, `.ASlideIsDeliveredOnlyOnceAfterAMuteOrAfterNoTilesWereWatched`, and
 `.ANewcomerThatIsCutOffInTheMidstOfARepeatGetsOnlyTheRest`, which restores the deleted story's cut. `test_after_an_outage_only_what_was_missed_comes` has no excuse
 any more. `test_one_that_returns_goes_only_to_a_player_that_opened_meanwhile` shows both halves on real processes.
 

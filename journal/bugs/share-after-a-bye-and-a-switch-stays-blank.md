@@ -8,6 +8,6 @@
 
 **Fix.** [Each packet is judged by when it was taken in](frames-of-a-short-stall-are-sent.md), against the time of the switch itself.
 
-**Test.** `test_so_is_one_that_follows_a_bye_and_a_switch_off_and_on`, which fails on b559ea9.
+**Test.** `test_a_share_that_follows_a_bye_and_a_switch_off_and_on_is_seen`, which fails on b559ea9.
 
 **Cost.** None beyond that change's.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `SplitMeeting.NotByTheBallotOfOneWhoHasSleptSince` and `.ANapDoesNotMakeOneWhoWasAloneVouchForIt`.
+**Tests.** `SplitMeeting.NotByTheBallotOfOneWhoHasSleptSince` and `.OneWhoWasAloneSwitchesItsMicrophoneOffDespiteANap`.

@@ -10,4 +10,4 @@
 
 **Cost.** A newcomer can wait 1 s longer for a parent among such sleepers.
 
-**Tests.** `StaleMembers.NorAreSleepersWhoHaveTalkedOnWithNoHost`, of which 5 in 24 cases failed, and `.NorIsOneWhoRestartedOutOfReachAndThenSlept`.
+**Tests.** `StaleMembers.SleepersWhoHaveTalkedOnWithNoHostAreNotHeardInTheNextMeeting`, of which 5 in 24 cases failed, and `.OneWhoRestartedOutOfReachAndThenSleptIsNotHeardInTheNextMeeting`.

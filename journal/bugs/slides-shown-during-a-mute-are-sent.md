@@ -17,7 +17,7 @@ Independent testing then leaked slides through a stall of 2 s. So a mute also co
 
 **Rejected.** Sending the frames with a label that hides them: they would still be sent. Keeping nothing under a mute would undo the earlier fix.
 
-**Tests.** `StillScreen.ASlideThatCameAndWentDuringAMuteIsNeverSent` `NorIsOneFromBeforeThePresenterHeardOfTheMute` and `NorIsOneFromAShortOutageInWhichTheMuteCame`.
+**Tests.** `StillScreen.ASlideThatCameAndWentDuringAMuteIsNeverSent` `ASlideFromBeforeThePresenterHeardOfAMuteIsNeverSent` and `ASlideFromAShortOutageInWhichAMuteCameIsNeverSent`.
 
 **Cost.** With an encoder that ignores requests, a screen that changed twice during a mute, or in an outage before it, is not shown until its next keyframe.
 A presenter who is cut off from before a mute until after its unmute had not been told, and is treated as after any outage.

@@ -13,7 +13,7 @@
 kept frames once it may send, and spares those taken in after that time. If no such word has come, they are dropped as before.
 
 Independent testing found that members who had restarted since had no such word to give. They now date an unmute that their folder held by their own start
-(`PastMute.NorDoesOneFromBeforeTheOthersRestarted`). Nobody can date one from before its snapshot.
+(`PastMute.AMuteFromBeforeTheOthersRestartedHidesNoSlide`). Nobody can date one from before its snapshot.
 
 **Rejected.** Ignoring an unmute that precedes the run's join. That sends the slides of a mute that ended while the presenter was knocking.
 

@@ -8,6 +8,6 @@
 
 **Fix.** [The host now lets the speaker in only once it has the mute](heard-after-a-mute-it-slept-through.md), so no later packet is echoed before that. The limits there apply.
 
-**Test.** `WhoIsHeard.NorDoesItsChildGetWhatItSaidDuringTheMute`, which failed before.
+**Test.** `WhoIsHeard.AnUnmutedMembersChildDoesNotGetWhatItSaidDuringTheMute`, which failed before.
 
 **Cost.** None beyond that fix's.

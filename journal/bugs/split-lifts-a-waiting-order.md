@@ -10,4 +10,4 @@
 
 **Cost.** Such a newcomer waits for media until the kick is saved, or 6 s if its author has gone.
 
-**Tests.** `SplitMeeting.AnUnsavedMuteHoldsThroughIt` and `.SoDoesAnUnsavedKick`.
+**Tests.** `SplitMeeting.AnUnsavedMuteHoldsThroughIt` and `.AnUnsavedKickHoldsThroughIt`.

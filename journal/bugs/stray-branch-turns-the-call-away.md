@@ -24,7 +24,7 @@ moves the line, since many real meetings have no chat, and a look-in may ask "an
 It was tried once more, by the last history that 0.3 began alone, so that no meeting since the upgrade counts. The meeting under way then stopped for the latecomer in both stories. In the first, the latecomer
 still did not get in, since its own branch waits for its companion. Both tests failed, and it was undone.
 
-**Test.** `test_a_stray_branch_that_meets_first_turns_nobody_away`, an expected failure. `test_nor_does_a_look_in_that_began_a_later_history` tells the second
+**Test.** `test_a_stray_branch_that_meets_first_turns_nobody_away`, an expected failure. `test_a_brief_visit_that_began_a_later_history_stops_nobody` tells the second
 story with the same folders, and expects the latecomer to stop.
 
 This ended when [the keeper was seated among members](../keepers-seat.md).

@@ -27,7 +27,7 @@ the stories beside them, and `Library.NothingIsSentUntilTheApplicationHasReadOfI
 **Holes in that fix**, found by independent testing and mended:
 
 - A newcomer that became the root knew of no ended mute from before its snapshot, and let 0.66 s of speech pass. Each run's last mute is now in the ledger, and snapshots end with a list
-  of them if there are any. The test is `WhoIsHeard.NorThoughTheRootHasJoinedSince`.
+  of them if there are any. The test is `WhoIsHeard.NotOneThatMissedItsMuteThoughTheRootHasJoinedSince`.
 - A run that was muted and unmuted before it had applied anything, and rejoined from a later snapshot, never pledged, and so was never heard. The same list mends that
   (`WhoIsHeard.ARunWhoseMuteIsOlderThanTheSnapshotThatItRejoinsFrom`).
 - The library only dated packets back by 6 s. That missed an older mute, and a still screen's last frame was repeated before the application had read of the mute. The peer itself now holds its media, repeats

@@ -13,6 +13,6 @@ otherwise the longer log ([since replaced](fork-stops-members-of-both-branches.m
 As long as both logs are as 0.3 left them, the companion may now stand if the host's log is behind its own, and has all that the companion knew to be committed. That is the
 test by which 0.3 told an intact disk from an old one. The first new entry ends it.
 
-**Tests.** `test_a_last_leaver_whom_the_call_went_on_without_stops_nobody`, `test_nor_does_a_look_in_that_began_a_later_history` and `test_a_pair_goes_on_although_its_host_had_sent_more_than_it_wrote`, on recorded folders of 0.3.0.
+**Tests.** `test_a_last_leaver_whom_the_call_went_on_without_stops_nobody`, `test_a_brief_visit_that_began_a_later_history_stops_nobody` and `test_a_pair_goes_on_although_its_host_had_sent_more_than_it_wrote`, on recorded folders of 0.3.0.
 
 **Cost.** Two numbers in the header. The last leaver has to join with a new folder.

@@ -27,6 +27,6 @@ each moment of each of the first four trains. Before the fix it stopped at its f
 **Cost.** A second for each spoiled train. The slower of two fits reads a jittery link slightly lower.
 
 **Two pauses in a row.** Independent testing once read 8,561 kbit/s on such a line, on a loaded machine. If a router holds cars while the timekeeper wakes, even a bunch's last car is late, and the first
-of those tilts the fit. A train now has no result either if it reads 15% above the median of the rates between the ends of its bunches. The test is `Train.NorDoTwoPausesInARowMakeALineReadFaster`, which was an expected failure.
+of those tilts the fit. A train now has no result either if it reads 15% above the median of the rates between the ends of its bunches. The test is `Train.TwoPausesInARowDoNotMakeALineReadFaster`, which was an expected failure.
 
 Taking that median as a third reading failed the first test: a lower reading of a bucket's burst passed for a line, and 8 Mbit/s ended as 8.2.

@@ -118,7 +118,7 @@ void Courier::on_message(const Contact& from, Reader& body) {
   Held message{.name = read_as<Name>(body)};
   Duration life{};
   ByteView content;
-  if (kind == Kind::kMessage) Decoder{body}(message.to, message.is_receipt, life, content);
+  if (kind == Kind::kMessage) Decoder{body}(message.to, message.is_ack, life, content);
   if (!body.ok() || kind > Kind::kGot || life > kLongestMessageLife ||
       content.size() > kMaxChatBytes + kTagBytes)
     return body.fail();
@@ -142,7 +142,7 @@ void Courier::on_message(const Contact& from, Reader& body) {
 void Courier::take(const Held& message) {
   const bool is_private = message.to != kNobody;
   if (is_private && message.to != transport_.self().id) return;
-  if (message.is_receipt) {
+  if (message.is_ack) {
     Reader in(message.body);
     const auto sent = std::ranges::find(held_, read_as<Name>(in), &Held::name);
     if (sent != held_.end() && sent->request && sent->to == message.name.author)
@@ -156,12 +156,12 @@ void Courier::take(const Held& message) {
         !context_.config.suite->open(*key, message.name.number, {}, text))
       return;
     text.resize(text.size() - kTagBytes);
-    Held& receipt = originate(message.name.author, message.expires - context_.now);
-    receipt.is_receipt = true;
-    receipt.body.resize(2 * sizeof(Name));
-    Writer out(receipt.body);
+    Held& ack = originate(message.name.author, message.expires - context_.now);
+    ack.is_ack = true;
+    ack.body.resize(2 * sizeof(Name));
+    Writer out(ack.body);
     Encoder{out}(message.name);
-    receipt.body.resize(out.size());
+    ack.body.resize(out.size());
   }
   // An application that shows the latest, such as a caption, must not go back to an earlier one.
   if (!is_private) {
@@ -199,8 +199,8 @@ void Courier::hand_on(MemberId neighbour) {
       return;
     handing.again_at = context_.now + contact->round_trip + 2 * contact->round_trip_spread + kRound;
     Message message(Channel::kCourier, Priority::kRoutine);
-    Encoder{message}(Kind::kMessage, held.name, held.to, held.is_receipt,
-                     held.expires - context_.now, ByteView(held.body));
+    Encoder{message}(Kind::kMessage, held.name, held.to, held.is_ack, held.expires - context_.now,
+                     ByteView(held.body));
     transport_.send(neighbour, message);
   }
 }

@@ -17,7 +17,7 @@ namespace lanternhall {
 // confirmed it, so it also reaches those who are moved or orphaned meanwhile.
 //
 // A private one goes the same way, sealed under a key that only the two identities can derive. Its
-// recipient sends a receipt back.
+// recipient sends an acknowledgement back.
 class Courier {
  public:
   // That member may be given nothing, and nothing is taken from it.
@@ -49,11 +49,11 @@ class Courier {
   struct Held {
     Name name;
     MemberId to = kNobody;
-    bool is_receipt = false;  // it acknowledges the private message that its body names
+    bool is_ack = false;  // it acknowledges the private message that its body names
     Bytes body;
     Time expires;
     std::vector<Handing> handings;
-    std::optional<RequestId> request;  // that waits for the receipt
+    std::optional<RequestId> request;  // that waits for the acknowledgement
 
     Handing& handing(MemberId neighbour);
   };

@@ -99,7 +99,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     follow_limit_on_speech();
     media.on_log_changed();
     tree.follow_log();
-    if (log.standing() > Standing::kMember) update_state();
+    if (log.join_status() > JoinStatus::kMember) update_state();
   }
 
   void follow_limit_on_sharing() {
@@ -247,9 +247,9 @@ class Peer::Parts final : private LinkListener, private FeedGate {
          context.now >= departure.end_of(leave_budget::kHandOver))) {
       log.leave();
     }
-    if (log.standing() == Standing::kKicked) {
+    if (log.join_status() == JoinStatus::kKicked) {
       stop(PeerState::kKicked);
-    } else if (log.standing() > Standing::kMember) {
+    } else if (log.join_status() > JoinStatus::kMember) {
       stop(PeerState::kLeft);
     } else {
       status.review();
@@ -260,7 +260,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     context.departure.reach(Stage::kGone, context.now);
     tree.shut_down();
     courier.close();
-    if (leaving() || log.standing() == Standing::kRefused || last_state == PeerState::kKicked)
+    if (leaving() || log.join_status() == JoinStatus::kRefused || last_state == PeerState::kKicked)
       links.on_left();
     status.end(last_state);
   }

@@ -43,7 +43,7 @@ DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) 
   SSL_CTX_set_tlsext_use_srtp(context, "SRTP_AEAD_AES_128_GCM");
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // The other end's ticket vouches for its certificate, and may come after the handshake.
+  // The other end's ticket authenticates its certificate, and may come after the handshake.
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
                      [](int, X509_STORE_CTX*) { return 1; });
 }

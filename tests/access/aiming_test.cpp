@@ -148,7 +148,7 @@ TEST_F(NamesakeInTheLobby, AKickSparesTheEarlierHolder) {
   EXPECT_THAT(call[0].refusal(call[0].request(RequestKind::kKick, "sam")), HasSubstr("not joined"));
 }
 
-TEST_F(NamesakeInTheLobby, SoDoesAKickBetweenTheAdmissionAndTheJoin) {
+TEST_F(NamesakeInTheLobby, AKickBetweenTheAdmissionAndTheJoinSparesTheEarlierHolder) {
   pest().offline = true;
   ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kAdmit, "sam")));
   EXPECT_THAT(call[0].refusal(call[0].request(RequestKind::kKick, "sam")), HasSubstr("not joined"));

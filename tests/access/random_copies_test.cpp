@@ -133,7 +133,7 @@ TEST(RandomCopies, NeverGiveAnIndexToTwoEvents) {
   for_each_seed(300, [](uint64_t seed) { Story(seed).play(); });
 }
 
-TEST(RandomCopies, NorDoTheyAroundANewInvite) {
+TEST(RandomCopies, NeverGiveAnIndexToTwoEventsAroundANewInvite) {
   for_each_seed(200, [](uint64_t seed) { Story(seed).play_with_a_new_invite(); });
 }
 

@@ -96,7 +96,7 @@ TEST_F(Unban, CanBeFollowedByAnotherKick) {
   EXPECT_TRUE(returns(bo));
 }
 
-TEST_F(Unban, AndAKickThatAreGivenTogetherLeaveTheBanAndANewInvite) {
+TEST_F(Unban, GivenTogetherWithAKickLeavesTheBanAndANewInvite) {
   Device& bo = kicked("bo");
   const Invite before = call[0].invite;
   call[0].request(RequestKind::kUnban, "bo");

@@ -64,7 +64,7 @@ TEST_F(Chaired, MediaAnEventANameOrAnAddressIsABreach) {
   EXPECT_EQ(violations(), (Counts{{"outsider", 4}}));
 }
 
-TEST_F(Chaired, SoIsAJoinThatNobodyAdmitted) {
+TEST_F(Chaired, AJoinThatNobodyAdmittedIsABreach) {
   stranger_comes_to_a_lobby();
   everyone_applies(kJoin, kStranger);
   EXPECT_EQ(violations(), (Counts{{"outsider", 1}}));
@@ -81,7 +81,7 @@ TEST_F(Chaired, HandsInAnotherOrderAreCaught) {
   EXPECT_EQ(violations(), (Counts{{"hands", 1}}));
 }
 
-TEST_F(Chaired, SoIsAHandThatIsNotShown) {
+TEST_F(Chaired, AHandThatIsNotShownIsCaught) {
   raise_hand(3);
   play(1s);
   EXPECT_EQ(violations(), (Counts{{"hands", kSeats}}));

@@ -31,7 +31,7 @@ TEST_F(Histories, AnOldDiskMayUseATermAgainInANewOneButNoIndex) {
   EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));
 }
 
-TEST_F(Histories, NorInTheSameOne) {
+TEST_F(Histories, AnOldDiskMayNotUseAnIndexAgainInTheSameHistory) {
   restart(0, Disk::kOld);
   apply_chat(0, 1, 4, "other");
   EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));

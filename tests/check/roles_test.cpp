@@ -396,7 +396,7 @@ TEST_F(Roles, LosingTheMajorityDoesNotForgiveHostsThatNeverServed) {
 }
 
 // A voter drops out of reach for a moment every 5 s. No host serves for 20 s, and nobody says so.
-TEST_F(Roles, NorDoesAMajorityThatBlinks) {
+TEST_F(Roles, AMajorityThatComesAndGoesDoesNotExcuseHostsThatNeverServed) {
   for (int round = 0; round < 4; ++round) {
     pass_around(40ms, 5s);
     for (const Seat seat : {1, 2})

@@ -163,7 +163,7 @@ TEST_F(Sources, ARebuiltPacketNeedsTheParentsParity) {
   EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
 }
 
-TEST_F(Sources, SoDoesASmallOneUnlessAllAreTooSmallForParityToShow) {
+TEST_F(Sources, ASmallRebuiltPacketNeedsParityUnlessAllAreTooSmallForItToShow) {
   capture(0, 200);
   hand_over(3, 1);
   capture();
@@ -260,7 +260,7 @@ TEST_F(Sources, NothingMayBeSentToAMemberOnceItsKickIsApplied) {
   EXPECT_EQ(violations(), (Counts{{"wrong_media", 1}}));
 }
 
-TEST_F(Sources, NorMayItBeRelayedThereForOthers) {
+TEST_F(Sources, NothingMayBeRelayedToAMemberOnceItsKickIsApplied) {
   observer.requested(now, 1, {1, RequestKind::kKick, name(3)});
   observer.on_event(now, 2, Applied{1, EventKind::kKick, name(1), name(3)});
   capture();
@@ -376,7 +376,7 @@ TEST_F(Relaying, DatagramsBetweenOthersTakeRoom) {
   EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
 }
 
-TEST_F(Relaying, SoDoOthersUploads) {
+TEST_F(Relaying, OthersUploadsTakeRoom) {
   relay(320, 5s, true);
   EXPECT_EQ(violations(), Counts{});
   relay(800, 4500ms, true);

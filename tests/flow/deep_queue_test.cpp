@@ -6,7 +6,7 @@ namespace lanternhall::flow {
 namespace {
 
 // A talker whose bucket has run dry. Its audio and control take half of the line.
-TEST(ADeepQueue, IsDrainedWithinSixSecondsThoughReceiptsOverstateTheLine) {
+TEST(ADeepQueue, IsDrainedWithinSixSecondsThoughFeedbackOverstatesTheLine) {
   constexpr double kLineKbps = 520;
   constexpr Duration kStep = 10ms;
   constexpr Duration kDeepest = 1200ms;

@@ -38,20 +38,20 @@ TEST(DelayMeter, ALongDownloadStaysAQueue) {
   EXPECT_GT(queue_after(2min, sawtooth), 100ms);
 }
 
-TEST(Receipts, GiveTheRateTheLossAndTheRoundTripThoughSomeAreLost) {
+TEST(FeedbackReports, GiveTheRateTheLossAndTheRoundTripThoughSomeAreLost) {
   Downlink downlink;
   Inflow inflow;
   Outflow outflow;
   Duration round_trip{};
-  int receipts = 0;
+  int reports = 0;
   for (int number = 0; number < 5000; ++number) {
     if (number % 5 == 4) continue;
     const Time sent = kStart + number * 2ms;
     const Time now = sent + 20ms;
     inflow.on_datagram(now, {stamp_of(sent), 1000, number % 5 == 0 ? 2U : 1U}, downlink);
     if (!inflow.has_news(now, downlink)) continue;
-    const Receipt receipt = inflow.write_receipt(now, downlink);
-    if (++receipts % 3 != 0) round_trip = outflow.on_receipt(now + 30ms, receipt, stamp_of(now));
+    const Feedback feedback = inflow.write_feedback(now, downlink);
+    if (++reports % 3 != 0) round_trip = outflow.on_feedback(now + 30ms, feedback, stamp_of(now));
   }
 
   const Outcomes outcomes = outflow.take_outcomes();
@@ -60,11 +60,11 @@ TEST(Receipts, GiveTheRateTheLossAndTheRoundTripThoughSomeAreLost) {
   EXPECT_EQ(round_trip, 50ms);
 }
 
-int packets_held_for_four_lost_receipts(float return_loss) {
+int packets_held_for_four_lost_reports(float return_loss) {
   Downlink downlink;
   Inflow inflow;
   PathLimit path(kStart, {});
-  int receipts = 0;
+  int reports = 0;
   int held = 0;
   for (int number = 0; number < 2000; ++number) {
     const Time now = kStart + number * 5ms;
@@ -74,15 +74,15 @@ int packets_held_for_four_lost_receipts(float return_loss) {
     if (number % 10 == 9) continue;
     inflow.on_datagram(now, {stamp_of(now), 1000, number % 10 == 0 ? 2U : 1U}, downlink);
     if (!inflow.has_news(now, downlink)) continue;
-    inflow.write_receipt(now, downlink);
-    if (++receipts % 40 < 36) path.follow(now, {});
+    inflow.write_feedback(now, downlink);
+    if (++reports % 40 < 36) path.follow(now, {});
   }
   return held;
 }
 
-TEST(Receipts, FourLostInARowHoldNoVideoBackOnALossyPath) {
-  EXPECT_EQ(packets_held_for_four_lost_receipts(0.1F), 0);
-  EXPECT_GT(packets_held_for_four_lost_receipts(0), 0) << "such a link has dipped to nothing";
+TEST(FeedbackReports, FourLostInARowHoldNoVideoBackOnALossyPath) {
+  EXPECT_EQ(packets_held_for_four_lost_reports(0.1F), 0);
+  EXPECT_GT(packets_held_for_four_lost_reports(0), 0) << "such a link has dipped to nothing";
 }
 
 TEST(Inflow, TheBacklogOfAStallIsNoQueue) {
@@ -113,18 +113,18 @@ TEST(Train, ReadsTheRateBehindABucketThatItOutlasts) {
   EXPECT_NEAR(train_through(135, 20'000, 64'000).kbps, 20'000, 1500);
 }
 
-TEST(Train, VouchesForLittleIfItFitsInTheBucket) {
+TEST(Train, ProvesLittleIfItFitsInTheBucket) {
   const TrainResult result = train_through(40, 20'000, 64'000);
 
   EXPECT_GT(result.kbps, 100'000U);
-  EXPECT_LT(TrainShape{result.reached}.vouched_kbps(), 8000);
+  EXPECT_LT(TrainShape{result.reached}.proven_kbps(), 8000);
 }
 
 TEST(TrainShape, KeepsASlowLinkBusyNoLongerThanAFastOne) {
   for (const double kbps : {400, 1500, 20'000}) {
-    const double vouched_kbps = TrainShape::to_vouch_for(kbps).vouched_kbps();
-    EXPECT_GE(vouched_kbps, kbps);
-    EXPECT_LE(vouched_kbps, 1.1 * kbps);
+    const double proven_kbps = TrainShape::to_prove(kbps).proven_kbps();
+    EXPECT_GE(proven_kbps, kbps);
+    EXPECT_LE(proven_kbps, 1.1 * kbps);
   }
 }
 
@@ -138,7 +138,7 @@ class PathSize : public testing::Test {
         limit.on_sent(now, size);
         if (size <= mtu) largest = std::max(largest, size);
       }
-      limit.on_receipt(now, largest, 50ms);
+      limit.on_feedback(now, largest, 50ms);
     }
   }
 

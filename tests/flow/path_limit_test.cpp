@@ -5,7 +5,7 @@
 namespace lanternhall::flow {
 namespace {
 
-// The round trip that a receipt shows has the queue in it.
+// The round trip that a feedback report shows has the queue in it.
 TEST(PathLimit, VideoWaitsForAQueueOnADownlinkThatIsTooFastToStateARate) {
   const Time now{10s};
   PathLimit path(now, {});

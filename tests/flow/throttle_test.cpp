@@ -106,7 +106,7 @@ TEST(Throttle, WhatAStallHasHeldIsNoMeasureOfTheRate) {
             14'000U);
 }
 
-TEST(Throttle, NorIsWhatWasDeliveredBeforeThePeerBeganToSpeak) {
+TEST(Throttle, WhatWasDeliveredBeforeThePeerBeganToSpeakIsNoMeasureOfTheRate) {
   const Review silent{60, 0ms, 60};
   const Review speaking{1500, 0ms, 1500};
   const auto [least_kbps, last_kbps] = kbps_through(
@@ -114,7 +114,7 @@ TEST(Throttle, NorIsWhatWasDeliveredBeforeThePeerBeganToSpeak) {
   EXPECT_EQ(least_kbps, 14'000U);
 }
 
-TEST(Throttle, NorIsAnUploadThatFillsTheQueueBesideASteadyStream) {
+TEST(Throttle, AQueueThatAnUploadFillsBesideASteadyStreamIsNoMeasureOfTheRate) {
   const Review beside{1100, 140ms, 1090};
   const auto [least_kbps, last_kbps] = kbps_through({{1100, 0ms, 1100},
                                                      {1100, 116ms, 530},
@@ -147,7 +147,7 @@ TEST(Throttle, AQueueThatShowedBothWaysOnlyAtFirstHoldsNoPicturesBack) {
   EXPECT_GT(throttle.kbps(), 5000U);
 }
 
-TEST(Throttle, AudioRaisesThePaceNoFurtherThanReceiptsFollow) {
+TEST(Throttle, AudioRaisesThePaceNoFurtherThanFeedbackFollows) {
   Throttle throttle({14'000, 14'000}, 2);
   Time now = kStart;
   throttle.rest(now);
@@ -185,7 +185,7 @@ TEST(Throttle, FindsAPolicerWithinHalfASecond) {
   EXPECT_LE(kbps_through({{8000, 0ms, 8000}, policed, policed, policed, policed}).second, 1500U);
 }
 
-TEST(Throttle, ButBearsAsLongARunOfBurstsOnALinkThatLosesBothWays) {
+TEST(Throttle, DoesNotTakeARunOfBurstsForAPolicerOnALinkThatLosesBothWays) {
   Throttle throttle({14'000, 14'000}, 2);
   Time now = kStart;
   throttle.rest(now);

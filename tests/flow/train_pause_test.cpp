@@ -61,7 +61,7 @@ TEST(Train, NoPauseOfItsTimekeeperMakesALineReadFaster) {
 }
 
 // The timekeeper wakes while a router holds the next cars, so even a bunch's last car is late.
-TEST(Train, NorDoTwoPausesInARowMakeALineReadFaster) {
+TEST(Train, TwoPausesInARowDoNotMakeALineReadFaster) {
   TrainTimer timer;
   for (uint8_t place = 0; place < 98; ++place) {
     Duration at = scaled(1ms, 8 * (1. * place * kTrainWireBytes - 64'000) / kLineKbps);

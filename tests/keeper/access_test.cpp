@@ -27,13 +27,13 @@ class Access : public ::testing::TestWithParam<size_t> {
     config.code = code;
     return bed.add(config);
   }
-  static Standing standing_of(Member& member) {
+  static AccessStatus status_of(Member& member) {
     EXPECT_TRUE(member.look());
-    return member.client.view().standing;
+    return member.client.view().status;
   }
-  Standing standing_of(uint8_t person) { return standing_of(bed.add(person)); }
-  void expect_kept_out(Member& member, Standing standing) {
-    EXPECT_EQ(standing_of(member), standing);
+  AccessStatus status_of(uint8_t person) { return status_of(bed.add(person)); }
+  void expect_kept_out(Member& member, AccessStatus status) {
+    EXPECT_EQ(status_of(member), status);
     EXPECT_EQ(member.client.view().end, LogEnd{});
     EXPECT_EQ(member.client.view().host, Holder{});
     EXPECT_TRUE(member.read());
@@ -61,42 +61,42 @@ INSTANTIATE_TEST_SUITE_P(Servers, Access, ::testing::Values(1, 3),
 
 TEST_P(Access, AStrangerWithoutTheInviteGetsNothing) {
   ada.client.resign();
-  expect_kept_out(with_invite(kStranger, kSecondSecret), Standing::kShutOut);
+  expect_kept_out(with_invite(kStranger, kSecondSecret), AccessStatus::kShutOut);
 }
 
 TEST_P(Access, AKickedGuestGetsNothingMoreEvenOverAnOpenConnection) {
   Member& pest = bed.add(kPest);
-  ASSERT_EQ(standing_of(pest), Standing::kAdmitted);
+  ASSERT_EQ(status_of(pest), AccessStatus::kAdmitted);
   ASSERT_TRUE(ada.say("kick", {Change::ban(pest.id())}));
   ada.client.resign();
-  expect_kept_out(pest, Standing::kBanned);
+  expect_kept_out(pest, AccessStatus::kBanned);
 }
 
 TEST_P(Access, AfterAKickStrangersNeedTheNewCodeAndMembersDoNot) {
   ASSERT_TRUE(ada.say("kick", {Change::ban(id_of(kPest))}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
+  EXPECT_EQ(status_of(kStranger), AccessStatus::kMustWait);
   ASSERT_TRUE(ada.say("code", {Change::code(bed.suite, kCode)}));
   ada.client.resign();
-  expect_kept_out(bed.add(kStranger), Standing::kMustWait);
-  expect_kept_out(with_invite(kPest, kFirstSecret, kCode), Standing::kBanned);
-  EXPECT_EQ(standing_of(kBo), Standing::kAdmitted);
+  expect_kept_out(bed.add(kStranger), AccessStatus::kMustWait);
+  expect_kept_out(with_invite(kPest, kFirstSecret, kCode), AccessStatus::kBanned);
+  EXPECT_EQ(status_of(kBo), AccessStatus::kAdmitted);
   EXPECT_TRUE(with_invite(kStranger, kFirstSecret, kCode).host());
 }
 
 TEST_P(Access, ANewInviteLetsInAClientThatWasShutOut) {
   ASSERT_TRUE(ada.say("code", {Change::code(bed.suite, kCode)}));
   Member& stranger = bed.add(kStranger);
-  ASSERT_EQ(standing_of(stranger), Standing::kMustWait);
+  ASSERT_EQ(status_of(stranger), AccessStatus::kMustWait);
   stranger.client.set_invite(kFirstSecret, kCode);
-  EXPECT_EQ(standing_of(stranger), Standing::kAdmitted);
+  EXPECT_EQ(status_of(stranger), AccessStatus::kAdmitted);
 }
 
 TEST_P(Access, ANewSecretShutsOutStrangersAndThoseWhoHadLeft) {
   ASSERT_TRUE(ada.say("bye", {Change::leave(id_of(kPest))}));
   ASSERT_TRUE(ada.say("new", {ada.endorsed(Change::link(bed.suite, kSecondSecret))}));
   ada.client.resign();
-  expect_kept_out(bed.add(kStranger), Standing::kShutOut);
-  expect_kept_out(bed.add(kPest), Standing::kShutOut);
+  expect_kept_out(bed.add(kStranger), AccessStatus::kShutOut);
+  expect_kept_out(bed.add(kPest), AccessStatus::kShutOut);
   for (Member* member : {&bed.add(kBo), &with_invite(kStranger, kSecondSecret)}) {
     ASSERT_TRUE(member->read());
     EXPECT_EQ(member->texts(), ada.texts());
@@ -106,24 +106,24 @@ TEST_P(Access, ANewSecretShutsOutStrangersAndThoseWhoHadLeft) {
 TEST_P(Access, OnlyAnOpenDoorLetsStrangersInAndOnlyAModeratorOpensIt) {
   Member& pest = let_pest_host();
   ASSERT_TRUE(pest.say("lobby", {Change::set_door(Door::kLobby)}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
+  EXPECT_EQ(status_of(kStranger), AccessStatus::kMustWait);
   ASSERT_TRUE(pest.say("open", {pest.endorsed(Change::set_door(Door::kOpen))}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
+  EXPECT_EQ(status_of(kStranger), AccessStatus::kMustWait);
   const Change order = ada.endorsed(Change::set_door(Door::kOpen));
   ASSERT_TRUE(pest.say("open", {order}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kAdmitted);
+  EXPECT_EQ(status_of(kStranger), AccessStatus::kAdmitted);
   ASSERT_TRUE(pest.say("lock", {Change::set_door(Door::kLocked)}));
   ASSERT_TRUE(pest.say("the same order again", {order}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kLockedOut);
+  EXPECT_EQ(status_of(kStranger), AccessStatus::kLockedOut);
 }
 
 TEST_P(Access, OnlyAModeratorOpensTheDoorAfterAKick) {
   ASSERT_TRUE(ada.say("kick", {Change::ban(id_of(kBo)), Change::code(bed.suite, kCode)}));
   Member& pest = let_pest_host();
   ASSERT_TRUE(pest.say("open", {Change::set_door(Door::kOpen)}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kMustWait);
+  EXPECT_EQ(status_of(kStranger), AccessStatus::kMustWait);
   ASSERT_TRUE(pest.say("open", {ada.endorsed(Change::set_door(Door::kOpen))}));
-  EXPECT_EQ(standing_of(kStranger), Standing::kAdmitted);
+  EXPECT_EQ(status_of(kStranger), AccessStatus::kAdmitted);
 }
 
 TEST_P(Access, AHostThatIsAGuestCannotTakeTheCallOver) {
@@ -134,13 +134,13 @@ TEST_P(Access, AHostThatIsAGuestCannotTakeTheCallOver) {
   ASSERT_TRUE(pest.say("coup", {forged, Change::promote(pest.id()), Change::unban(id_of(kBo))}));
   ASSERT_TRUE(pest.say("coup", {pest.endorsed(Change::ban(ada.id())), Change::leave(ada.id()),
                                 pest.endorsed(Change::link(bed.suite, kSecondSecret))}));
-  EXPECT_EQ(standing_of(kBo), Standing::kBanned);
+  EXPECT_EQ(status_of(kBo), AccessStatus::kBanned);
   EXPECT_FALSE(pest.win(Purpose::kReopen));
   EXPECT_EQ(pest.client.refusal(), Refusal::kMayNotReopen);
 
   ASSERT_TRUE(ada.host(Purpose::kOverrule));
   ASSERT_TRUE(ada.say("kick", {Change::ban(pest.id())}));
-  EXPECT_EQ(standing_of(kPest), Standing::kBanned);
+  EXPECT_EQ(status_of(kPest), AccessStatus::kBanned);
 }
 
 TEST_P(Access, OnlyWhileAModeratorDemandsGrantsDoesAHostsWordOpenTheDoorAndLiftABan) {
@@ -149,9 +149,9 @@ TEST_P(Access, OnlyWhileAModeratorDemandsGrantsDoesAHostsWordOpenTheDoorAndLiftA
   const Change demand{Change::Kind::kDemandGrants};
   const auto is_opened_by_a_host = [&] {
     EXPECT_TRUE(ada.say("shut", shut) && ada.say("open", open));
-    const Standing stranger = standing_of(kStranger);
-    EXPECT_EQ(standing_of(kBo) == Standing::kBanned, stranger == Standing::kLockedOut);
-    return stranger == Standing::kAdmitted;
+    const AccessStatus stranger = status_of(kStranger);
+    EXPECT_EQ(status_of(kBo) == AccessStatus::kBanned, stranger == AccessStatus::kLockedOut);
+    return stranger == AccessStatus::kAdmitted;
   };
   ASSERT_TRUE(ada.say("forged", {demand, bed.add(kPest).endorsed(demand)}));
   EXPECT_FALSE(is_opened_by_a_host());
@@ -172,8 +172,8 @@ TEST_P(Access, ABanOutlastsTheLongestList) {
   ASSERT_TRUE(ada.say("last"));
   bed.run_for(61s);
   bed.restart();
-  EXPECT_EQ(standing_of(with_invite(kPest, kFirstSecret, kCode)), Standing::kBanned);
-  EXPECT_EQ(standing_of(1), Standing::kAdmitted);
+  EXPECT_EQ(status_of(with_invite(kPest, kFirstSecret, kCode)), AccessStatus::kBanned);
+  EXPECT_EQ(status_of(1), AccessStatus::kAdmitted);
 }
 
 TEST(Room, AFullServerRefusesNewCallsAndServesTheOldOnes) {

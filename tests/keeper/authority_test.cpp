@@ -88,7 +88,7 @@ TEST_F(AnEmptyServer, ListsTheOwnerAsAModeratorWhateverTheReopenerSays) {
   ASSERT_TRUE(rogue.say("kick", {rogue.endorsed(Change::ban(id_of(kOwner)))}));
   Member& owner = come(kOwner);
   ASSERT_TRUE(owner.look());
-  EXPECT_EQ(owner.client.view().standing, Standing::kAdmitted);
+  EXPECT_EQ(owner.client.view().status, AccessStatus::kAdmitted);
   EXPECT_TRUE(owner.win(Purpose::kReopen));
 }
 
@@ -97,12 +97,12 @@ TEST_F(AnEmptyServer, GivesTheCallToTheEarlierAppointedOfTwoWhoKickedEachOther) 
   EXPECT_TRUE(takes_back(senior(kJunior)));
 }
 
-TEST_F(AnEmptyServer, DoesNotGiveItToTheLaterAppointed) {
+TEST_F(AnEmptyServer, DoesNotGiveTheCallToTheLaterAppointedOfTwoWhoKickedEachOther) {
   ASSERT_TRUE(reopens_and_kicks(senior(kJunior), kJunior));
   EXPECT_FALSE(takes_back(junior(kSenior)));
 }
 
-TEST_F(AnEmptyServer, NorToAnEarlierModeratorWhoKnowsOfNoKick) {
+TEST_F(AnEmptyServer, DoesNotGiveTheCallToAnEarlierModeratorWhoKnowsOfNoKick) {
   ASSERT_TRUE(reopens_and_kicks(junior(), kSenior));
   EXPECT_FALSE(takes_back(senior()));
 }

@@ -33,7 +33,7 @@ bool Member::look() {
   client.stay_connected(true);
   client.refresh();
   bed_.run_for(6 * bed_.delay + 20ms);
-  return bed_.run_until([this] { return client.view().standing != Standing::kUnknown; });
+  return bed_.run_until([this] { return client.view().status != AccessStatus::kUnknown; });
 }
 
 bool Member::read(Position after) {

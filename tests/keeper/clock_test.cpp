@@ -87,7 +87,7 @@ TEST_F(WrongDate, AFutureOneThatIsSetSoonAfterTheStartErasesNothing) {
   EXPECT_THAT(lines(), ElementsAre(">", ">"));
 }
 
-TEST_F(WrongDate, NorDoesItAfterASecondStart) {
+TEST_F(WrongDate, AFutureDateErasesNothingAfterASecondStart) {
   ASSERT_TRUE(ada.create());
   chat("before");
   stop_for(60 * kDay);
@@ -96,7 +96,7 @@ TEST_F(WrongDate, NorDoesItAfterASecondStart) {
   EXPECT_THAT(lines(), ElementsAre(">before"));
 }
 
-TEST_F(WrongDate, NorDoesItHideChatFromAMemberWhoComesAtOnce) {
+TEST_F(WrongDate, AFutureDateHidesNoChatFromAMemberWhoComesAtOnce) {
   ASSERT_TRUE(ada.create());
   chat("before");
   bed.server().config().wall_clock += 60 * kDay;
@@ -109,7 +109,7 @@ TEST_F(WrongDate, NorDoesItHideChatFromAMemberWhoComesAtOnce) {
   EXPECT_THAT(reader.texts(), ElementsAre("first", ">before"));
 }
 
-TEST_F(WrongDate, NorDoesItCancelALaterStop) {
+TEST_F(WrongDate, AFutureDateCancelsNoLaterStop) {
   stop_for(60 * kDay);
   set_clock(-60 * kDay);
   ASSERT_TRUE(ada.create());

@@ -53,7 +53,7 @@ TEST_F(Store2, OpensWholeAndErasesWhatThatReleaseCouldNotFind) {
   for (const uint8_t call : {2, 3}) {
     Member& member = bed.add(bed.config_of(1, call));
     ASSERT_TRUE(member.look());
-    EXPECT_EQ(member.client.view().standing, Standing::kRemoved);
+    EXPECT_EQ(member.client.view().status, AccessStatus::kRemoved);
   }
   EXPECT_EQ(bed.texts_on_disks(), 3);
   EXPECT_EQ(bed.counters().records, 2);

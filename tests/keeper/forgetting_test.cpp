@@ -100,7 +100,7 @@ TEST_F(Forgetting, AModeratorWithNoLogReopensARestoredServerWithAllThatItHas) {
   bed.restart(0, backup);
   Member& back = bed.add(1);
   EXPECT_FALSE(back.win());
-  ASSERT_EQ(back.client.view().standing, Standing::kForgotten);
+  ASSERT_EQ(back.client.view().status, AccessStatus::kForgotten);
   ASSERT_TRUE(back.win(Purpose::kReopen));
   back.client.open({.access = {Change::link(bed.suite, kFirstSecret), Change::promote(back.id())}});
   ASSERT_TRUE(back.say("two"));
@@ -165,7 +165,7 @@ TEST_F(Forgetting, ASecondLossIsNoticedToo) {
   ASSERT_TRUE(bo.say("three"));
   bed.restart(0, later);
   EXPECT_FALSE(bo.say("four"));
-  EXPECT_EQ(bo.client.view().standing, Standing::kForgotten);
+  EXPECT_EQ(bo.client.view().status, AccessStatus::kForgotten);
 }
 
 TEST_F(Forgetting, ACrashLoopNeitherHidesAnOldDiskNorMakesOneUp) {
@@ -302,7 +302,7 @@ TEST_F(TakingBack, FromAStrangerWhoCreatedTheRecordAnew) {
   expect_cy_to_take_it_back();
 }
 
-TEST_F(TakingBack, ButNotFromAModeratorWhoReopenedInGoodFaith) {
+TEST_F(TakingBack, NotFromAModeratorWhoReopenedInGoodFaith) {
   cy.is_up = false;
   bed.restart(0, kLongAgo);
   ASSERT_TRUE(ada.reopen(list()));
@@ -311,7 +311,7 @@ TEST_F(TakingBack, ButNotFromAModeratorWhoReopenedInGoodFaith) {
   EXPECT_TRUE(ada.say("more"));
 }
 
-TEST_F(TakingBack, NorFromOneWhoseBanWasLifted) {
+TEST_F(TakingBack, NotFromAReopenerWhoseBanWasLifted) {
   ASSERT_TRUE(cy.say("pardon", {ada.endorsed(Change::unban(bo.id()))}));
   cy.is_up = false;
   bed.restart(0, kLongAgo);
@@ -320,7 +320,7 @@ TEST_F(TakingBack, NorFromOneWhoseBanWasLifted) {
   EXPECT_FALSE(cy.win(Purpose::kReopen));
 }
 
-TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
+TEST_F(TakingBack, NotFromAReopenerWhoHadNoReceipt) {
   cy.is_up = ada.is_up = false;
   bed.restart(0, kLongAgo);
   Member& moderator = bed.add(1);
@@ -329,10 +329,10 @@ TEST_F(TakingBack, NorFromOneWhoHadNoReceipt) {
   ASSERT_TRUE(moderator.say("kick", {moderator.endorsed(Change::ban(bo.id()))}));
   Member& earlier_host = next_run_of(3, cy);
   EXPECT_FALSE(earlier_host.win(Purpose::kReopen));
-  EXPECT_EQ(earlier_host.client.view().standing, Standing::kAdmitted);
+  EXPECT_EQ(earlier_host.client.view().status, AccessStatus::kAdmitted);
   Member& kicked = next_run_of(2, bo);
   ASSERT_TRUE(kicked.look());
-  EXPECT_EQ(kicked.client.view().standing, Standing::kBanned);
+  EXPECT_EQ(kicked.client.view().status, AccessStatus::kBanned);
 }
 
 TEST_F(Forgetting, ADamagedRowSilencesTheServer) {

@@ -46,7 +46,7 @@ TEST(Shards, OfALoneServerAllLearnThatOneHasForgotten) {
   EXPECT_EQ(other.host->client.office(), Office::kUnseated);
 }
 
-TEST(Shards, AreNotVouchedForOnceOneHasFoundTheDiskOld) {
+TEST(Shards, AreNotAttestedToOnceOneHasFoundTheDiskOld) {
   const auto commons = std::make_shared<Commons>();
   Shard exposed(3, 1);
   Shard other(3, 2);
@@ -187,8 +187,9 @@ TEST(AnIdleHost, NeverLooksSilentForLongerThanOneTurn) {
     newcomer.client.refresh();
     const View& view = newcomer.client.view();
     EXPECT_FALSE(bed.run_until(
-        [&] { return view.standing == Standing::kAdmitted && view.host_silence > 1850ms; }, 500ms));
-    EXPECT_EQ(view.standing, Standing::kAdmitted);
+        [&] { return view.status == AccessStatus::kAdmitted && view.host_silence > 1850ms; },
+        500ms));
+    EXPECT_EQ(view.status, AccessStatus::kAdmitted);
   }
 }
 

@@ -228,7 +228,7 @@ TEST_P(Keeper, AStartReplaysWhatTheSavedHeadsLack) {
   restart_all();
   Member& kicked = bed.add(3);
   ASSERT_TRUE(kicked.look());
-  EXPECT_EQ(kicked.client.view().standing, Standing::kBanned);
+  EXPECT_EQ(kicked.client.view().status, AccessStatus::kBanned);
   EXPECT_TRUE(ada.say("three"));
 }
 

@@ -65,7 +65,7 @@ TEST_F(Removal, LetsNobodyWriteOrBeginTheCallAgain) {
   Member& again = bed.add(1);
   EXPECT_FALSE(again.create());
   ASSERT_TRUE(again.look());
-  EXPECT_EQ(again.client.view().standing, Standing::kRemoved);
+  EXPECT_EQ(again.client.view().status, AccessStatus::kRemoved);
 }
 
 TEST_F(Removal, IsVoidIfTheCallMetAgainBeforeAnotherServerHeardOfIt) {

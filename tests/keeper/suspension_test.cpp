@@ -32,7 +32,7 @@ TEST_F(SuspendedCall, TakesNoWriteAndElectsNoHostUntilItIsLiftedAtAnyServer) {
   const Position stored = ada.last();
   set_suspended(0, true);
   EXPECT_FALSE(ada.say("during"));
-  EXPECT_EQ(ada.client.view().standing, Standing::kSuspended);
+  EXPECT_EQ(ada.client.view().status, AccessStatus::kSuspended);
   ada.is_up = false;
   EXPECT_FALSE(bed.add(1).host());
   EXPECT_FALSE(bed.add(1).create());

@@ -273,7 +273,7 @@ TEST_F(ThreeServers, AReopeningThatIsGivenUpIsSaidToBeNeededAndNoGuestMayTakeItO
   ada.is_up = false;
   ASSERT_TRUE(bed.run_until([&] { return bo.client.is_outbid(); }));
   ASSERT_TRUE(bo.look());
-  EXPECT_EQ(bo.client.view().standing, Standing::kForgotten);
+  EXPECT_EQ(bo.client.view().status, AccessStatus::kForgotten);
   EXPECT_FALSE(bo.win(Purpose::kReopen));
   EXPECT_EQ(bo.client.refusal(), Refusal::kMayNotReopen);
   EXPECT_TRUE(bed.add(1).reopen({Change::promote(ada.id())}));
@@ -361,7 +361,7 @@ TEST_F(ThreeServers, AMemberDoesNotTakeOneThatWentOnAloneForItsKeeper) {
   cut(ada, 1);
   cut(ada, 2);
   bed.run_for(30s);
-  EXPECT_NE(ada.client.view().standing, Standing::kForgotten);
+  EXPECT_NE(ada.client.view().status, AccessStatus::kForgotten);
   bed.heal();
   EXPECT_TRUE(ada.say("at the other two"));
 }

@@ -94,7 +94,7 @@ TEST_P(ASplit, ARestoredServerCannotTellItFromDeadPartners) {
   EXPECT_TRUE(goes_on_alone());
 }
 
-TEST_P(ASplit, NorCanThoseTellARestoredServerFromADeadOne) {
+TEST_P(ASplit, ThePartnersCannotTellARestoredServerFromADeadOne) {
   if (GetParam()) {
     split();
     ASSERT_TRUE(goes_on_alone());

@@ -43,7 +43,7 @@ TEST(RealSuite, SealsAHeaderAndARaggedTextAsOtherLibrariesDo) {
 }
 
 // This tag is from Node.js too.
-TEST(RealSuite, AlsoHasChaCha20Poly1305) {
+TEST(RealSuite, HasChaCha20Poly1305) {
   TrafficKey key{.cipher = Cipher::kChaChaPoly};
   std::iota(key.secret.begin(), key.secret.end(), 0);
   Bytes out(1101 + kTagBytes);

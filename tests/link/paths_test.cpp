@@ -160,7 +160,7 @@ TEST(Paths, AMemberThatHearsButIsNotHeardTakesARelay) {
   EXPECT_EQ(speaker.heard.size(), 1000);
 }
 
-TEST(Paths, SoDoesOneThatSendsOnlyNowAndThen) {
+TEST(Paths, AnUnheardMemberThatSendsOnlyNowAndThenTakesARelay) {
   Mesh mesh;
   mesh.join(kOpen);
   Node& leaf = mesh.join(kCone);

@@ -50,7 +50,7 @@ TEST_F(RoundTrip, FollowsAPathThatGrewWhileTheLinkWasQuiet) {
   EXPECT_GT(ada.contact(bo)->round_trip, 600ms);
 }
 
-TEST_F(RoundTrip, FollowsItBackToo) {
+TEST_F(RoundTrip, FollowsAPathThatGrowsShorterAgain) {
   hold_packets([] { return 300ms; });
   converse(3s);
   mesh.tap = nullptr;
@@ -95,7 +95,8 @@ TEST_F(RoundTrip, IsHardlyMovedByTheAnswersThatALongPauseHeld) {
   EXPECT_LT(converse(3s), 200ms);
 }
 
-// A receipt rides on the first of Bo's two datagrams, which takes `lag` longer than the second.
+// A feedback report rides on the first of Bo's two datagrams, which takes `lag` longer than the
+// second.
 int frames_held_back(Duration lag) {
   Mesh mesh;
   Node& ada = mesh.join();
@@ -123,7 +124,7 @@ int frames_held_back(Duration lag) {
   return held;
 }
 
-TEST(Receipts, HoldNoVideoBackThoughEveryOneIsOvertaken) {
+TEST(FeedbackReports, HoldNoVideoBackThoughEveryOneIsOvertaken) {
   EXPECT_EQ(frames_held_back(0ms), 0);
   EXPECT_EQ(frames_held_back(1ms), 0);
 }

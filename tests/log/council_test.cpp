@@ -271,7 +271,7 @@ TEST(Council, AHostWhoseOnlyCompanionCrashesAcknowledgesOnlyWithTheKeeper) {
   EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 4500ms));
 }
 
-TEST(Council, SuchAHostGoesOnSoonerIfTheKeeperWasOnlyOutOfReach) {
+TEST(Council, AHostWhoseCompanionCrashesGoesOnSoonerIfTheKeeperWasOnlyOutOfReach) {
   Call call;
   call.gather(2);
   call[0].reaches_keeper = false;

@@ -200,7 +200,7 @@ TEST_F(WaitingThroughAnElection, ANewcomerGetsInWithTheFirstCommit) {
   expect_in_with_first_commit(call.add());
 }
 
-TEST_F(WaitingThroughAnElection, SoDoesARestartedMember) {
+TEST_F(WaitingThroughAnElection, ARestartedMemberGetsInWithTheFirstCommit) {
   Node& member = call.non_voter();
   member.start();
   expect_in_with_first_commit(member);

@@ -49,7 +49,8 @@ class Membership : public testing::Test {
   std::string refusal_of(const std::string& name) {
     const Node& stranger = call.add(name);
     call.run_for(2s);
-    EXPECT_EQ(stranger.log().standing() == Standing::kMember, stranger.told.join_refusal.empty());
+    EXPECT_EQ(stranger.log().join_status() == JoinStatus::kMember,
+              stranger.told.join_refusal.empty());
     return stranger.told.join_refusal;
   }
   std::vector<std::string> moderators() const {

@@ -144,7 +144,7 @@ TEST_F(Moderation, AModeratorLiftsNoMuteThatAnotherPutOnIt) {
   EXPECT_EQ(order(call[1], RequestKind::kUnmute, "m1"), "acked");
 }
 
-TEST_F(Moderation, NorOneThatItInheritedWithItsName) {
+TEST_F(Moderation, AModeratorLiftsNoMuteThatItInheritedWithItsName) {
   gather({Voice::kUsed, Voice::kUsed});
   ASSERT_EQ(order(call[0], RequestKind::kMute, "m2"), "acked");
   leave(call[2]);
@@ -253,9 +253,9 @@ TEST_F(Orders, SomeoneWhoLeftFirstIsStillBanned) {
 TEST_F(Orders, AMemberHeedsNoBanFromBeforeItsJoin) {
   const control::Position join = call[0].log().guests().of(call[6].id()).last_join;
   call[6].input([&](ControlLog& log) { log.on_rejected({Rejection::Why::kKicked, join - 1}); });
-  EXPECT_EQ(call[6].log().standing(), Standing::kMember);
+  EXPECT_EQ(call[6].log().join_status(), JoinStatus::kMember);
   call[6].input([&](ControlLog& log) { log.on_rejected({Rejection::Why::kKicked, join}); });
-  EXPECT_EQ(call[6].log().standing(), Standing::kKicked);
+  EXPECT_EQ(call[6].log().join_status(), JoinStatus::kKicked);
 }
 
 TEST_F(Orders, ANameMeansWhoeverHadItLast) {

@@ -54,7 +54,7 @@ TEST_F(Neighbours, AMemberThatReachesOnlyItsParentStaysInTheCall) {
   EXPECT_FALSE(anyone_has_left());
 }
 
-TEST_F(Neighbours, SuchAMemberFollowsAChangeOfHost) {
+TEST_F(Neighbours, AMemberThatReachesOnlyItsParentFollowsAChangeOfHost) {
   confine();
   call.run_for(10s);
   call[0].kill();
@@ -79,7 +79,7 @@ TEST_F(Neighbours, WhatIsPassedOnDoesNotMultiplyOnALossyPath) {
   EXPECT_LE(errands[&call[0]], errands[&middle()]);
 }
 
-TEST_F(Neighbours, SuchAMemberCanRestart) {
+TEST_F(Neighbours, AMemberThatReachesOnlyItsParentCanRestart) {
   confine();
   leaf().start();
 
@@ -101,7 +101,7 @@ TEST_F(Neighbours, AParentThatCannotHearTheHostLearnsOfAKickAsFastAsMediaFlows) 
   call.run_for(100ms);
 
   EXPECT_THAT(middle().told.banned, ElementsAre(leaf().id()));
-  EXPECT_EQ(leaf().log().standing(), Standing::kKicked);
+  EXPECT_EQ(leaf().log().join_status(), JoinStatus::kKicked);
   EXPECT_THAT(leaf().told.invites, testing::IsEmpty());
 }
 

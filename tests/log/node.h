@@ -35,7 +35,7 @@ class Node final : private Driver, private Transport {
   // Empty unless it was refused.
   std::string refusal(RequestId id) const;
 
-  bool running() const { return log_ && log_->standing() <= Standing::kMember; }
+  bool running() const { return log_ && log_->join_status() <= JoinStatus::kMember; }
   bool paused() const;
   bool knows_of_a_host_within(Duration age) const {
     return local_time() - log_->view().hosted_at < age;

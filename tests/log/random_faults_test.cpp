@@ -171,7 +171,7 @@ void brave_storms(bool strikes_keeper) {
 
 TEST(RandomFaults, BreakNoPromiseAndEndInOneHistory) { brave_storms(false); }
 
-TEST(RandomFaults, NorDoTheyWhileTheKeeperFailsToo) { brave_storms(true); }
+TEST(RandomFaults, BreakNoPromiseWhileTheKeeperFailsToo) { brave_storms(true); }
 
 }  // namespace
 }  // namespace lanternhall::log_test

@@ -109,7 +109,7 @@ TEST_F(Requests, AKickedVoterLosesItsSeatAndHearsNoMore) {
   EXPECT_EQ(order(call[0], RequestKind::kReplaceInvite), "acked");
   EXPECT_EQ(answer(call[0], call[0].chat("after")), "acked");
 
-  EXPECT_EQ(kicked.log().standing(), Standing::kKicked);
+  EXPECT_EQ(kicked.log().join_status(), JoinStatus::kKicked);
   EXPECT_THAT(kicked.chats(), IsEmpty());
   EXPECT_THAT(kicked.told.invites, IsEmpty());
   EXPECT_FALSE(seat_of(call[0].stored().council(), kicked.id()));
@@ -123,7 +123,7 @@ TEST_F(Requests, AKickedHostHandsOverFirst) {
   EXPECT_EQ(order(call[0], RequestKind::kPromote, "m6"), "acked");
   EXPECT_EQ(order(call[6], RequestKind::kKick, "m0"), "acked");
 
-  EXPECT_EQ(call[0].log().standing(), Standing::kKicked);
+  EXPECT_EQ(call[0].log().join_status(), JoinStatus::kKicked);
   EXPECT_EQ(call.witness.hosts(), 2U);
 }
 

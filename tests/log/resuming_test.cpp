@@ -83,7 +83,7 @@ TEST(Resuming, AMemberThatWasLeftRunningWaitsForTheVotersHoweverLong) {
   EXPECT_TRUE(call.converges()) << call.describe();
 }
 
-TEST(Resuming, SoDoTwoThatSleptThroughTheEndOfTheLastMeeting) {
+TEST(Resuming, TwoThatSleptThroughTheEndOfTheLastMeetingWaitForTheVoters) {
   Call call;
   call.gather(5);
   for (size_t gone = 0; gone < 3; ++gone) call[gone].kill();

@@ -99,7 +99,7 @@ TEST_P(Outage, TheKeeperIsLaterSentAllThatItMissedAndWhoWasKicked) {
   call.run_for(5s);
   call[4].start();
 
-  EXPECT_EQ(call[3].log().standing(), Standing::kKicked);
+  EXPECT_EQ(call[3].log().join_status(), JoinStatus::kKicked);
   ASSERT_TRUE(says(call, call[4], "next meeting")) << call.describe();
   EXPECT_EQ(call[4].chats().size(), GetParam() + 1);
 }

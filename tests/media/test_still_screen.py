@@ -326,7 +326,7 @@ def test_a_second_share_that_begins_during_a_stall_is_seen(call: Call) -> None:
     expect_a_slide_from_a_stall(lecture)
 
 
-def test_so_is_one_that_follows_a_bye_and_a_switch_off_and_on(call: Call) -> None:
+def test_a_share_that_follows_a_bye_and_a_switch_off_and_on_is_seen(call: Call) -> None:
     lecture = Lecture(call)
     lecture.present(2)
     lecture.send(BYE, SCREEN_IN + 1)

@@ -84,7 +84,7 @@ TEST_F(Rooms, AFanThatIsSwitchedOnIsNoiseAfterFiveSeconds) {
   EXPECT_THAT(talkers(), ElementsAre(kSecond));
 }
 
-TEST_F(Rooms, SoItIsInPacketsOfAnyLength) {
+TEST_F(Rooms, AFanIsNoiseAfterFiveSecondsInPacketsOfAnyLength) {
   for (const Duration length : {10ms, 60ms, 120ms, 400ms}) {
     packet_length = length;
     play({steady(70)}, 20s);

@@ -46,7 +46,7 @@ def test_a_guest_of_the_other_address_family_is_told_so(
 
 
 @pytest.mark.parametrize("bridges", [False, True])
-def test_so_is_one_that_cannot_reach_the_rendezvous(
+def test_a_guest_whose_address_family_cannot_reach_the_rendezvous_is_told_so(
     internet: Internet, call: Call, bridges: bool
 ) -> None:
     call.invite = start(call, internet.public_machine(), f"{PUBLIC_V4}.1:7100")

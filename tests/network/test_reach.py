@@ -130,7 +130,7 @@ def test_a_name_that_gets_no_answer_holds_up_no_join(
         add(call, guest).chat().acked()
 
 
-def test_nor_does_the_invites_only_name_if_the_folder_knows_another_rendezvous(
+def test_the_invites_only_name_holds_up_no_join_if_the_folder_knows_another_rendezvous(
     internet: Internet, call: Call, tmp_path: Path
 ) -> None:
     hosts = tmp_path / "own-hosts"

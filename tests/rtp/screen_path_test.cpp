@@ -137,7 +137,7 @@ TEST_F(ScreenPath, ANextEncoderThatSendsOneFrameAtOnceIsSeen) {
   expect_everyone_to_see(kBlue);
 }
 
-TEST_F(ScreenPath, SoItIsIfTheScreenWasPutAwayInBetween) {
+TEST_F(ScreenPath, ANextEncodersOneFrameIsSeenIfTheScreenWasPutAwayInBetween) {
   run({kRed}, 1s);
   viewer.screen.put_away();
   film(kBlue);

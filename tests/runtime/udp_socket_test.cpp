@@ -104,13 +104,13 @@ TEST(IcmpErrors, AreBelievedOnlyWithTheDatagramThatWentThere) {
   Bytes datagram(200, 1);
   RecentlySent sent;
   sent.note(Time{}, there, datagram);
-  EXPECT_FALSE(sent.vouches_for(Time{1s}, there, {}));
-  EXPECT_FALSE(sent.vouches_for(Time{1s}, there, Bytes(200, 2)));
-  EXPECT_FALSE(sent.vouches_for(Time{1s}, parse_address("127.0.0.1:8"), datagram));
-  EXPECT_FALSE(sent.vouches_for(Time{1min}, there, datagram));
+  EXPECT_FALSE(sent.confirms(Time{1s}, there, {}));
+  EXPECT_FALSE(sent.confirms(Time{1s}, there, Bytes(200, 2)));
+  EXPECT_FALSE(sent.confirms(Time{1s}, parse_address("127.0.0.1:8"), datagram));
+  EXPECT_FALSE(sent.confirms(Time{1min}, there, datagram));
   datagram.resize(100);  // a router quotes only the opening
-  EXPECT_TRUE(sent.vouches_for(Time{1s}, there, datagram));
-  EXPECT_FALSE(sent.vouches_for(Time{1s}, there, datagram));
+  EXPECT_TRUE(sent.confirms(Time{1s}, there, datagram));
+  EXPECT_FALSE(sent.confirms(Time{1s}, there, datagram));
 }
 
 INSTANTIATE_TEST_SUITE_P(BothFamilies, Udp, testing::Values("127.0.0.1:0", "[::1]:0"));

@@ -79,7 +79,7 @@ TEST(SendGate, AMuteHidesAllUntilItIsSeenToEnd) {
   EXPECT_EQ(gate.judge(kMicrophone, at(6)), kOpen);
 }
 
-TEST(SendGate, SoDoesOneThatCameAndWentUnseen) {
+TEST(SendGate, AMuteThatCameAndWentUnseenHidesAllBeforeItsEnd) {
   SendGate gate;
   EXPECT_EQ(gate.follow_mute(at(9), false, at(5)), at(5));
   EXPECT_EQ(gate.judge(kScreen, at(4)), kHidden);

@@ -60,7 +60,7 @@ events = [{at_s = 1, do = "bulk", who = "all", direction = "up", for_s = 28}]
   EXPECT_GT(frames_on_time(results), 0.8);
 }
 
-TEST(Homes, HousematesWithoutANatDoTheSame) {
+TEST(Homes, HousematesWithoutANatShareOneUplinkToo) {
   const check::Results results = run(R"(
 links = [{name = "house", weight = 1, up_kbps = 8000, down_kbps = 50000, household = 3},
          {name = "flat", weight = 2, up_kbps = 4000, down_kbps = 50000}]

@@ -413,7 +413,7 @@ TEST_P(BetweenMeetings, AnHoursSleepOfTheServersAndAllMembersEndsTheirMeeting) {
   EXPECT_THAT(call.chats("stranger"), IsEmpty());
 }
 
-TEST_P(BetweenMeetings, AHostWhoSleepsWithItsServersIsNotVouchedForByOneWhoSleptLess) {
+TEST_P(BetweenMeetings, AMeetingEndsWhileItsHostAndServersSleepThoughAGuestSleptLess) {
   meet({"ada", "bo"});
   call.pause("ada", 2min);
   call.pause_servers(2min);
@@ -425,7 +425,7 @@ TEST_P(BetweenMeetings, AHostWhoSleepsWithItsServersIsNotVouchedForByOneWhoSlept
   EXPECT_THAT(call.chats("stranger"), IsEmpty());
 }
 
-TEST_P(BetweenMeetings, NorByOneOnItsMachineWhileAGuestElsewhereStayedAwake) {
+TEST_P(BetweenMeetings, AMeetingEndsWhileItsHostABotAndItsServersSleepThoughAGuestStayedAwake) {
   meet({"ada", "bot", "cy"});
   for (const char* name : {"ada", "bot"}) call.pause(name, 1min);
   call.pause_servers(1min);
@@ -436,7 +436,7 @@ TEST_P(BetweenMeetings, NorByOneOnItsMachineWhileAGuestElsewhereStayedAwake) {
   EXPECT_THAT(call.chats("stranger"), IsEmpty());
 }
 
-TEST_P(BetweenMeetings, NorByAnyoneAfterANight) {
+TEST_P(BetweenMeetings, AMeetingEndsWhileAllItsMembersAndServersSleepForANight) {
   meet({"ada", "bot"});
   for (const char* name : {"ada", "bot"}) call.pause(name, 8h);
   call.pause_servers(8h);

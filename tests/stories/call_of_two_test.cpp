@@ -50,19 +50,19 @@ TEST_P(CallOfTwo, ItResumesWithoutTheHostsDisk) {
   expect_resumption(call, {"are you there?", "back"});
 }
 
-TEST_P(CallOfTwo, AlsoAfterTheCompanionHasExpired) {
+TEST_P(CallOfTwo, ItResumesWithoutTheHostsDiskAfterTheCompanionHasExpired) {
   call.run_for(40s);
   call.kill("ada", DiskFate::kEmpty);
   expect_resumption(call, {"are you there?", "back"});
 }
 
-TEST_P(CallOfTwo, AlsoWhileANewcomerHasNoCopyYet) {
+TEST_P(CallOfTwo, ItResumesWithoutTheHostsDiskWhileANewcomerHasNoCopyYet) {
   lose_a_newcomer_before_it_has_a_copy();
   call.kill("ada", DiskFate::kEmpty);
   expect_resumption(call, {"are you there?", "back"});
 }
 
-TEST_P(CallOfTwo, AlsoFromAnOldFolderOfTheHost) {
+TEST_P(CallOfTwo, ItResumesFromAnOldFolderOfTheHost) {
   lose_a_newcomer_before_it_has_a_copy();
   call.kill("ada", DiskFate::kOld);
   call.run_for(rendezvous::kAnchorLifetime);
@@ -117,7 +117,7 @@ TEST_F(Replaced, TheFirstCompanionResumesWithTheHostsEmptyDisk) {
   expect_resumption(call, {"to cy", "back"});
 }
 
-TEST_F(Replaced, AlsoWithADiskThatLacksWhatTheHostIsKnownToHaveStored) {
+TEST_F(Replaced, TheFirstCompanionResumesWithADiskThatLacksWhatTheHostHadStored) {
   call.join_all({"ada", "bo"});
   call.run_for(12s);
   call.kill("bo");
@@ -219,7 +219,7 @@ TEST_P(PowerCutOfTwo, IntactDisksResume) {
   expect_resumption(call, {"before", "back"});
 }
 
-TEST_P(PowerCutOfTwo, SoDoesAHostThatCouldNotWriteItsLastLine) {
+TEST_P(PowerCutOfTwo, AHostThatCouldNotWriteItsLastLineResumes) {
   call.set_disk_full(GetParam(), true);
   call.chat(GetParam(), "unwritten");
   call.run_for(100ms);
@@ -247,7 +247,7 @@ TEST_P(PowerCutOfTwo, TheCompanionMayComeBackEmptyToALongLog) {
   }
 }
 
-TEST_P(PowerCutOfTwo, SoMayTheHost) {
+TEST_P(PowerCutOfTwo, TheHostMayComeBackEmpty) {
   cut(DiskFate::kEmpty, DiskFate::kIntact);
   expect_resumption(call, {"before", "back"});
 }
@@ -338,7 +338,7 @@ TEST_P(LeftAlone, TheHostAnswersByItselfEvenAfterARestart) {
   EXPECT_EQ(call.await(call.chat("ada", "still alone"), 5s), Answer::kAcked);
 }
 
-TEST_P(LeftAlone, AndLosesNothingWithItsDisk) {
+TEST_P(LeftAlone, TheHostLosesNothingWithItsDisk) {
   call.kill("ada", DiskFate::kEmpty);
   call.restart("ada");
   call.restart("bo");

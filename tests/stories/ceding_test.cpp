@@ -45,20 +45,20 @@ TEST_P(EndInAnOutage, TheChairBeginsTheNextMeetingAlone) {
   meet_again(all);
 }
 
-TEST_P(EndInAnOutage, SoDoesAChairWhoWasNotTheHost) {
+TEST_P(EndInAnOutage, AChairWhoWasNotTheHostBeginsTheNextMeetingAlone) {
   meet({"ada", "bo", "cy"}, "bo");
   call.run_for(3s);  // she would otherwise be let go before the outage is noticed
   end_for({"ada", "bo", "cy"});
   meet_again({"ada", "cy", "bo"});
 }
 
-TEST_P(EndInAnOutage, SoDoesTheLastToLeave) {
+TEST_P(EndInAnOutage, TheLastToLeaveBeginsTheNextMeetingAlone) {
   meet({"ada", "bo", "cy"});
   leave_in_turn(call, {"ada", "bo", "cy"});
   meet_again({"cy", "ada", "bo"});
 }
 
-TEST_P(EndInAnOutage, SoDoesTheLastButOneThoughTheLastWroteOn) {
+TEST_P(EndInAnOutage, TheLastButOneBeginsTheNextMeetingAloneThoughTheLastWroteOn) {
   meet({"ada", "bo"});
   leave_in_turn(call, {"bo"});
   EXPECT_NE(call.await(call.chat("ada", "alone"), 3s), Answer::kAcked);

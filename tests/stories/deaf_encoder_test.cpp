@@ -62,7 +62,7 @@ TEST_F(DeafEncoder, ItsFirstKeyframeReachesEveryone) {
   expect_everyone_to_see();
 }
 
-TEST_F(DeafEncoder, SoItDoesIfTheLargerSizeComesFirst) {
+TEST_F(DeafEncoder, ItsFirstKeyframeReachesEveryoneIfTheLargerSizeComesFirst) {
   film(3s, {1, 0});
   expect_everyone_to_see();
 }

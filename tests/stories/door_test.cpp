@@ -91,7 +91,7 @@ TEST_P(Door, ALockKeepsNobodyOutWhoWasAdmittedBeforeIt) {
     EXPECT_TRUE(comes_to(name, PeerState::kConnected)) << name;
 }
 
-TEST_P(Door, NorOneWhoWasOfflineForLongMeanwhile) {
+TEST_P(Door, ALockDoesNotKeepOutOneWhoWasAdmittedAndThenOfflineForLong) {
   set_door("lobby");
   const Names visitors{"flo", "gus", "hal", "ida", "jo", "kit"};
   for (const std::string& name : visitors) wait(name);
@@ -244,7 +244,7 @@ TEST(Knocks, ABlipOfTwoSecondsDisconnectsNoVisitor) {
   }
 }
 
-TEST(Knocks, NorDoesALossyLineOrABreakBetweenMeetings) {
+TEST(Knocks, ALossyLineOrABreakBetweenMeetingsDisconnectsNoVisitor) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     play_unchecked({.seed = seed, .video_kbps = 0, .first_invite = true}, [](Story& call) {
       fill_lobby(call, {"flo", "gus"});
@@ -304,7 +304,9 @@ void stall_as_the_door_closes(bool talker_learns_of_it) {
 
 TEST(DoorAsTheHostStalls, NoTalkerSendsToAVisitor) { stall_as_the_door_closes(true); }
 
-TEST(DoorAsTheHostStalls, NorOneWhoHasYetToLearnThatItIsClosed) { stall_as_the_door_closes(false); }
+TEST(DoorAsTheHostStalls, NoTalkerSendsToAVisitorBeforeLearningThatTheDoorIsClosed) {
+  stall_as_the_door_closes(false);
+}
 
 // Strangers outbid each other at the servers, and are refused as the host returns.
 TEST(DoorOutOfTheServersReach, ShowsNoChatToStrangersWhoStandMeanwhile) {

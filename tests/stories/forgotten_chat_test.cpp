@@ -29,7 +29,7 @@ TEST(ForgottenChat, AMemberThatAsksForTheWholeLogGetsNoEarlierMeeting) {
   EXPECT_EQ(call.chats("bo").size(), kLines + 3);
 }
 
-TEST(ForgottenChat, NorDoesOneThatAsksTheServersForIt) {
+TEST(ForgottenChat, AMemberThatAsksTheServersForTheWholeLogGetsNoEarlierMeeting) {
   Story call(kept_by_servers());
   call.join("ada");
   say(call, "ada", "last week");

@@ -198,7 +198,7 @@ TEST(KeeperCouncil, AllOfTheHostsSmallerPartSayInTimeThatTheyAreDisconnected) {
   }
 }
 
-TEST(KeeperCouncil, ButNotIfTheSplitHealsBeforeTheHostIsReplaced) {
+TEST(KeeperCouncil, TheSmallerPartStaysConnectedIfTheSplitHealsBeforeTheHostIsReplaced) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     Story call(kept_by_servers(seed));
     call.join_all(kSeven);
@@ -215,7 +215,7 @@ TEST(KeeperCouncil, ButNotIfTheSplitHealsBeforeTheHostIsReplaced) {
 }
 
 // The host hears one of them again before it has been replaced.
-TEST(KeeperCouncil, NorIsTheLargerPartToldSoByADeafHost) {
+TEST(KeeperCouncil, ADeafHostDoesNotTellTheLargerPartThatItIsTheSmaller) {
   for_each_seed(4, [](uint64_t seed) {
     Story call(kept_by_servers(seed));
     call.join_all(kSeven);
@@ -233,7 +233,7 @@ TEST(KeeperCouncil, NorIsTheLargerPartToldSoByADeafHost) {
 }
 
 // Nobody hears of the winner at first, so a rival's ballot finds it without followers.
-TEST(KeeperCouncil, NorDoesANewHostTakeALateBallotForASplitThatHasLastedSeconds) {
+TEST(KeeperCouncil, ANewHostDoesNotTakeALateBallotForASplitThatHasLastedSeconds) {
   for_each_seed(4, [](uint64_t seed) {
     Story call(kept_by_servers(seed));
     call.join_all(kSeven);
@@ -254,7 +254,7 @@ TEST(KeeperCouncil, NorDoesANewHostTakeALateBallotForASplitThatHasLastedSeconds)
   });
 }
 
-TEST(KeeperCouncil, NorDoesItWaitUntilMembersWhoAreNoDeputiesHaveLostPatience) {
+TEST(KeeperCouncil, TheLargerPartGetsAHostWithoutWaitingForMembersWhoAreNoDeputies) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Story call(kept_by_servers(seed));
     call.join_all(kSeven);

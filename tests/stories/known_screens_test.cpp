@@ -63,7 +63,7 @@ TEST(PastMute, AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter) {
   EXPECT_EQ(lecture.packets_at("di", slide), slide.parts);
 }
 
-TEST(PastMute, NorDoesOneFromBeforeTheOthersRestarted) {
+TEST(PastMute, AMuteFromBeforeTheOthersRestartedHidesNoSlide) {
   Lecture lecture;
   Story& call = lecture.call;
   call.leave("bo");

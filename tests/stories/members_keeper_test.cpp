@@ -78,7 +78,7 @@ TEST_P(MembersAndKeeper, AServerThatMayHaveMissedAnUnbanTellsNobodyThatTheyAreKi
   if (is_unbanned) EXPECT_EQ(call.state("di"), PeerState::kConnected);
 }
 
-TEST_P(MembersAndKeeper, NorDoesOneThatHasANewHostAndHasYetToBeGivenItsLog) {
+TEST_P(MembersAndKeeper, AServerThatHasYetToGetANewHostsLogTellsNobodyThatTheyAreKicked) {
   const bool is_unbanned = GetParam() % 2 == 0;
   const Names voters{"ada", "bo", "cy"};
   call.join_all({"ada", "bo", "cy", "di"});

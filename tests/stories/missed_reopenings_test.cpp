@@ -156,7 +156,7 @@ TEST(AModeratorWhoMissedAChangeOfKey, ReopensAtTheFirstTry) {
   EXPECT_EQ(refusals_of_a_second_reopening(Loss::kLogsAndKey), "");
 }
 
-// Cy leaves before Bo is promoted, and Bo later vouches for the server's new key.
+// Cy leaves before Bo is promoted, and Bo later approves the server's new key.
 bool cy_follows_a_new_key(bool saw_bo_kicked) {
   bool follows = false;
   play_unchecked(with_a_lone_server(CouncilPolicy::kMembers), [&](Story& call) {
@@ -379,7 +379,7 @@ TEST(TwoModeratorsWhoKeepTrying, LetOneOfThemFinish) {
 }
 
 // The checker does not know that three servers can lose a call.
-TEST(TwoModeratorsWhoKeepTrying, AlsoAtThreeServers) {
+TEST(TwoModeratorsWhoKeepTrying, LetOneOfThemFinishAtThreeServers) {
   play_unchecked({.video_kbps = 0, .council = CouncilPolicy::kServers},
                  [](Story& call) { keep_trying_to_reopen(call, 3); });
 }

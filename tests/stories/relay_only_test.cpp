@@ -80,7 +80,7 @@ TEST_F(ARelayOnlyMember, LeavesAfterTheLastPersonWhoseChatNoNewcomerGets) {
   EXPECT_THAT(call.chats("cy"), IsEmpty());
 }
 
-TEST_F(ARelayOnlyMember, ThatHangsKeepsNoMeetingOpenEither) {
+TEST_F(ARelayOnlyMember, ThatHangsKeepsNoMeetingOpen) {
   ASSERT_EQ(call.await(call.chat("bo", "between us")), Answer::kAcked);
   call.pause("box");
   call.run_for(2s);

@@ -58,7 +58,7 @@ TEST_P(EarlierRunsSlide, DoesNotFollowThePresentOneAfterAnOutage) {
   expect_last_picture_to_be_the_slide("di");
 }
 
-TEST_P(EarlierRunsSlide, NorAfterAPause) {
+TEST_P(EarlierRunsSlide, DoesNotFollowThePresentOneAfterAPause) {
   turn();
   call.run_for(2s);
   call.pause("di", kForever);

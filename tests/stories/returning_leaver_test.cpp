@@ -36,7 +36,7 @@ TEST_P(AFormerMemberThatLeavesAsItReturns, IsNotLeftOnTheRoster) {
   EXPECT_EQ(call.stats("ada").members.size(), others.size());
 }
 
-TEST_P(AFormerMemberThatLeavesAsItReturns, NorIfItHadWrittenALine) {
+TEST_P(AFormerMemberThatLeavesAsItReturns, IsNotLeftOnTheRosterIfItHadWrittenALine) {
   call.chat("bo", "sorry, wrong call");
   leave();
 

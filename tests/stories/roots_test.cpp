@@ -197,7 +197,7 @@ TEST_F(Roots, AnOldRootDoesNotOutbidASuccessorWhoseProclamationsStop) {
   EXPECT_EQ(reigns(), 1U);
 }
 
-TEST_F(Roots, NorOneThatItNoLongerHearsWhileOthersDo) {
+TEST_F(Roots, AnOldRootDoesNotOutbidASuccessorThatOnlyOthersStillHear) {
   const std::string successor = backup();
   call.lose(tree::Prepare{}).from("ada");
   call.lose(tree::Rescue{}).from("ada");

@@ -100,7 +100,7 @@ INSTANTIATE_TEST_SUITE_P(Lines, EmptyCompanion,
                          testing::Combine(testing::Values(0, 60, 400),
                                           testing::Values(0, 60, 400)));
 
-TEST_F(EmptyCompanion, AlsoOfAHostThatNeverGotTheBeginningOfTheCall) {
+TEST_F(EmptyCompanion, LetsAPairResumeThoughItsHostNeverGotTheBeginningOfTheCall) {
   call.join("ada");
   chat(1000);
   lose_backfills();
@@ -143,7 +143,7 @@ TEST_F(EmptyCompanion, IsNotOneThatOnlySleptWhileItsHostRestarted) {
 }
 
 // The guest is owed events that its host lacks.
-TEST_F(EmptyCompanion, AlsoOneThatJoinedBeforeAllThatItsHostHas) {
+TEST_F(EmptyCompanion, LetsAPairResumeThoughItJoinedBeforeAllThatItsHostHas) {
   call.join_all({"ada", "bo"});
   chat(1000);
   lose_backfills();

@@ -53,7 +53,7 @@ TEST(SplitMeeting, AnUnsavedMuteHoldsThroughIt) {
   }
 }
 
-TEST(SplitMeeting, SoDoesAnUnsavedKick) {
+TEST(SplitMeeting, AnUnsavedKickHoldsThroughIt) {
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     Story call({.seed = seed, .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
     const Ticket kick = order_while_offline(call, kKick);
@@ -92,7 +92,7 @@ TEST(SplitMeeting, NotByTheBallotOfOneWhoHasSleptSince) {
   }
 }
 
-TEST(SplitMeeting, ANapDoesNotMakeOneWhoWasAloneVouchForIt) {
+TEST(SplitMeeting, OneWhoWasAloneSwitchesItsMicrophoneOffDespiteANap) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo"});
   call.run_for(3s);

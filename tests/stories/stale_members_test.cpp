@@ -52,7 +52,7 @@ TEST(StaleMembers, HandOutNoChatThatWasDeletedMeanwhile) {
   }
 }
 
-TEST(StaleMembers, NorToOneWhoMissedTheLineWhileTheServersAreDown) {
+TEST(StaleMembers, HandOutNoDeletedLineToOneWhoMissedItWhileTheServersAreDown) {
   for (const bool sleeps : {true, false}) {
     Story call(with_a_lone_server());
     call.join_all({"ada", "bo", "cy"});
@@ -313,7 +313,7 @@ TEST(StaleMembers, SleepersWhoWakeTogetherAreNotHeardInTheNextMeeting) {
   }
 }
 
-TEST(StaleMembers, NorAreSleepersWhoHaveTalkedOnWithNoHost) {
+TEST(StaleMembers, SleepersWhoHaveTalkedOnWithNoHostAreNotHeardInTheNextMeeting) {
   for (int kind = 0; kind < 24; ++kind) {
     SCOPED_TRACE(kind);
     const bool servers_are_down = kind % 2 == 0;
@@ -336,7 +336,7 @@ TEST(StaleMembers, NorAreSleepersWhoHaveTalkedOnWithNoHost) {
   }
 }
 
-TEST(StaleMembers, NorIsOneWhoRestartedOutOfReachAndThenSlept) {
+TEST(StaleMembers, OneWhoRestartedOutOfReachAndThenSleptIsNotHeardInTheNextMeeting) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo"});
   call.run_for(3s);
@@ -516,7 +516,7 @@ TEST(ClosedDoor, AMemberWhoMissedItsClosingShowsNoAddressWhileNoKeeperAnswers) {
   });
 }
 
-TEST(ClosedDoor, NorDoesOneWhoHadLeftAndComesBackToAnEmptyCall) {
+TEST(ClosedDoor, AMemberWhoHadLeftAndComesBackToAnEmptyCallShowsNoAddress) {
   Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .first_invite = true});
   call.join_all({"ada", "bo"});
   leave_in_turn(call, {"bo"});

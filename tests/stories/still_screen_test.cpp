@@ -112,7 +112,7 @@ TEST_F(StillScreen, OneThatLeavesShowingAndReturnsIsNotDeliveredAgain) {
   }
 }
 
-TEST_F(StillScreen, NorIsItAfterAMuteOrAfterNoTilesWereWatched) {
+TEST_F(StillScreen, ASlideIsDeliveredOnlyOnceAfterAMuteOrAfterNoTilesWereWatched) {
   turn();
   expect_slide_once_at({"ada", "cy", "di"});
   call.order("ada", RequestKind::kMute, "bo");
@@ -181,7 +181,7 @@ TEST_F(StillScreen, ASlideThatCameAndWentDuringAMuteIsNeverSent) {
   }
 }
 
-TEST_F(StillScreen, NorIsOneFromBeforeThePresenterHeardOfTheMute) {
+TEST_F(StillScreen, ASlideFromBeforeThePresenterHeardOfAMuteIsNeverSent) {
   call.partition({"bo"});
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
   turn();
@@ -191,11 +191,11 @@ TEST_F(StillScreen, NorIsOneFromBeforeThePresenterHeardOfTheMute) {
   expect_slide_to_stay_private();
 }
 
-TEST_F(StillScreen, NorIsOneFromAShortOutageInWhichTheMuteCame) {
+TEST_F(StillScreen, ASlideFromAShortOutageInWhichAMuteCameIsNeverSent) {
   expect_slide_of_outage_to_stay_private(500ms, 1s);
 }
 
-TEST_F(StillScreen, NorIsOneFromAnOutageOfUnderHalfASecond) {
+TEST_F(StillScreen, ASlideFromAMuteInAnOutageOfUnderHalfASecondIsNeverSent) {
   expect_slide_of_outage_to_stay_private(100ms, 100ms);
 }
 
@@ -215,7 +215,7 @@ TEST_F(StillScreen, ChangesFromJustBeforeAMuteAreKeptThroughIt) {
   }
 }
 
-TEST_F(StillScreen, SoAreThoseThatWereSeenBetweenAnOutageAndAMute) {
+TEST_F(StillScreen, ChangesThatWereSeenBetweenAnOutageAndAMuteAreKeptThroughIt) {
   for (int round = 0; round < 3; ++round) {
     call.partition({"bo"}, 700ms);
     call.run_for(800ms);

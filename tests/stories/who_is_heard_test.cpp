@@ -90,7 +90,7 @@ TEST_F(WhoIsHeard, AnUnmutedMemberOnlyOnceItHasLearnedOfTheMute) {
   EXPECT_GT(heard("bo", "di", 1s), 40U);
 }
 
-TEST_F(WhoIsHeard, NorBeforeItHasAppliedAMuteThatWaitsForItsDisk) {
+TEST_F(WhoIsHeard, NotAnUnmutedMemberBeforeItHasAppliedAMuteThatWaitsForItsDisk) {
   mute_and_unmute_unnoticed();
   call.hang_disk("di", 900ms);
   call.heal();
@@ -102,7 +102,7 @@ TEST_F(WhoIsHeard, NorBeforeItHasAppliedAMuteThatWaitsForItsDisk) {
 }
 
 // The echo of one packet releases those before it to the speaker's own children.
-TEST_F(WhoIsHeard, NorDoesItsChildGetWhatItSaidDuringTheMute) {
+TEST_F(WhoIsHeard, AnUnmutedMembersChildDoesNotGetWhatItSaidDuringTheMute) {
   call.place("di", "ada");
   call.place("bo", "di");
   ASSERT_GT(heard("bo", "di", 1s), 40U);
@@ -154,14 +154,14 @@ TEST_F(WhoIsHeard, NotOneThatMissedItsMuteThoughTheHostHasChanged) {
   EXPECT_EQ(packets, 0U);
 }
 
-TEST_F(WhoIsHeard, NorThoughTheRootIsNoHost) {
+TEST_F(WhoIsHeard, NotOneThatMissedItsMuteThoughTheRootIsNoHost) {
   mute_and_unmute_unnoticed();
   call.run_for(500ms);
   lose_the_host();
   EXPECT_EQ(heard("bo", "di", 2s), 0U);
 }
 
-TEST_F(WhoIsHeard, NorThoughTheRootHasJoinedSince) {
+TEST_F(WhoIsHeard, NotOneThatMissedItsMuteThoughTheRootHasJoinedSince) {
   mute_and_unmute_unnoticed();
   for (int line = 0; line < 60; ++line) {
     ASSERT_EQ(call.await(call.chat("ada", std::string(800, '.'))), Answer::kAcked);
@@ -172,7 +172,7 @@ TEST_F(WhoIsHeard, NorThoughTheRootHasJoinedSince) {
   EXPECT_EQ(heard("cy", "di", 1s), 0U);
 }
 
-TEST_F(WhoIsHeard, NorThoughItHasNoPathToTheHost) {
+TEST_F(WhoIsHeard, NotOneThatMissedItsMuteThoughItHasNoPathToTheHost) {
   cut_di_off_from_the_host();
   mute_and_unmute_unnoticed();
   // Under either council it would read both orders there.
@@ -224,7 +224,7 @@ TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownThoughTheMuteHasEnded) {
   EXPECT_EQ(heard("bo", "di", 8s), 0U);
 }
 
-TEST_F(WhoIsHeard, NorOneThatHadLeft) {
+TEST_F(WhoIsHeard, NotOneThatHadLeftAndReturnsWhileThereIsNoHost) {
   call.leave("di");
   call.run_for(4s);
   lose_the_host();

@@ -127,7 +127,7 @@ def test_a_last_leaver_whom_the_call_went_on_without_stops_nobody(
         peer.wait_for("applied", index=index)
 
 
-def test_nor_does_a_look_in_that_began_a_later_history(
+def test_a_brief_visit_that_began_a_later_history_stops_nobody(
     call: Call, network: ImpairedNetwork
 ) -> None:
     """cy's branch has no history of its own, and it is the one that holds a meeting."""

@@ -330,7 +330,7 @@ class Load {
     const Client& client = reader.client;
     fmt::print(stderr, "read {} of {} entries: office {}, base {}, standing {}, term {}. {}\n",
                reader.read, call.stored, static_cast<int>(client.office()), client.base().position,
-               static_cast<int>(client.view().standing), call.term, explain(client.refusal()));
+               static_cast<int>(client.view().status), call.term, explain(client.refusal()));
   }
 
   void on_read_back(Call& call, const Member& reader) {

@@ -10,7 +10,7 @@ constexpr double kNoise = 1.15;  // jitter alone can make a train look this much
 constexpr double kFirstAim = 1.4;
 constexpr double kAimGrowth = 2.5;
 // The pace of a burst may be this many times the proven rate, if trains have arrived that fast.
-constexpr double kPaceBeyondVouched = 3;
+constexpr double kPaceBeyondProven = 3;
 constexpr double kFirstStep = 0.25;
 constexpr double kSameLimitWithin = 1.3;
 
@@ -33,7 +33,7 @@ std::optional<TrainShape> Ascent::train_due(Time now, const Throttle& throttle,
   const double aim_kbps = aim_kbps_ != 0 ? aim_kbps_
                                          : std::max(throttle.kbps() * kFirstAim,
                                                     throttle.kbps() + step_kbps_.value_or(0));
-  return TrainShape::to_vouch_for(
+  return TrainShape::to_prove(
       std::min<double>({aim_kbps, 1. * ceiling_kbps_, enough_kbps * kNoise}));
 }
 
@@ -57,12 +57,12 @@ bool Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
   const double carried_kbps =
       outlasts_any_bucket
           ? read_kbps
-          : std::min(read_kbps, TrainShape{reached, shape->car_bytes}.vouched_kbps());
+          : std::min(read_kbps, TrainShape{reached, shape->car_bytes}.proven_kbps());
   const double most_kbps =
       std::min<double>(ceiling_kbps_, step_kbps_ ? floor_.kbps + *step_kbps_ : kNoLimit);
   const double found_kbps = std::min(carried_kbps * (1 - throttle.loss().random()), most_kbps);
   const double pace_kbps = std::min<double>(
-      result.kbps, step_kbps_ ? most_kbps / kTrust : carried_kbps * kPaceBeyondVouched);
+      result.kbps, step_kbps_ ? most_kbps / kTrust : carried_kbps * kPaceBeyondProven);
   const bool gained = found_kbps > floor_.kbps * kNoise;
   const Throttle::Rate found{static_cast<uint32_t>(found_kbps),
                              std::max(static_cast<uint32_t>(pace_kbps), floor_.pace_kbps)};
@@ -73,7 +73,7 @@ bool Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
       read_kbps > carried_kbps * kNoise && carried_kbps < far_enough_kbps && !overflowed;
   // After a cut, a short train may pass only because the bucket has refilled. So the cut stays
   // while a longer train can still show the truth.
-  const bool in_doubt = goes_on && cut_from_kbps_ != 0 && shape->vouched_kbps() >= aim_kbps;
+  const bool in_doubt = goes_on && cut_from_kbps_ != 0 && shape->proven_kbps() >= aim_kbps;
   if (!in_doubt) throttle.set_rate(now, gained ? found : floor_);
   if (goes_on) {
     aim_kbps_ = static_cast<uint32_t>(std::min<double>(result.kbps, carried_kbps * kAimGrowth));

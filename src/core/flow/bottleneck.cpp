@@ -11,13 +11,13 @@ constexpr uint32_t kUnknownCeilingKbps = 200'000;
 constexpr uint32_t kMostClaimKbps = 10'000'000;
 constexpr double kPaceShare = 0.98;
 constexpr uint32_t kBurstBeyondRate = 2;  // which the bucket pays for
-constexpr Duration kReceiptsShowWithin = 500ms;
+constexpr Duration kFeedbackShowsWithin = 500ms;
 constexpr uint8_t kUplinkPatience = 2;
 
 }  // namespace
 
 void Bottleneck::review(Time now, const Evidence& evidence, Random& random) {
-  if (now - padded_at < kReceiptsShowWithin) return throttle.rest(now);
+  if (now - padded_at < kFeedbackShowsWithin) return throttle.rest(now);
   footing.on_delivered(now, evidence.outcomes.bytes);
   const uint32_t before_kbps = throttle.rate().kbps;
   if (!throttle.review(now, evidence)) return;

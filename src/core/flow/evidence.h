@@ -14,7 +14,7 @@ inline constexpr Duration kQueueThatLosesAudio = 400ms;
 // Loss this far above what is expected is more than chance.
 inline constexpr float kSuspectLoss = 0.12F;
 
-// What receipts have said about one bottleneck since the last review.
+// What feedback reports have said about one bottleneck since the last review.
 struct Evidence {
   // The standing queue in this direction only. It is unknown after a stall.
   std::optional<Duration> queue;

@@ -15,9 +15,9 @@ constexpr Duration kOutage = 500ms;
 constexpr Duration kSurge = 80ms;
 constexpr float kGapWeight = 1.F / 8;
 
-constexpr Duration kReceiptSpacing = 90ms;
-constexpr Duration kLongestWithoutReceipt = 260ms;
-constexpr uint32_t kBytesWorthAReceipt = 1200;
+constexpr Duration kFeedbackSpacing = 90ms;
+constexpr Duration kLongestWithoutFeedback = 260ms;
+constexpr uint32_t kBytesWorthFeedback = 1200;
 constexpr Duration kOldestEcho = 2s;
 constexpr Duration kSizePeriod = 400ms;
 
@@ -82,7 +82,7 @@ void Inflow::note_lateness(Time now, Duration lateness, Downlink& downlink) {
   lag_.note(now, lateness);
   if (lateness < Lag::kLate) downlink.punctual_at = now;
   const bool surges = lateness >= kSurge && downlink.punctual_at > lag_.since();
-  if (!std::exchange(surges_, surges) && surges) hurry_receipt();
+  if (!std::exchange(surges_, surges) && surges) hurry_feedback();
 }
 
 std::optional<Duration> Inflow::queue(Time now) const {
@@ -94,42 +94,42 @@ std::optional<Duration> Inflow::queue(Time now) const {
 
 bool Inflow::has_news(Time now, const Downlink& downlink) const {
   const bool restated = told_edition_ != downlink.gauge.edition();
-  return (restated || now - last_receipt_ >= kReceiptSpacing) && bytes_ != bytes_at_receipt_ &&
+  return (restated || now - last_feedback_ >= kFeedbackSpacing) && bytes_ != bytes_at_feedback_ &&
          now - last_arrival_ < kOldestEcho;
 }
 
-bool Inflow::owes_receipt(Time now, const Downlink& downlink) const {
+bool Inflow::owes_feedback(Time now, const Downlink& downlink) const {
   if (!has_news(now, downlink)) return false;
   const bool restated = told_edition_ != downlink.gauge.edition();
   if (surges_) return true;
   // A sender that is holding its video back sends little, and must still be told when it may go on.
-  if (bytes_ - bytes_at_receipt_ < kBytesWorthAReceipt) return restated && told_to_yield_;
+  if (bytes_ - bytes_at_feedback_ < kBytesWorthFeedback) return restated && told_to_yield_;
   return restated || downlink.gauge.limited() || told_of_queue_ || queue(now) >= kStandingQueue ||
-         now - last_receipt_ >= kLongestWithoutReceipt;
+         now - last_feedback_ >= kLongestWithoutFeedback;
 }
 
-Receipt Inflow::write_receipt(Time now, const Downlink& downlink) {
+Feedback Inflow::write_feedback(Time now, const Downlink& downlink) {
   const std::optional<Duration> standing = queue(now);
-  const bool streams = bytes_ - bytes_at_receipt_ >= kBytesWorthAReceipt;
-  if (now > last_receipt_) beside_feed_.sample(now - last_receipt_, Downlink::kMemory);
-  last_receipt_ = now;
-  bytes_at_receipt_ = bytes_;
+  const bool streams = bytes_ - bytes_at_feedback_ >= kBytesWorthFeedback;
+  if (now > last_feedback_) beside_feed_.sample(now - last_feedback_, Downlink::kMemory);
+  last_feedback_ = now;
+  bytes_at_feedback_ = bytes_;
   told_of_queue_ = standing >= kStandingQueue;
   told_edition_ = downlink.gauge.edition();
   const Statement statement =
       downlink.gauge.statement(std::max(downlink.beside_feed.kbps() - beside_feed_.kbps(), 0.));
   told_to_yield_ = statement.yielding() && (told_to_yield_ || streams);
-  Receipt receipt{.echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
-                  .arrived = static_cast<uint16_t>(arrived_),
-                  .lost = lost(),
-                  .bytes = static_cast<uint16_t>(bytes_ / Receipt::kBytesUnit),
-                  .queue = standing ? Receipt::units(*standing) : Receipt::kUnknown,
-                  .downlink = Receipt::units(downlink.queue),
-                  .largest = std::max(largest_, earlier_largest_),
-                  .surge = surges_,
-                  .crowded = downlink.crowded};
-  receipt.state(statement);
-  return receipt;
+  Feedback feedback{.echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
+                    .arrived = static_cast<uint16_t>(arrived_),
+                    .lost = lost(),
+                    .bytes = static_cast<uint16_t>(bytes_ / Feedback::kBytesUnit),
+                    .queue = standing ? Feedback::units(*standing) : Feedback::kUnknown,
+                    .downlink = Feedback::units(downlink.queue),
+                    .largest = std::max(largest_, earlier_largest_),
+                    .surge = surges_,
+                    .crowded = downlink.crowded};
+  feedback.state(statement);
+  return feedback;
 }
 
 }  // namespace lanternhall::flow

@@ -2,10 +2,10 @@
 
 #include "core/flow/delay_meter.h"
 #include "core/flow/downlink_gauge.h"
+#include "core/flow/feedback.h"
 #include "core/flow/lag.h"
 #include "core/flow/loss_model.h"
 #include "core/flow/rate_meter.h"
-#include "core/flow/receipt.h"
 
 namespace lanternhall::flow {
 
@@ -23,7 +23,7 @@ struct Downlink {
 };
 
 // Measures the path from one contact to this peer, from every datagram that arrives. It also writes
-// the receipts that tell the contact what it has found.
+// the feedback reports that tell the contact what it has found.
 class Inflow {
  public:
   struct Arrival {
@@ -59,12 +59,12 @@ class Inflow {
   std::optional<Duration> queue(Time now) const;
   Duration rise() const { return delay_.rise(); }
 
-  // has_news() says whether a receipt is worth adding to a datagram that goes anyway.
-  // owes_receipt() says whether it is worth a datagram of its own.
+  // has_news() says whether a feedback report is worth adding to a datagram that goes anyway.
+  // owes_feedback() says whether it is worth a datagram of its own.
   bool has_news(Time now, const Downlink& downlink) const;
-  bool owes_receipt(Time now, const Downlink& downlink) const;
-  void hurry_receipt() { last_receipt_ = kLongAgo; }
-  Receipt write_receipt(Time now, const Downlink& downlink);
+  bool owes_feedback(Time now, const Downlink& downlink) const;
+  void hurry_feedback() { last_feedback_ = kLongAgo; }
+  Feedback write_feedback(Time now, const Downlink& downlink);
 
  private:
   void note_stall(Time now, Stamp sent);
@@ -76,7 +76,7 @@ class Inflow {
   RateMeter beside_feed_;
   Time last_arrival_ = kLongAgo;
   Time stall_ended_ = kLongAgo;
-  Time last_receipt_ = kLongAgo;
+  Time last_feedback_ = kLongAgo;
   Time size_period_ends_ = kLongAgo;
   Stamp last_sent_ = 0;
   uint32_t arrived_ = 0;
@@ -90,7 +90,7 @@ class Inflow {
   bool told_to_yield_ = false;
   uint8_t told_edition_ = 0;
   uint32_t bytes_ = 0;
-  uint32_t bytes_at_receipt_ = 0;
+  uint32_t bytes_at_feedback_ = 0;
 };
 
 }  // namespace lanternhall::flow

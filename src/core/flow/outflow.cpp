@@ -10,30 +10,30 @@ constexpr Duration kLongestSpacing = 700ms;  // any longer, and the flow or the 
 
 }  // namespace
 
-Duration Outflow::on_receipt(Time now, const Receipt& receipt, Stamp written) {
-  const Mark mark{written, receipt.bytes};
-  if (now - last_receipt_ > kLongestSpacing) {
+Duration Outflow::on_feedback(Time now, const Feedback& feedback, Stamp written) {
+  const Mark mark{written, feedback.bytes};
+  if (now - last_feedback_ > kLongestSpacing) {
     older_ = newer_ = mark;
     delivered_kbps_ = 0;
     outcomes_ = {};
   } else {
-    outcomes_.arrived += static_cast<uint16_t>(receipt.arrived - newest_.arrived);
-    outcomes_.lost += static_cast<int16_t>(receipt.lost - newest_.lost);
-    outcomes_.bytes += static_cast<uint16_t>(receipt.bytes - newest_.bytes) * Receipt::kBytesUnit;
+    outcomes_.arrived += static_cast<uint16_t>(feedback.arrived - newest_.arrived);
+    outcomes_.lost += static_cast<int16_t>(feedback.lost - newest_.lost);
+    outcomes_.bytes += static_cast<uint16_t>(feedback.bytes - newest_.bytes) * Feedback::kBytesUnit;
     if (stamp_difference(written, newer_.written) >= kShortestWindow) {
       older_ = std::exchange(newer_, mark);
     }
     const Duration window =
         std::max(stamp_difference(written, older_.written), kShortestWindow / 2);
-    const size_t bytes = static_cast<uint16_t>(mark.bytes - older_.bytes) * Receipt::kBytesUnit;
+    const size_t bytes = static_cast<uint16_t>(mark.bytes - older_.bytes) * Feedback::kBytesUnit;
     delivered_kbps_ = static_cast<float>(kbps_of(bytes, window));
   }
-  totals_.arrived += static_cast<uint16_t>(receipt.arrived - newest_.arrived);
-  totals_.lost += static_cast<int16_t>(receipt.lost - newest_.lost);
-  newest_ = receipt;
+  totals_.arrived += static_cast<uint16_t>(feedback.arrived - newest_.arrived);
+  totals_.lost += static_cast<int16_t>(feedback.lost - newest_.lost);
+  newest_ = feedback;
   newest_written_ = written;
-  last_receipt_ = now;
-  const Duration round_trip = stamp_difference(stamp_of(now), receipt.echo);
+  last_feedback_ = now;
+  const Duration round_trip = stamp_difference(stamp_of(now), feedback.echo);
   echoed_at_ = now - round_trip;
   return round_trip;
 }
@@ -45,8 +45,8 @@ bool Outflow::is_newest(Stamp written) const {
 }
 
 std::optional<Duration> Outflow::queue() const {
-  if (newest_.queue == Receipt::kUnknown) return std::nullopt;
-  return newest_.queue * Receipt::kQueueUnit;
+  if (newest_.queue == Feedback::kUnknown) return std::nullopt;
+  return newest_.queue * Feedback::kQueueUnit;
 }
 
 }  // namespace lanternhall::flow

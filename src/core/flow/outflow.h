@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "core/flow/feedback.h"
 #include "core/flow/loss_model.h"
-#include "core/flow/receipt.h"
 
 namespace lanternhall::flow {
 
@@ -22,21 +22,21 @@ struct Outcomes {
   }
 };
 
-// What a contact's receipts say about the path from this peer to that contact.
+// What a contact's feedback reports say about the path from this peer to that contact.
 class Outflow {
  public:
-  // `written` is the receiver's own stamp. Returns the round trip that the receipt took.
-  Duration on_receipt(Time now, const Receipt& receipt, Stamp written);
-  // For a receipt that other datagrams have overtaken, says whether none of those carried a later
-  // receipt.
+  // `written` is the receiver's own stamp. Returns the round trip that the feedback report took.
+  Duration on_feedback(Time now, const Feedback& feedback, Stamp written);
+  // For a feedback report that other datagrams have overtaken, says whether none of those carried a
+  // later feedback report.
   bool is_newest(Stamp written) const;
 
-  Time last_receipt() const { return last_receipt_; }
-  // When the newest datagram that the last receipt covers was sent, or a little later.
+  Time last_feedback() const { return last_feedback_; }
+  // When the newest datagram that the last feedback report covers was sent, or a little later.
   Time echoed_at() const { return echoed_at_; }
   std::optional<Duration> queue() const;
   // The part of queue() that is on the receiver's own link.
-  Duration queue_at_receiver() const { return newest_.downlink * Receipt::kQueueUnit; }
+  Duration queue_at_receiver() const { return newest_.downlink * Feedback::kQueueUnit; }
   bool surges() const { return newest_.surge != 0; }
   bool crowded() const { return newest_.crowded != 0; }
   // Over the last quarter of a second or so.
@@ -50,14 +50,14 @@ class Outflow {
     uint16_t bytes = 0;
   };
 
-  Receipt newest_;
+  Feedback newest_;
   Stamp newest_written_ = 0;
   Mark older_;
   Mark newer_;
   float delivered_kbps_ = 0;
   Outcomes outcomes_;
   DatagramTotals totals_;
-  Time last_receipt_ = kLongAgo;
+  Time last_feedback_ = kLongAgo;
   Time echoed_at_ = kLongAgo;
 };
 

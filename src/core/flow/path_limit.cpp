@@ -11,8 +11,8 @@ constexpr uint8_t kPatience = 4;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kOverdrawn = 100ms;
 constexpr Duration kAnswerOverdue = 250ms;
-// Video waits only once so many receipts in a row are missing that random loss would explain it
-// less often than this.
+// Video waits only once so many feedback reports in a row are missing that random loss would
+// explain it less often than this.
 constexpr double kChanceOfSilence = 1e-4;
 constexpr int kAnswersAveraged = 8;
 constexpr Duration kLookAgainAfter = 25ms;
@@ -26,7 +26,7 @@ constexpr double kRise = 1.06;  // at each review
 constexpr double kLeastNeedKbps = 1000;
 constexpr double kHeadroom = 2;
 
-// The longest gap between receipts that is tolerated, as a multiple of the usual gap.
+// The longest gap between feedback reports that is tolerated, as a multiple of the usual gap.
 int spacings_borne(double loss) {
   int count = PathLimit::kFewestMissed;
   while (count < 2 * PathLimit::kFewestMissed && std::pow(loss, count - 1) > kChanceOfSilence)
@@ -41,7 +41,7 @@ PathLimit::PathLimit(Time now, const Statement& stated)
   follow(now, stated);
 }
 
-// All that was sent after the datagram which the receipt answers has yet to pass the queue.
+// All that was sent after the datagram which the feedback report answers has yet to pass the queue.
 void PathLimit::follow(Time now, const Statement& stated, Duration round_trip) {
   stated_ = stated;
   unanswered_since_ = kNever;
@@ -61,14 +61,14 @@ Time PathLimit::clear_at(Time now, Priority priority) const {
   const Time way = throttle.clear_at(now, priority);
   if (priority <= Priority::kAudio) return way;
   // A link that has dropped to nothing, at either end, cannot say so, and audio would wait behind
-  // all the video that it was sent. So video stops when receipts stop. A member with a limited
-  // downlink sends them as often as it can.
+  // all the video that it was sent. So video stops when feedback reports stop. A member with a
+  // limited downlink sends them as often as it can.
   const Duration overdue = stated_.kbps != kNoLimit
                                ? kAnswerOverdue
                                : std::max(kAnswerOverdue, spacings_borne_ * answer_spacing_);
   const bool silent = unanswered_since_ < now - overdue;
   const Time downlink = silent ? kNever : downlink_.clear_at(now, priority);
-  // The next receipt may end the wait.
+  // The next feedback report may end the wait.
   return std::max(way, std::min(downlink, now + kLookAgainAfter));
 }
 

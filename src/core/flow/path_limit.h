@@ -13,12 +13,12 @@ namespace lanternhall::flow {
 // for the downlink.
 class PathLimit {
  public:
-  // Video waits after this many receipts are missed on a lossless path.
+  // Video waits after this many feedback reports are missed on a lossless path.
   static constexpr int kFewestMissed = 3;
 
   PathLimit(Time now, const Statement& stated);
 
-  // `round_trip` is that of the receipt which brought it.
+  // `round_trip` is that of the feedback report which brought it.
   void follow(Time now, const Statement& stated, Duration round_trip = {});
   Time clear_at(Time now, Priority priority) const;
   void charge(Time now, size_t wire_bytes, Priority priority);
@@ -41,7 +41,7 @@ class PathLimit {
   void raise(Time now);
 
   Statement stated_;
-  Time unanswered_since_ = kNever;  // the first video or bulk after the latest receipt
+  Time unanswered_since_ = kNever;  // the first video or bulk after the latest feedback report
   Time answered_at_ = kLongAgo;
   Duration answer_spacing_ = kSlowestAnswers;
   int spacings_borne_ = kFewestMissed;

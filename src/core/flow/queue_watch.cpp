@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kGrowth = 5ms;
 constexpr Duration kLongQueue = 100ms;
 constexpr Duration kHarmRemembered = 400ms;
-// A change of route may show in two steps, as the receipts come in.
+// A change of route may show in two steps, as the feedback reports come in.
 constexpr uint32_t kRisesOfAQueue = 3;
 // A queue that has once filled slowly may fill again in a single step, so it is remembered for this
 // long.

@@ -9,7 +9,7 @@ namespace {
 constexpr std::array<size_t, 5> kUsualMtus{1280, 1400, 1420, 1492, 1500};
 constexpr Duration kFirstPause = 500ms;
 constexpr uint8_t kMostDoublings = 6;
-constexpr Duration kReceiptTime = 500ms;
+constexpr Duration kFeedbackTime = 500ms;
 
 }  // namespace
 
@@ -21,14 +21,14 @@ std::optional<size_t> SizeLimit::take_probe(Time now) {
   return probed_;
 }
 
-void SizeLimit::on_receipt(Time now, size_t largest, Duration round_trip) {
+void SizeLimit::on_feedback(Time now, size_t largest, Duration round_trip) {
   if (probed_ > proven_ && largest >= probed_) {
     proven_ = probed_;
     failed_probes_ = 0;
     next_probe_ = now;
   }
   if (largest < awaited_) {
-    if (now - awaited_since_ < round_trip + kReceiptTime) return;
+    if (now - awaited_since_ < round_trip + kFeedbackTime) return;
     proven_ = static_cast<uint16_t>(std::max(largest, kLeastMtu));
     probed_ = 0;
   }

@@ -12,8 +12,8 @@ inline constexpr size_t kIpv4AndUdpBytes = 28;
 inline constexpr size_t kIpv6AndUdpBytes = 48;
 
 // The largest IP packet that reaches one contact (RFC 8899). Routers drop larger ones silently. So
-// the limit rises only when receipts confirm a larger size, and falls back as soon as they stop
-// confirming it.
+// the limit rises only when feedback reports confirm a larger size, and falls back as soon as they
+// stop confirming it.
 class SizeLimit {
  public:
   size_t bytes() const { return proven_; }
@@ -25,7 +25,7 @@ class SizeLimit {
     awaited_ = std::max(awaited_, static_cast<uint16_t>(size));
     awaited_since_ = std::min(awaited_since_, now);
   }
-  void on_receipt(Time now, size_t largest, Duration round_trip);
+  void on_feedback(Time now, size_t largest, Duration round_trip);
 
  private:
   uint16_t proven_ = kLeastMtu;

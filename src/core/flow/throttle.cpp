@@ -20,9 +20,10 @@ constexpr Duration kQueueThatSpoilsAudio = 150ms;
 constexpr double kBeyondCarried = 1.15;
 constexpr double kShareThatDrains = 0.4;
 constexpr Duration kSurgeWorthAHush = 200ms;
-constexpr double kBeyondReportedSurge = 1.5;  // it has gone on growing since the receipt
+constexpr double kBeyondReportedSurge = 1.5;  // it has gone on growing since the feedback report
 constexpr uint32_t kHushedKbps = 30;
-constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
+constexpr Duration kFeedbackLag =
+    300ms;  // beyond the round trip, until feedback reports show a change
 constexpr Duration kLossCountedFor = 400ms;
 constexpr Duration kOneEpisode = 5s;
 constexpr double kGrossOverload = 2;
@@ -52,7 +53,7 @@ constexpr double kShareOfDistance = 1. / 6;
 constexpr double kLeastPaceRise = 0.01;
 constexpr double kMostPaceRise = 0.05;
 constexpr double kEssentialRise = 1.1;
-constexpr double kMostAheadOfReceipts = 1.2;
+constexpr double kMostAheadOfFeedback = 1.2;
 
 uint32_t bounded(double kbps) {
   return static_cast<uint32_t>(std::clamp<double>(kbps, Throttle::kLeastKbps, kMostKbps));
@@ -66,10 +67,10 @@ Time Throttle::Trial::drained() const {
   return began + scaled(std::min(queue + unseen, kLongestDrain), slowness);
 }
 
-Time Throttle::Trial::shows() const { return drained() + round_trip + kReceiptLag; }
+Time Throttle::Trial::shows() const { return drained() + round_trip + kFeedbackLag; }
 
-// A thin link's receipts can overstate its rate by a third. Where audio is lost for as long as the
-// queue stands, the pace must drain it all the same.
+// A thin link's feedback reports can overstate its rate by a third. Where audio is lost for as long
+// as the queue stands, the pace must drain it all the same.
 double Throttle::Trial::pace_kbps() const {
   const bool loses_audio = symptom == Symptom::kQueue && queue >= kQueueThatLosesAudio;
   return carried_kbps() * (loses_audio ? kDrainingCut : kCut);
@@ -86,14 +87,14 @@ bool Throttle::Trial::drowned_audio() const {
 // If audio and control went on, such a queue would stay and be mistaken for someone else's. Audio
 // is late behind it anyway.
 bool Throttle::Trial::needs_audio_held() const {
-  if (surged) return true;  // receipts have yet to show how little gets through
+  if (surged) return true;  // feedback reports have yet to show how little gets through
   return slowness >= 2 && queue >= kQueueThatSpoilsAudio &&
          sent_kbps > std::max<double>(kLeastPaceKbps, carried_kbps() * kBeyondCarried);
 }
 
-// Receipts report no more than a second of queue. Nothing that joins so long a queue arrives in
-// time to be played, so each byte only delays the first sound that will. On a line slower than the
-// least pace, the queue would just fill again.
+// Feedback reports report no more than a second of queue. Nothing that joins so long a queue
+// arrives in time to be played, so each byte only delays the first sound that will. On a line
+// slower than the least pace, the queue would just fill again.
 bool Throttle::Trial::needs_all_held() const {
   return queue >= kLongestDrain && carried_kbps() > kLeastPaceKbps;
 }
@@ -167,7 +168,7 @@ bool Throttle::watch(Time now, const Evidence& evidence) {
   }
   if (in_a_crowd() && evidence.others_crowded) crowd_.on_seen(now);
   // A crowd that is only remembered does not explain a queue that stays on the way out.
-  const bool may_be_the_crowds = crowded() && queue_.one_way_since() > now - kReceiptLag;
+  const bool may_be_the_crowds = crowded() && queue_.one_way_since() > now - kFeedbackLag;
   if ((in_a_crowd() || may_be_the_crowds) && queue_.last_seen() == now && !loss_.flooded(now)) {
     yield_to_crowd(now, evidence, harmed);
     return false;
@@ -240,7 +241,7 @@ void Throttle::watch_backlog(Time now, const Evidence& evidence) {
     // Audio and control cannot wait for trains to show that a cut was too deep.
     // A queue shows late, so the pace must not run far ahead of what has come through.
     const float lost = std::min(loss_.recent(), std::max(loss_.random(), evidence.return_loss));
-    const double most_kbps = saturated_kbps_ / std::max(1. - lost, 0.5) * kMostAheadOfReceipts;
+    const double most_kbps = saturated_kbps_ / std::max(1. - lost, 0.5) * kMostAheadOfFeedback;
     const uint32_t kbps = bounded(std::min(pacer_.kbps() * kEssentialRise, most_kbps));
     return set_rate(now, {rate_.kbps, std::max(kbps, rate_.pace_kbps)});
   }
@@ -279,7 +280,8 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
   // The round trip at the start had yet to show the whole of a queue that was growing.
   const Duration round_trip = std::max(trial.round_trip, evidence.round_trip);
   if (evidence.queue && now - trial.began < round_trip + kReviewInterval) {
-    // These receipts are still of the time before, and show more of the queue and of the rate.
+    // These feedback reports are still of the time before, and show more of the queue and of the
+    // rate.
     if (evidence.queue >= trial.queue || evidence.delivered_kbps > trial.delivered_kbps) {
       trial.delivered_kbps = evidence.delivered_kbps;
     }
@@ -319,7 +321,7 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
 }
 
 bool Throttle::judge_loss(Time now, Trial& trial, const Evidence& evidence) {
-  // While it overflows the link is full, so each receipt tells its rate better.
+  // While it overflows the link is full, so each feedback report tells its rate better.
   if (loss_.unusual()) {
     const double kbps = (2 * trial.delivered_kbps + evidence.delivered_kbps) / 3;
     const double least_kbps = loss_.pouring() ? kLeastKbps : trial.least_delivered_kbps;

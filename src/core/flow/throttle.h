@@ -103,7 +103,7 @@ class Throttle {
     double delivered_kbps = 0;
     double sent_kbps = 0;  // before it began
     Duration drainable{};  // how much of its own queue the peer has let drain since
-    // The lowest to which later receipts may correct `delivered_kbps`.
+    // The lowest to which later feedback reports may correct `delivered_kbps`.
     double least_delivered_kbps = 0;
     double slowness = 1;  // how slowly the queue drains, since audio and control go on
     float random_loss = 0;
@@ -112,7 +112,7 @@ class Throttle {
     bool overflowed = false;  // by more than a flow that backs off on loss would cause
 
     Time drained() const;
-    Time shows() const;  // when the effect will show in receipts
+    Time shows() const;  // when the effect will show in feedback reports
     double pace_kbps() const;
     bool gross() const;  // far more was sent than got through
     bool drowned_audio() const;

@@ -20,13 +20,13 @@ constexpr int kBunchedWithin = 4;         // times closer together than the aver
 
 }  // namespace
 
-TrainShape TrainShape::to_vouch_for(double kbps) {
+TrainShape TrainShape::to_prove(double kbps) {
   const auto bytes = static_cast<size_t>(kbps * to_ms(kTrainTime) / 8);
   const size_t car_bytes = std::clamp(bytes / kUsualCars, kLeastCarBytes, kTrainWireBytes);
   return {std::clamp(bytes / car_bytes + 1, kShortestTrain, kLongestTrain), car_bytes};
 }
 
-double TrainShape::vouched_kbps() const { return kbps_of(cars * car_bytes, kTrainTime); }
+double TrainShape::proven_kbps() const { return kbps_of(cars * car_bytes, kTrainTime); }
 
 void TrainTimer::add(Time now, uint8_t place) {
   if (cars_.size() < kLongestTrain) cars_.push_back({now, place});

@@ -22,8 +22,8 @@ struct TrainShape {
   size_t cars = 0;
   size_t car_bytes = kTrainWireBytes;  // on the wire
 
-  static TrainShape to_vouch_for(double kbps);
-  double vouched_kbps() const;
+  static TrainShape to_prove(double kbps);
+  double proven_kbps() const;
 };
 
 struct TrainResult {

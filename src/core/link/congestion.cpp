@@ -15,10 +15,10 @@ constexpr Duration kHousematesEvery = 1s;
 constexpr Duration kLanRoundTrip = 8ms;
 constexpr Duration kWorthASecondWitness = 20ms;
 constexpr Duration kWitnessCalledEvery = 200ms;
-// A receipt tells of the least delay over about this long.
-constexpr Duration kReceiptsApart = 100ms;
+// A feedback report tells of the least delay over about this long.
+constexpr Duration kFeedbackSpacing = 100ms;
 constexpr Duration kPathForgottenAfter = 20s;
-// Without receipts, the rate in a member's profile holds.
+// Without feedback reports, the rate in a member's profile holds.
 constexpr Duration kStatementLasts = 2s;
 // An overflow of the uplink falls hardest on the child that is served last.
 constexpr float kUnevenLoss = 0.2F;
@@ -113,7 +113,7 @@ void Congestion::find_housemates() {
       if (const uint32_t kbps = contact.profile.downlink_kbps; kbps != 0) {
         sender_.downlink().gauge.on_housemates_limit(kbps);
       }
-    } else if (context_.now - link->outflow.last_receipt() > kStatementLasts) {
+    } else if (context_.now - link->outflow.last_feedback() > kStatementLasts) {
       const uint32_t kbps =
           contact.profile.downlink_kbps != 0 ? contact.profile.downlink_kbps : kNoLimit;
       link->follow(context_.now, {kbps, kbps});
@@ -130,7 +130,7 @@ void Congestion::gather_witnesses() {
     if (now - contact.last_heard > kFreshFor) continue;
     Link* link = directory_.current(contact.id);
     if (link == nullptr) continue;
-    if (now - link->outflow.last_receipt() > kFreshFor) continue;
+    if (now - link->outflow.last_feedback() > kFreshFor) continue;
     witnesses_.push_back(
         {.link = link,
          .beyond_uplink = link->route.direct() && !contact.housemate,
@@ -143,8 +143,8 @@ void Congestion::gather_witnesses() {
 
 // Delay that shows both ways is a longer route, unless it comes with loss.
 Congestion::OwnQueues Congestion::locate_queues() {
-  // A stream's receipts are fresher and its least delay is better known, so two of them outrank any
-  // number of contacts that get a datagram now and then.
+  // A stream's feedback reports are fresher and its least delay is better known, so two of them
+  // outrank any number of contacts that get a datagram now and then.
   const auto qualifies = [](const Witness& one) { return one.beyond_uplink && one.there; };
   const bool streams_suffice = std::ranges::count_if(witnesses_, [&](const Witness& one) {
                                  return qualifies(one) && one.streams;
@@ -194,9 +194,9 @@ Congestion::OwnQueues Congestion::locate_queues() {
   return own;
 }
 
-// A deep queue spoils the evidence of it. Receipts come late, or the contacts take it for a stall,
-// or they have never known the path without it. So one contact is believed, unless another's whole
-// round trip is shorter than that queue.
+// A deep queue spoils the evidence of it. Feedback reports come late, or the contacts take it for a
+// stall, or they have never known the path without it. So one contact is believed, unless another's
+// whole round trip is shorter than that queue.
 Duration Congestion::deep_queue() const {
   Duration seen{};
   Duration shortest_trip = Duration::max();
@@ -210,7 +210,7 @@ Duration Congestion::deep_queue() const {
 }
 
 // The contact that reports a surge has ruled out its own end. If the surge is only on that path,
-// another contact's receipt for a later datagram shows no queue.
+// another contact's feedback report for a later datagram shows no queue.
 Duration Congestion::surge() const {
   const Witness* longest = nullptr;
   for (const Witness& one : witnesses_) {
@@ -222,10 +222,10 @@ Duration Congestion::surge() const {
   // drained it.
   const flow::Throttle& uplink = sender_.uplink().throttle;
   if (uplink.drains()) return longest->there.value_or(0us);
-  if (uplink.queued_at() > longest->link->outflow.echoed_at() - kReceiptsApart) return {};
+  if (uplink.queued_at() > longest->link->outflow.echoed_at() - kFeedbackSpacing) return {};
   const auto refutes = [&](const Witness& one) {
     return one.beyond_uplink && one.there && *one.there < flow::kOverflowDelay &&
-           one.link->outflow.echoed_at() > longest->link->outflow.echoed_at() + kReceiptsApart;
+           one.link->outflow.echoed_at() > longest->link->outflow.echoed_at() + kFeedbackSpacing;
   };
   return std::ranges::any_of(witnesses_, refutes) ? Duration{} : longest->there.value_or(0us);
 }
@@ -249,7 +249,7 @@ void Congestion::call_second_witness() {
   if (link == nullptr) return;
   second_witness_ = link->id;
   second_witness_called_ = now;
-  sender_.send(*link, link->route, LinkMessage(Kind::kReceiptAsk));
+  sender_.send(*link, link->route, LinkMessage(Kind::kFeedbackAsk));
 }
 
 flow::Evidence Congestion::path_evidence(const Witness& witness, const OwnQueues& own) {

@@ -26,7 +26,7 @@ class Congestion {
   Duration lag() const { return lag_.lag(); }
 
  private:
-  // A contact whose receipts are fresh.
+  // A contact whose feedback reports are fresh.
   struct Witness {
     Link* link = nullptr;
     bool beyond_uplink = false;  // and reached directly, so that no relay's queue is mixed in

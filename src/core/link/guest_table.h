@@ -17,7 +17,7 @@ enum class Trust : uint8_t {
 };
 
 // What the log says of one run of a member.
-enum class RunStanding : uint8_t { kUnknown, kNewest, kReplaced };
+enum class RunStatus : uint8_t { kUnknown, kNewest, kReplaced };
 
 // What the log says of an identity. Only a peer that has caught up can tell a stranger.
 enum class Acquaintance : uint8_t { kUnknown, kStranger, kMember, kKicked };
@@ -106,10 +106,10 @@ struct GuestTable {
   bool is_sure_of_ban(MemberId member, BootId boot, Time calling_since) const {
     return of(member).newest_run == boot || kicks_known_at >= calling_since;
   }
-  RunStanding standing_of(MemberId member, BootId boot) const {
-    if (of(member).newest_run == boot) return RunStanding::kNewest;
+  RunStatus status_of(MemberId member, BootId boot) const {
+    if (of(member).newest_run == boot) return RunStatus::kNewest;
     const bool replaced = std::ranges::count(replaced_runs, control::Seat{member, boot}) > 0;
-    return replaced ? RunStanding::kReplaced : RunStanding::kUnknown;
+    return replaced ? RunStatus::kReplaced : RunStatus::kUnknown;
   }
 };
 

@@ -118,7 +118,7 @@ struct Link {
   }
   // Nothing that this peer sends gets there, whatever still arrives from it.
   bool is_deaf_to_us(Time now) const {
-    return std::max(asked_since, outflow.last_receipt()) <= now - kDeafAfter;
+    return std::max(asked_since, outflow.last_feedback()) <= now - kDeafAfter;
   }
   // A link that rests is not probed, and has no route until it is used. It is kept because its
   // member is on the roster.

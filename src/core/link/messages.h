@@ -15,8 +15,8 @@ enum class Kind : uint8_t {
   kForwarded,
   kBanned,
   kPiece,
-  kReceipt,  // nothing but the trailer, and padding if it probes the path's largest size
-  kReceiptAsk,
+  kFeedback,  // nothing but the trailer, and padding if it probes the path's largest size
+  kFeedbackAsk,
   kCar,  // one datagram of a train
   kTrainResult,
   kBans,

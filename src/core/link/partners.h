@@ -23,7 +23,7 @@ class Partners {
   bool names(BootId run) const { return lists(name_of(run)); }
   bool has_met_anyone() const { return met_ != 0; }
   bool has_room_for_hunt() const { return !full() || has_met_anyone(); }
-  bool met(const Partners& other) const { return vouches(other) || other.vouches(*this); }
+  bool met(const Partners& other) const { return confirms(other) || other.confirms(*this); }
 
   friend bool operator==(const Partners& a, const Partners& b) {
     return a.names_ == b.names_ && a.met_ == b.met_;
@@ -36,7 +36,7 @@ class Partners {
  private:
   static uint16_t name_of(BootId run) { return static_cast<uint16_t>(run); }
 
-  bool vouches(const Partners& other) const {
+  bool confirms(const Partners& other) const {
     return has_met(other.owner_) &&
            (other.has_met(owner_) || (other.full() && !other.lists(owner_)));
   }

@@ -505,7 +505,7 @@ void Paths::check_on(Link& link) {
 }
 
 void Paths::on_sought(Link& link) {
-  const Time heard_us_at = std::max(link.answered_at, link.outflow.last_receipt());
+  const Time heard_us_at = std::max(link.answered_at, link.outflow.last_feedback());
   if (context_.now - heard_us_at >= Link::kDeafAfter) probe_now(link);
 }
 

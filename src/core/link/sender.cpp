@@ -144,7 +144,7 @@ void Sender::split(Link& link, const Route& route, const Message& message, Wrapp
 void Sender::probe_size(Link& link) {
   const std::optional<size_t> size = link.size_limit.take_probe(context_.now);
   if (!size || *size > carrier_.largest_packet(link.route.address)) return;
-  LinkMessage probe(Kind::kReceiptAsk);
+  LinkMessage probe(Kind::kFeedbackAsk);
   std::ranges::fill(probe.extend(*size - overhead_of(link.route, Wrapping::kPlain) - probe.size()),
                     0);
   send_whole(link, link.route, probe, {});
@@ -202,7 +202,7 @@ void Sender::send_alone(Link& link, const Route& route, const Message& message,
   // The cars of a train must all be of one size, and a keepalive times the path itself.
   const bool keepalive = is_link_message(message, Kind::kProbe);
   const bool has_room =
-      manner.spare_bytes >= sizeof(flow::Receipt) && priority != Priority::kTrain && !keepalive;
+      manner.spare_bytes >= sizeof(flow::Feedback) && priority != Priority::kTrain && !keepalive;
   seal(link, message.channel(), message.written(), has_room && route == link.route, out);
   charge_path(link, out.size() + ip_and_udp_bytes(route.address), priority);
   if (route.direct()) return put_on_wire(link, route.address, out.written(), priority, manner.hops);
@@ -210,14 +210,14 @@ void Sender::send_alone(Link& link, const Route& route, const Message& message,
   Link& relay = *direct_link(route.relay);
   Message outer(Channel::kLink, priority);
   outer.raw(out.written());
-  const size_t spare = manner.spare_bytes - std::min(manner.spare_bytes, sizeof(flow::Receipt));
+  const size_t spare = manner.spare_bytes - std::min(manner.spare_bytes, sizeof(flow::Feedback));
   send_whole(relay, relay.route, outer, {.spare_bytes = spare});
 }
 
-void Sender::seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out) {
+void Sender::seal(Link& link, Channel channel, ByteView body, bool with_feedback, Writer& out) {
   flow::Trailer trailer{.sent = flow::stamp_of(context_.now)};
-  if (with_receipt && link.inflow.has_news(context_.now, downlink_)) {
-    trailer.receipt = link.inflow.write_receipt(context_.now, downlink_);
+  if (with_feedback && link.inflow.has_news(context_.now, downlink_)) {
+    trailer.feedback = link.inflow.write_feedback(context_.now, downlink_);
   }
   std::array<uint8_t, flow::Trailer::kMostBytes> storage;
   Writer end(storage);

@@ -78,7 +78,7 @@ class Sender {
   void send_whole(Link& link, const Route& route, const Message& message, const Manner& manner);
   bool shares_datagram(Link& link, const Message& message, const Manner& manner);
   void send_alone(Link& link, const Route& route, const Message& message, const Manner& manner);
-  void seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out);
+  void seal(Link& link, Channel channel, ByteView body, bool with_feedback, Writer& out);
   void charge_path(Link& link, size_t wire_bytes, Priority priority);
   void put_on_wire(Link& link, const Address& to, ByteView datagram, Priority priority,
                    uint8_t hops);

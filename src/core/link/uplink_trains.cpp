@@ -102,19 +102,19 @@ void UplinkTrains::measure_uplink() {
   const bool checks = !shape && !wary && checking_claim() && now >= claim_.next;
   if (checks && claim_.trains == 0) {
     claim_.kbps = claim_.first ? context_.config.uplink_kbps : uplink.throttle.rate().kbps;
-    claim_.shape = flow::TrainShape::to_vouch_for(uplink.throttle.kbps());
+    claim_.shape = flow::TrainShape::to_prove(uplink.throttle.kbps());
     claim_.shape.cars = std::min(claim_.shape.cars, kFirstCheck);
   }
   if (checks) shape = claim_.shape;
   if (!shape) return;
   Link* link = choose_receiver(
-      std::max(static_cast<uint32_t>(shape->vouched_kbps()), uplink.throttle.kbps()));
+      std::max(static_cast<uint32_t>(shape->proven_kbps()), uplink.throttle.kbps()));
   if (link == nullptr) return;
   const Contact& contact = directory_.contact(*link);
   timed_on_lan_ = !is_outside(*link) && (timed_on_lan_ || last_id_ == 0);
   if (const uint32_t its_kbps = contact.profile.downlink_kbps;
-      its_kbps != 0 && shape->vouched_kbps() > kHeadroom * its_kbps) {
-    shape = flow::TrainShape::to_vouch_for(kHeadroom * its_kbps);
+      its_kbps != 0 && shape->proven_kbps() > kHeadroom * its_kbps) {
+    shape = flow::TrainShape::to_prove(kHeadroom * its_kbps);
   }
   if (!sender_.takes_padding(*link, shape->cars)) return;
   send(*link, *shape);
@@ -157,7 +157,7 @@ void UplinkTrains::check_claim(uint32_t kbps) {
   // A claim of that much explains such a train, until the link has collapsed once.
   const bool suspect = outran && (!claim_.first || claimed_kbps < kFastestTimedKbps);
   if (suspect && claim_.shape.cars < flow::kLongestTrain) {
-    claim_.shape = flow::TrainShape::to_vouch_for(claim_.shape.vouched_kbps() * kCheckGrowth);
+    claim_.shape = flow::TrainShape::to_prove(claim_.shape.proven_kbps() * kCheckGrowth);
     claim_.next = context_.now;
     return;
   }

@@ -74,19 +74,19 @@ void ControlLog::on_welcomed() {
 void ControlLog::follow_keepers_door() {
   const keeper::Client* client = replica_.keeper.client();
   guests_.on_keepers_door(client && client->in_touch() &&
-                          client->view().standing == keeper::Standing::kLockedOut);
+                          client->view().status == keeper::AccessStatus::kLockedOut);
   if (!client || guests_.was_welcomed_within(kJoinTakesUpTo)) return;
-  const keeper::Standing standing = client->view().standing;
-  if (standing < keeper::Standing::kShutOut || standing > keeper::Standing::kMustWait ||
+  const keeper::AccessStatus status = client->view().status;
+  if (status < keeper::AccessStatus::kShutOut || status > keeper::AccessStatus::kMustWait ||
       replica_.whole_ledger().account(replica_.id())) {
     return;
   }
-  if (standing == keeper::Standing::kMustWait) {
+  if (status == keeper::AccessStatus::kMustWait) {
     on_told_to_wait();
-  } else if (standing == keeper::Standing::kShutOut && client->view().link_was_replaced &&
+  } else if (status == keeper::AccessStatus::kShutOut && client->view().link_was_replaced &&
              guests().has_waited) {
     stop(Verdict::kReplacedInvite);
-  } else if (standing == keeper::Standing::kLockedOut) {
+  } else if (status == keeper::AccessStatus::kLockedOut) {
     // Only members know whether one who waited was admitted before the lock.
     if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter &&
         (!guests().has_waited || guests_.has_been_locked_for(kJoinTakesUpTo)))

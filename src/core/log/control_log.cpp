@@ -220,11 +220,11 @@ void ControlLog::stop(Verdict cause, bool saw_departure) {
   // If the ledger says that this run has left although it never asked to, it was kicked and has
   // been unbanned since.
   if (has_left && !replica_.attendance.is_leaving() && caught_up_) cause = Verdict::kKicked;
-  const Standing standing = cause == Verdict::kKicked ? Standing::kKicked
-                            : has_left                ? Standing::kLeft
-                                                      : Standing::kRefused;
+  const JoinStatus status = cause == Verdict::kKicked ? JoinStatus::kKicked
+                            : has_left                ? JoinStatus::kLeft
+                                                      : JoinStatus::kRefused;
   const std::string_view why = explain(cause);
-  role_.become(Role::Stopped{standing});
+  role_.become(Role::Stopped{status});
   replica_.revision.raise();
   // The next meeting may go on from this folder, and must have all that was applied here.
   replica_.flush_store();
@@ -232,7 +232,7 @@ void ControlLog::stop(Verdict cause, bool saw_departure) {
   for (const RequestId request : reopen_requests_)
     replica_.context.driver.notify(Refused{request, std::string(why), true});
   outbox_.close(why, saw_departure);
-  if (standing == Standing::kRefused)
+  if (status == JoinStatus::kRefused)
     replica_.context.driver.notify(JoinRefused{std::string(why), cause == Verdict::kForked});
   alarm_.clear();
   publish();

@@ -63,7 +63,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   // A member that is resting (about to sleep) or leaving gives up its seat, and a host hands over.
   void set_resting(bool resting);
   void begin_leaving();
-  // The last step of leaving. Ends in Standing::kLeft.
+  // The last step of leaving. Ends in JoinStatus::kLeft.
   void leave();
   // See Peer::announce_closing().
   void announce_closing();
@@ -76,7 +76,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   // Rises when the membership state or the view changes, apart from the view's times and positions.
   uint64_t revision() const { return replica_.revision.number(); }
 
-  Standing standing() const { return role_.standing(); }
+  JoinStatus join_status() const { return role_.join_status(); }
   // The same roster as in view(), but it is also up to date while the application is being
   // notified.
   const Roster& roster() const;

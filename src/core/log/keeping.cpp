@@ -25,8 +25,9 @@ void ControlLog::follow_keeper() {
     tell_creator_of(leader()->replication().keeper().view());
   const bool is_kept = replica_.store.is_kept();
   const keeper::Client& client = leader()->replication().keeper();
-  if (client.view().standing == keeper::Standing::kRemoved) return stop(Verdict::kCallRemoved);
-  if (client.view().standing == keeper::Standing::kSuspended) return stop(Verdict::kCallSuspended);
+  if (client.view().status == keeper::AccessStatus::kRemoved) return stop(Verdict::kCallRemoved);
+  if (client.view().status == keeper::AccessStatus::kSuspended)
+    return stop(Verdict::kCallSuspended);
   // A meeting that is under way among members goes on without the servers.
   if (client.refusal() == keeper::Refusal::kNeedsToken && leader()->replication().members().empty())
     return stop(Verdict::kNeedsToken);

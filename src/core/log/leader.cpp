@@ -33,10 +33,10 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
   replica_.leader.become_self();
   if (mandate.by_keeper == keeper::Purpose::kReopen) {
     const Transport& transport = replica_.transport;
-    replication_.append(Entry{.kind = EntryKind::kVouch,
+    replication_.append(Entry{.kind = EntryKind::kKeeperApproval,
                               .key = transport.self().key,
-                              .signature = transport.sign(
-                                  vouched_part(mandate.seating.keeper, replica_.context.config))});
+                              .signature = transport.sign(keeper_approval_text(
+                                  mandate.seating.keeper, replica_.context.config))});
   }
   log_chat_days();
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
@@ -46,7 +46,7 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
 // and none may pass on a line that has expired.
 void Leader::log_chat_days() {
   const keeper::View& view = replication_.keeper().view();
-  if (view.standing != keeper::Standing::kAdmitted) return;
+  if (view.status != keeper::AccessStatus::kAdmitted) return;
   if (view.chat_days != replica_.ledger().chat_days() &&
       view.chat_days != replica_.whole_ledger().chat_days())
     replication_.append({.kind = EntryKind::kChatDays, .number = view.chat_days});

@@ -39,9 +39,9 @@ void Role::check() const {
   }
 }
 
-Standing Role::standing() const {
-  if (const auto* stopped = std::get_if<Stopped>(&state_)) return stopped->standing;
-  return replica_.attendance.incarnation() != 0 ? Standing::kMember : Standing::kJoining;
+JoinStatus Role::join_status() const {
+  if (const auto* stopped = std::get_if<Stopped>(&state_)) return stopped->status;
+  return replica_.attendance.incarnation() != 0 ? JoinStatus::kMember : JoinStatus::kJoining;
 }
 
 }  // namespace lanternhall::control

@@ -7,7 +7,7 @@
 
 namespace lanternhall {
 
-enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
+enum class JoinStatus : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 
 namespace control {
 
@@ -24,7 +24,7 @@ class Role {
     std::unique_ptr<Leader> leader;
   };
   struct Stopped {
-    Standing standing;
+    JoinStatus status;
   };
   using State = std::variant<Starting, Following, Leading, Stopped>;
 
@@ -43,7 +43,7 @@ class Role {
     return leading ? leading->leader.get() : nullptr;
   }
   bool has_led() const { return last_led_ != 0; }
-  Standing standing() const;
+  JoinStatus join_status() const;
 
  private:
   Replica& replica_;

@@ -83,8 +83,8 @@ void Media::on_message(const Contact& from, Reader& body) {
       return keyframes_.on_ask(body);
     case MessageType::kNotice:
       return switchboard_.on_notice(from.id, body);
-    case MessageType::kNoticeReceipt:
-      return switchboard_.on_receipt(from.id, body);
+    case MessageType::kNoticeAck:
+      return switchboard_.on_ack(from.id, body);
   }
   body.fail();
 }
@@ -218,7 +218,7 @@ void Media::repeat_slide_until(Time time) {
 void Media::send_own(media::Stream& stream, const media::Packet& packet) {
   const uint64_t obeyed = call_.last_mute(stream.name().speaker, stream.name().run,
                                           stream.name().kind == MediaKind::kAudio);
-  if (stream.pledge.mutes_obeyed != obeyed) stream.pledge = {obeyed, packet.number};
+  if (stream.mute_ack.mutes_obeyed != obeyed) stream.mute_ack = {obeyed, packet.number};
   if (const auto* slot = uploads_.publish(stream, packet)) relay_.on_held(stream, *slot);
 }
 

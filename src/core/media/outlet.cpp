@@ -71,7 +71,7 @@ Hop& Outlet::open(MemberId to, Direction direction) {
           .opened = context_.now,
           .next_heartbeat = context_.now,
           .quick_heartbeats = direction == Direction::kFeed ? kQuickHeartbeats : uint8_t{0}});
-  if (direction == Direction::kUpload) hop->sender.carry_pledges();
+  if (direction == Direction::kUpload) hop->sender.carry_mute_acks();
   const Contact* contact = transport_.find(to);
   hop->packs = transport_.self().profile.page || (contact != nullptr && contact->profile.page);
   expect_the_usual(*hop);

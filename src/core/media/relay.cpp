@@ -65,7 +65,8 @@ void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   if (stage == Stage::kHeld) stream->passed_up = onward;
   if (stage == Stage::kReleased || context_.place.is_root)
     stream->time_to_root = entry.time_to_root;
-  if (entry.pledge.mutes_obeyed > stream->pledge.mutes_obeyed) stream->pledge = entry.pledge;
+  if (entry.mute_ack.mutes_obeyed > stream->mute_ack.mutes_obeyed)
+    stream->mute_ack = entry.mute_ack;
   // A standby's pulse carries a speaker's own packet, which tells it as much as an echo does.
   if (stage == Stage::kReleased && entry.stream.speaker == transport_.self().id &&
       entry.type == EntryType::kPacket) {

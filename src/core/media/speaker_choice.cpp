@@ -19,7 +19,7 @@ constexpr Duration kForgottenAfter = 2s;
 
 }  // namespace
 
-int SpeakerChoice::Sender::standing(Time now) const {
+int SpeakerChoice::Sender::tier(Time now) const {
   return (now - last_talked > kSilentAfter ? 1 : 0) + (now - last_audible > kSilentAfter ? 1 : 0);
 }
 
@@ -52,7 +52,7 @@ bool SpeakerChoice::take_seat(Time now, Sender& sender) {
     Sender* quietest = nullptr;
     for (Sender& other : senders_) {
       const bool idle =
-          now - other.last_heard > kVacatesAfter || other.standing(now) > sender.standing(now);
+          now - other.last_heard > kVacatesAfter || other.tier(now) > sender.tier(now);
       if (other.seated && idle &&
           (quietest == nullptr || std::tie(other.last_audible, other.last_talked) <
                                       std::tie(quietest->last_audible, quietest->last_talked))) {
@@ -77,7 +77,7 @@ bool SpeakerChoice::review(Time now) {
                 [now](const Sender& one) { return now - one.last_heard > kForgottenAfter; });
   // Whoever has just begun to talk is not yet loud on average.
   std::ranges::sort(senders_, {}, [now](const Sender& one) {
-    return std::tuple(one.standing(now), -one.rank(now), one.id);
+    return std::tuple(one.tier(now), -one.rank(now), one.id);
   });
   bool gained = false;
   for (size_t place = 0; place < senders_.size(); ++place) {

@@ -29,7 +29,7 @@ class SpeakerChoice {
     bool seated = false;
 
     // Lower is better: 0 if it talks, 1 if it is audible, and otherwise 2.
-    int standing(Time now) const;
+    int tier(Time now) const;
     float rank(Time now) const;
   };
 

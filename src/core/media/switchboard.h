@@ -30,7 +30,7 @@ class Switchboard {
   // Until its own wish comes, a child wants what its cursors say that it has been getting.
   void on_feed_opened(Hop& hop, ByteView cursors);
   void on_notice(MemberId from, Reader& body);
-  void on_receipt(MemberId from, Reader& body) { notices_.on_receipt(from, body); }
+  void on_ack(MemberId from, Reader& body) { notices_.on_ack(from, body); }
   // Audio that a sender has uploaded to this peer.
   void hear(MemberId speaker, uint8_t level);
   // These count the audio that goes to every child, and the media that is passed up for others.

@@ -350,7 +350,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
     return {};
   }
   if (entry.kind == EntryKind::kChatDays) chat_days_ = static_cast<uint32_t>(entry.number);
-  if (entry.kind == EntryKind::kVouch || entry.kind == EntryKind::kChatDays) return {};
+  if (entry.kind == EntryKind::kKeeperApproval || entry.kind == EntryKind::kChatDays) return {};
   if (entry.kind == EntryKind::kWaiting || entry.kind == EntryKind::kStoppedWaiting) {
     if (entry.kind == EntryKind::kStoppedWaiting) {
       lobby_.give_up(entry.author);

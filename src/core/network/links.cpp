@@ -195,8 +195,8 @@ void Links::on_opened(Link& link, const Route& route, Session::Opened opened, si
   }
   downlink_trains_.ask_if_due();
   if (link.stage == Stage::kCurrent && !is_probe &&
-      link.inflow.owes_receipt(context_.now, sender_.downlink())) {
-    sender_.send(link, link.route, link::LinkMessage(Kind::kReceipt));
+      link.inflow.owes_feedback(context_.now, sender_.downlink())) {
+    sender_.send(link, link.route, link::LinkMessage(Kind::kFeedback));
   }
 }
 
@@ -210,14 +210,14 @@ void Links::measure(Link& link, const Route& route, const flow::Trailer& trailer
   contact.rise = link.inflow.rise();
   contact.loss = link.inflow.loss(sender_.downlink());
   contact.missed = link.inflow.lost();
-  if (!trailer.receipt || (arrival.advance == 0 && !link.outflow.is_newest(trailer.sent))) return;
-  if (trailer.receipt->surge != 0 && !link.outflow.surges()) congestion_.on_surge();
-  const Duration round_trip = link.outflow.on_receipt(now, *trailer.receipt, trailer.sent);
+  if (!trailer.feedback || (arrival.advance == 0 && !link.outflow.is_newest(trailer.sent))) return;
+  if (trailer.feedback->surge != 0 && !link.outflow.surges()) congestion_.on_surge();
+  const Duration round_trip = link.outflow.on_feedback(now, *trailer.feedback, trailer.sent);
   link.inflow.on_round_trip(round_trip);
   contact.queued_there = link.outflow.queue() >= flow::kStandingQueue;
-  if (!contact.housemate) link.follow(now, trailer.receipt->statement(), round_trip);
+  if (!contact.housemate) link.follow(now, trailer.feedback->statement(), round_trip);
   contact.limit_kbps = link.limit_kbps();
-  link.size_limit.on_receipt(now, trailer.receipt->largest, contact.round_trip);
+  link.size_limit.on_feedback(now, trailer.feedback->largest, contact.round_trip);
   contact.message_bytes = link::Sender::largest_whole_message(link);
   if (link.measured && route.direct() == link.route.direct()) {
     // Stamps are too coarse to show a smaller change.
@@ -319,9 +319,9 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     on_piece(link, body);
   } else if (kind == Kind::kBundle) {
     on_bundle(link, route, opened, body);
-  } else if (kind == Kind::kReceiptAsk) {
-    link.inflow.hurry_receipt();
-    sender_.send(link, link.route, link::LinkMessage(Kind::kReceipt));
+  } else if (kind == Kind::kFeedbackAsk) {
+    link.inflow.hurry_feedback();
+    sender_.send(link, link.route, link::LinkMessage(Kind::kFeedback));
   } else if (kind == Kind::kCar) {
     uplink_trains_.on_car(link, body);
   } else if (kind == Kind::kDownlinkTrainAsk) {
@@ -334,7 +334,7 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     if (directory_.trust_in(link.id) == Trust::kFull) sender_.on_forward(link.id, body);
   } else if (kind == Kind::kForwarded && route.direct()) {
     on_member_datagram({.relay = link.id}, opened.text.last(body.remaining()));
-  } else if (kind != Kind::kReceipt) {
+  } else if (kind != Kind::kFeedback) {
     body.fail();
   }
 }
@@ -371,7 +371,7 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
   Link* rival = directory_.incumbent(link.id);
   if (rival == &link) rival = nullptr;
   if (link.needs_proof ||
-      directory_.guests().standing_of(link.id, link.boot()) == RunStanding::kReplaced ||
+      directory_.guests().status_of(link.id, link.boot()) == RunStatus::kReplaced ||
       (rival != nullptr && !displaces(link, *rival))) {
     paths_.watch(link);
     return false;
@@ -403,11 +403,11 @@ void Links::accept_listed() {
 // A restart cannot wait for the log, so a live run takes the place of a silent one. Where both are
 // alive, as on two devices, the log decides.
 bool Links::displaces(const Link& link, Link& incumbent) {
-  if (directory_.guests().standing_of(incumbent.id, incumbent.boot()) == RunStanding::kReplaced)
+  if (directory_.guests().status_of(incumbent.id, incumbent.boot()) == RunStatus::kReplaced)
     return true;
   if (link.alive_at < std::max(link.since, incumbent.since)) return false;
   if (incumbent.stage != Stage::kCurrent ||
-      directory_.guests().standing_of(link.id, link.boot()) == RunStanding::kNewest) {
+      directory_.guests().status_of(link.id, link.boot()) == RunStatus::kNewest) {
     return true;
   }
   paths_.check_on(incumbent);

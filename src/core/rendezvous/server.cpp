@@ -98,7 +98,7 @@ std::optional<Claim> claim_of(const Request& request) {
 }
 
 // What the sender of a request has shown: nothing, its address, or its room's key too.
-enum class Standing : uint8_t { kNone, kClaimant, kMember };
+enum class Proof : uint8_t { kNone, kClaimant, kMember };
 
 // How many of a room's claims must be checked before a request is answered.
 enum class Urgency : uint8_t { kNone, kOne, kAll };
@@ -199,15 +199,15 @@ class RendezvousServer::Desk {
         !check_claims(*room, now, urgency_of(*room, now, from, request, has_cookie)))
       return void(++counters_.shed);
     Slot* const own = own_slot(room, now, from, request);
-    const auto standing = has_cookie ? judge(room, own, now, from, request) : Standing::kNone;
-    if (!standing) return void(++counters_.shed);
-    reply.proven = standing != Standing::kNone;
+    const auto proof = has_cookie ? judge(room, own, now, from, request) : Proof::kNone;
+    if (!proof) return void(++counters_.shed);
+    reply.proven = proof != Proof::kNone;
     reply.seen_at = from;
     // A new anchor may speak for a part of the call that has lost sight of the rest.
     const bool calls = request.seeking || (reply.proven && own == nullptr);
     // Members answer an introduction with many probes, so it must name an address that asked.
     // Earlier releases count on being introduced at once.
-    const bool is_member = standing == Standing::kMember;
+    const bool is_member = proof == Proof::kMember;
     const bool overdue = is_member && own != nullptr && !std::exchange(own->introduced, true);
     if (room != nullptr)
       list(*room, now, request, (calls || overdue) && (is_member || !room->key), reply);
@@ -234,22 +234,22 @@ class RendezvousServer::Desk {
   }
 
   // Returns nothing if a signature would have to be checked and there is no time for that.
-  std::optional<Standing> judge(Room* room, const Slot* own, Time now, const Address& from,
-                                const Request& request) {
-    if (own != nullptr) return own->claim ? Standing::kClaimant : Standing::kMember;
-    if (!request.warrant) return Standing::kMember;
+  std::optional<Proof> judge(Room* room, const Slot* own, Time now, const Address& from,
+                             const Request& request) {
+    if (own != nullptr) return own->claim ? Proof::kClaimant : Proof::kMember;
+    if (!request.warrant) return Proof::kMember;
     const bool passes = request.warrant->wish == Warrant::Wish::kIntroductionOnly;
     if (passes && room != nullptr &&
         room->unchecked.take(now, kUncheckedSpacing, kUncheckedSpacing))
-      return Standing::kMember;
+      return Proof::kMember;
     const std::optional<Claim> claim = claim_of(request);
-    if (!claim) return Standing::kNone;
+    if (!claim) return Proof::kNone;
     const bool can_wait = !passes && request.anchor && !request.seeking &&
                           (room == nullptr || !would_evict(*room, now, from, request));
-    if (!has_time_to_check(now) && can_wait) return Standing::kClaimant;
+    if (!has_time_to_check(now) && can_wait) return Proof::kClaimant;
     if (is_behind_) return std::nullopt;
-    return holds(*claim, request.warrant->key, request.call, request.token) ? Standing::kMember
-                                                                            : Standing::kNone;
+    return holds(*claim, request.warrant->key, request.call, request.token) ? Proof::kMember
+                                                                            : Proof::kNone;
   }
 
   // A false claim loses its place. False if there is no time for a check that is needed.

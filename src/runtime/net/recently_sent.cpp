@@ -23,7 +23,7 @@ void RecentlySent::note(Time now, const Address& to, ByteView datagram) {
   sent_[digest % sent_.size()] = {digest, now};
 }
 
-bool RecentlySent::vouches_for(Time now, const Address& to, ByteView quoted) {
+bool RecentlySent::confirms(Time now, const Address& to, ByteView quoted) {
   const size_t digest = digest_of(to, quoted);
   Sent& sent = sent_[digest % sent_.size()];
   if (sent.digest != digest || now - sent.at > kLongestTrip) return false;

@@ -14,7 +14,7 @@ class RecentlySent {
  public:
   void note(Time now, const Address& to, ByteView datagram);
   // True once for each datagram.
-  bool vouches_for(Time now, const Address& to, ByteView quoted);
+  bool confirms(Time now, const Address& to, ByteView quoted);
 
  private:
   struct Sent {

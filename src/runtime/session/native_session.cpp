@@ -36,7 +36,7 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
   rendezvous_.watch(membership.invite.rendezvous, membership.config.rendezvous);
   socket_.forbid_fragments();
   socket_.report_errors([this](const Address& to, ByteView quoted) {
-    if (control_sent_.vouches_for(loop_.now(), to, quoted)) peer().handle_refusal(boot_time(), to);
+    if (control_sent_.confirms(loop_.now(), to, quoted)) peer().handle_refusal(boot_time(), to);
   });
   storage_ = std::make_unique<FolderStorage>(
       loop, std::move(folder), std::move(switch_file),

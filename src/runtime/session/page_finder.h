@@ -9,7 +9,7 @@ namespace lanternhall {
 
 // Asks a call's servers where their page is, so that the call has a link for browsers.
 //
-// A link gives the invite to whoever serves it, and nothing vouches for an answer over UDP. So an
+// A link gives the invite to whoever serves it, and nothing authenticates an answer over UDP. So an
 // address counts only if its host is one that the invite names.
 class PageFinder {
  public:

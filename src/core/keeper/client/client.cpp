@@ -66,7 +66,7 @@ class Client::Parts {
     context.leisure = appender || is_candidate() || reader ? 3 * kHostsTurn : kKeepAliveOfThree;
     note_silence();
     for (Connection& server : quorum.all()) {
-      const bool is_denied = server.report() && server.report()->standing < Standing::kForgotten;
+      const bool is_denied = server.report() && server.report()->status < AccessStatus::kForgotten;
       if (is_denied && !server.shows_present_invite()) server.close();
       server.poll(quorum.in_touch(), alarm);
     }
@@ -290,7 +290,7 @@ class Client::Parts {
     }
     if (office == Office::kStanding && certificate) await_base();
     const bool is_denied =
-        view.standing != Standing::kUnknown && view.standing < Standing::kForgotten;
+        view.status != AccessStatus::kUnknown && view.status < AccessStatus::kForgotten;
     if (!is_candidate() && reader && (reader->is_done() || is_denied)) reader.reset();
   }
 
@@ -308,7 +308,7 @@ class Client::Parts {
   }
 
   void keep_alive() {
-    const bool is_unknown = quorum.view().standing == Standing::kUnknown;
+    const bool is_unknown = quorum.view().status == AccessStatus::kUnknown;
     const Duration of_three = context.config.is_page ? kKeepAliveOfPage : kKeepAliveOfThree;
     const Duration rest = quorum.needed() > 1 ? of_three : kKeepAlive;
     const bool is_wanted = is_unknown || wants_view || reader;

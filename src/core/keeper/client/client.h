@@ -73,9 +73,9 @@ struct Opening {
 inline constexpr Duration kHostsTurn = 1550ms;
 inline constexpr Duration kConfirmedWithin = kHostsTurn + 300ms;
 
-// What the servers last said. All but the first five fields need `standing` >= kForgotten.
+// What the servers last said. All but the first five fields need `status` >= kForgotten.
 struct View {
-  Standing standing = Standing::kUnknown;
+  AccessStatus status = AccessStatus::kUnknown;
   bool link_was_replaced = false;  // see Report
   std::optional<PublicKey> keeper;
   size_t servers = 0;         // of that keeper: 1 or 3, or 0 until one answers
@@ -114,7 +114,7 @@ enum class Office : uint8_t {
   kRefused,   // see refusal()
   kElected,   // it has a certificate, and the listener has all entries up to base()
   kHosting,
-  kUnseated,  // a later reign has a certificate, or standing() is no longer kAdmitted
+  kUnseated,  // a later reign has a certificate, or status() is no longer kAdmitted
 };
 
 // A member's client for the keeper. It hides the connections, retransmission, sealing, certificates
@@ -191,7 +191,8 @@ class Client {
   // disk has been set back, and lets its holder reopen the call.
   const Bytes& receipt() const;
 
-  // Reads the log up to view().end, or for a host exactly up to base(). Standing ends a read.
+  // Reads the log up to view().end, or for a host exactly up to base(). A bid for election ends a
+  // read.
   void read(Position after);
   // Unlike read(), this needs no quorum.
   void read_without_text(Position after);

@@ -37,7 +37,7 @@ Connection* LogReader::choose_source() const {
   Quorum::Members able;
   for (Connection* member : quorum_.members()) {
     const std::optional<Report>& report = member->report();
-    if (member->can_send() && (!report || report->standing >= Standing::kForgotten)) {
+    if (member->can_send() && (!report || report->status >= AccessStatus::kForgotten)) {
       able.push_back(member);
     }
   }
@@ -65,7 +65,7 @@ void LogReader::note_reports() {
   for (const Connection* member : quorum_.members()) {
     const std::optional<Report>& report = member->report();
     if (!report || member->reported_at() < began_ || first_tips_[report->runs.server]) continue;
-    if (report->standing >= Standing::kForgotten || report->standing == Standing::kNoRecord)
+    if (report->status >= AccessStatus::kForgotten || report->status == AccessStatus::kNoRecord)
       first_tips_[report->runs.server] = report->tip;
   }
 }
@@ -224,7 +224,7 @@ void LogReader::on_end(const Report& report, const ReadEnd& end) {
   if (end.lacks_it) {
     ++failures_;
     if (target_) ++denials_;
-    if (report.standing >= Standing::kForgotten && cursor_) start_again();
+    if (report.status >= AccessStatus::kForgotten && cursor_) start_again();
     return;
   }
   const bool is_at_its_end = !target_ && cursor_ == report.tip.link && snapshot_at_ == 0;

@@ -11,8 +11,8 @@ constexpr Duration kOthersWithin = 2s;
 
 constexpr size_t kMostConnections = 32;
 
-Standing standing_at(const Connection& connection) {
-  return connection.report() ? connection.report()->standing : Standing::kUnknown;
+AccessStatus status_at(const Connection& connection) {
+  return connection.report() ? connection.report()->status : AccessStatus::kUnknown;
 }
 
 }  // namespace
@@ -73,17 +73,17 @@ void Quorum::choose_keeper(bool settles, Alarm& alarm) {
   if (view_.keeper) return;
   const Connection* best = nullptr;
   for (const Connection& connection : connections_) {
-    if (connection.can_send() && (!best || standing_at(connection) > standing_at(*best))) {
+    if (connection.can_send() && (!best || status_at(connection) > status_at(*best))) {
       best = &connection;
     }
   }
   if (!best) return;
   const PublicKey keeper = best->welcome()->keeper;
-  if (settles || standing_at(*best) >= Standing::kForgotten) {
+  if (settles || status_at(*best) >= AccessStatus::kForgotten) {
     view_.keeper = context_.config.keeper = keeper;
     return follow_keeper();
   }
-  if (standing_at(*best) == Standing::kUnknown) return;
+  if (status_at(*best) == AccessStatus::kUnknown) return;
   first_denial_ = std::min(first_denial_, context_.now);
   const bool awaits_other = std::ranges::any_of(connections_, [&](const Connection& connection) {
     return !connection.report() &&
@@ -95,14 +95,14 @@ void Quorum::choose_keeper(bool settles, Alarm& alarm) {
   view_.keeper = keeper;
 }
 
-Standing Quorum::standing() const {
-  std::vector<Standing> said;
+AccessStatus Quorum::status() const {
+  std::vector<AccessStatus> said;
   for (const Connection* member : members_) {
-    if (member->report()) said.push_back(member->report()->standing);
+    if (member->report()) said.push_back(member->report()->status);
   }
   std::ranges::sort(said);
   if (said.size() == view_.servers && !said.empty()) return said[said.size() / 2];
-  return said.size() == 2 && said[0] == said[1] ? said[0] : Standing::kUnknown;
+  return said.size() == 2 && said[0] == said[1] ? said[0] : AccessStatus::kUnknown;
 }
 
 bool Quorum::is_full() const {
@@ -121,7 +121,7 @@ bool Quorum::awaits_a_server() const {
 Duration Quorum::longest_possible_silence() const {
   Duration longest = Duration::max();
   for (const Connection* member : members_) {
-    if (standing_at(*member) < Standing::kForgotten) continue;
+    if (status_at(*member) < AccessStatus::kForgotten) continue;
     const Duration age = context_.now - member->reported_at();
     longest = std::min(longest, member->report().value_or(Report{}).host_silence + age);
   }
@@ -144,8 +144,8 @@ void Quorum::review_log() {
     view_.certified = std::max(view_.certified, report.certified);
     // A server that has only copied a reign's entries does not know its host, but counts as well.
     if (report.certified == view_.certified &&
-        (report.host != Holder{} || report.standing == Standing::kBanned ||
-         report.standing >= Standing::kForgotten)) {
+        (report.host != Holder{} || report.status == AccessStatus::kBanned ||
+         report.status >= AccessStatus::kForgotten)) {
       if (report.host != Holder{}) view_.host = report.host;
       if (!member->is_silent() || !in_touch())
         view_.host_silence = std::min(view_.host_silence, report.host_silence);
@@ -247,9 +247,10 @@ void Quorum::review(bool settles, Alarm& alarm) {
   if (!members_.empty())
     view_.addresses = members_.front()->welcome().value_or(Welcome{}).addresses;
   add_unlisted_servers(alarm);
-  view_.standing = standing();
-  view_.any_ban = std::ranges::any_of(
-      members_, [](const Connection* member) { return standing_at(*member) == Standing::kBanned; });
+  view_.status = status();
+  view_.any_ban = std::ranges::any_of(members_, [](const Connection* member) {
+    return status_at(*member) == AccessStatus::kBanned;
+  });
   view_.link_was_replaced = std::ranges::any_of(members_, [](const Connection* member) {
     return member->report() && member->report()->link_was_replaced;
   });

@@ -60,7 +60,7 @@ class Quorum {
   bool is_former(const Connection& connection) const;
   void drop_servers_that_moved();
   size_t count_servers() const;
-  Standing standing() const;
+  AccessStatus status() const;
   bool is_full() const;
   void review_log();
   bool awaits_a_server() const;

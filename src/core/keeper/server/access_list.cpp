@@ -49,12 +49,12 @@ MemberId AccessList::kicker_of(MemberId member) const {
   return is_told ? last->by : kNobody;
 }
 
-Standing AccessList::standing_at_door(const PublicKey& secret,
-                                      const std::optional<PublicKey>& code) const {
-  if (secret != secret_) return Standing::kShutOut;
-  if (door_ == Door::kLocked) return Standing::kLockedOut;
+AccessStatus AccessList::status_at_door(const PublicKey& secret,
+                                        const std::optional<PublicKey>& code) const {
+  if (secret != secret_) return AccessStatus::kShutOut;
+  if (door_ == Door::kLocked) return AccessStatus::kLockedOut;
   const bool has_code = !code_ || (*code_ != PublicKey{} && code == code_);
-  return door_ == Door::kOpen && has_code ? Standing::kAdmitted : Standing::kMustWait;
+  return door_ == Door::kOpen && has_code ? AccessStatus::kAdmitted : AccessStatus::kMustWait;
 }
 
 std::optional<WrappedKey> AccessList::key_for(const Credentials& shown) const {
@@ -100,7 +100,7 @@ void AccessList::apply(const Change& change, Position position, const CipherSuit
   apply_unchecked(placed);
 }
 
-Position AccessList::vouches_after(MemberId member) const {
+Position AccessList::may_recall_after(MemberId member) const {
   return role_of(member) == Role::kModerator ? 0 : reads_after(member).value_or(meeting_began_);
 }
 
@@ -108,7 +108,7 @@ void AccessList::recall(const Change& change, const CipherSuite& suite, const Re
   if (!change.endorsement || !is_endorsed(suite, record, change)) return;
   const MemberId signer = suite.member_id(change.endorsement->moderator);
   if (role_of(signer) == Role::kStranger || role_of(signer) == Role::kBanned) return;
-  const Position after = std::max(change.position, vouches_after(signer));
+  const Position after = std::max(change.position, may_recall_after(signer));
   if (change.member == kNobody) {
     additions.recalled_after = std::min(additions.recalled_after.value_or(after), after);
   } else if (!reads_after(change.member)) {

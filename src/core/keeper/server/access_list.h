@@ -18,7 +18,7 @@ class AccessList {
 
   Role role_of(MemberId member) const;
   // What a stranger who holds these keys may do.
-  Standing standing_at_door(const PublicKey& secret, const std::optional<PublicKey>& code) const;
+  AccessStatus status_at_door(const PublicKey& secret, const std::optional<PublicKey>& code) const;
   std::optional<WrappedKey> key_for(const Credentials& shown) const;
   // Where the meeting that first admitted that member began, if one has.
   std::optional<Position> reads_after(MemberId member) const;
@@ -35,7 +35,7 @@ class AccessList {
              const RecordId& record);
   void recall(const Change& change, const CipherSuite& suite, const RecordId& record);
   bool wants_recalls_from(MemberId member) const {
-    return vouches_after(member) < additions.recalled_after.value_or(UINT64_MAX);
+    return may_recall_after(member) < additions.recalled_after.value_or(UINT64_MAX);
   }
   // An unban also shows that there was a kick.
   void note_kick(const Change& order, const CipherSuite& suite);
@@ -86,7 +86,7 @@ class AccessList {
   };
   enum class EndorsementId : uint64_t {};
 
-  Position vouches_after(MemberId member) const;
+  Position may_recall_after(MemberId member) const;
   bool needs_endorsement(const Change& change) const;
   bool use_endorsement(const Change& change, const CipherSuite& suite, const RecordId& record);
   void set_role(MemberId member, Role role);

@@ -55,11 +55,11 @@ bool has_moderators_receipt(const Visitor& visitor) {
 
 }  // namespace
 
-Elections::Elections(ServerContext& context, Connections& connections, Desk& desk, Quotas& quotas,
-                     bool is_returning)
+Elections::Elections(ServerContext& context, Connections& connections, AccessPolicy& policy,
+                     Quotas& quotas, bool is_returning)
     : context_(context),
       connections_(connections),
-      desk_(desk),
+      policy_(policy),
       quotas_(quotas),
       is_returning_(is_returning) {}
 
@@ -68,7 +68,7 @@ bool Elections::may_open(const Visitor& visitor, const Record* record) const {
   const bool has_log = record && record->has_log();
   const bool is_owned = has_owner(visitor.shown.record);
   if (is_owned && !visitor.title) return false;
-  if (has_log && desk_.may_take_back(visitor, *record)) return true;
+  if (has_log && policy_.may_take_back(visitor, *record)) return true;
   // A signed promotion counts only if this server may have lost it, since the access list may hold
   // a later kick. If a call has no owner and no log here, anyone may open it.
   const bool has_forgotten = !has_log || record->log().summary.founding.era != context_.era();
@@ -105,13 +105,13 @@ bool Elections::awaits_opening(const Visitor& visitor, const Record& record) con
 }
 
 Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& ballot) {
-  const Standing standing = desk_.standing_of(visitor, record);
-  const bool has_log = standing != Standing::kNoRecord;
+  const AccessStatus status = policy_.status_of(visitor, record);
+  const bool has_log = status != AccessStatus::kNoRecord;
   if (ballot.purpose == Purpose::kCreate && has_log) return Refusal::kExists;
-  if (standing < Standing::kForgotten && (has_log || !opens(ballot.purpose))) {
+  if (status < AccessStatus::kForgotten && (has_log || !opens(ballot.purpose))) {
     return Refusal::kNotAdmitted;
   }
-  if (standing == Standing::kForgotten && !opens(ballot.purpose)) return Refusal::kMustReopen;
+  if (status == AccessStatus::kForgotten && !opens(ballot.purpose)) return Refusal::kMustReopen;
   if (opens(ballot.purpose) && !may_open(visitor, record)) return Refusal::kMayNotReopen;
   if (has_vote(record, visitor.holder, ballot.reign)) return Refusal::kNone;
   if (ballot.purpose == Purpose::kReopen && record && awaits_opening(visitor, *record))
@@ -126,7 +126,7 @@ Verdict Elections::verdict_on(const Bid& bid, Visitor& visitor, const Record* re
   if (bid.refusal != Refusal::kNone || !has_vote(record, bid.holder, ballot.reign)) return verdict;
   Vote vote{context_.runs, context_.era(), record->tip()};
   if (ballot.purpose == Purpose::kReopen) {
-    if (record->has_log() && !desk_.may_take_back(visitor, *record)) vote.proof = record->tip();
+    if (record->has_log() && !policy_.may_take_back(visitor, *record)) vote.proof = record->tip();
     if (has_moderators_receipt(visitor)) {
       vote.proof = std::max(vote.proof, std::optional(visitor.shown.receipt->tip));
     }
@@ -334,7 +334,7 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
       // The vote is sent unasked, since a call without a host is waiting for it and the candidate
       // would ask again only a round trip later.
       for (int copies = visitor == asker ? 0 : 2; copies > 0; --copies)
-        desk_.report(*visitor, record, 0, verdict_on(bid, *visitor, record));
+        policy_.report(*visitor, record, 0, verdict_on(bid, *visitor, record));
     }
     bid.waits = false;
     contest.probing.reset();

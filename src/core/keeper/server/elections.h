@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "core/keeper/server/desk.h"
+#include "core/keeper/server/access_policy.h"
 
 namespace lanternhall::keeper {
 
@@ -11,7 +11,7 @@ namespace lanternhall::keeper {
 class Elections {
  public:
   // `is_returning` says that an earlier run has used this disk.
-  Elections(ServerContext& context, Connections& connections, Desk& desk, Quotas& quotas,
+  Elections(ServerContext& context, Connections& connections, AccessPolicy& policy, Quotas& quotas,
             bool is_returning);
 
   Verdict on_ballot(Visitor& visitor, const Ballot& ballot);
@@ -62,7 +62,7 @@ class Elections {
 
   ServerContext& context_;
   Connections& connections_;
-  Desk& desk_;
+  AccessPolicy& policy_;
   Quotas& quotas_;
   bool is_returning_;
   std::map<RecordId, Contest> contests_;

@@ -79,10 +79,11 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
   if (link_.their_salt() != before) {
     copier_.clear();
     taken_ = stored().copied;
-    catch_up_through_ = vouched_through_ = pledged_through_ = third_through_ = told_ = std::nullopt;
+    catch_up_through_ = attested_through_ = pledged_through_ = third_through_ = told_ =
+        std::nullopt;
     unanswered_.reset();
     releases_.reset();
-    vouches_ = false;
+    attests_ = false;
     known_at_ = kLongAgo;
     era_ = 0;
     hurry();
@@ -136,8 +137,8 @@ void Partner::tell(const Cursor& asked, Run third) {
   const RowId through = std::min(synced, after + kMostRowsAtOnce);
   // If each holds the other's pledge, then one of the two disks is right.
   const bool is_sound = context_.is_trusted || pledge().is_held();
-  const bool vouches = vouches_ || (holds_pledge() && is_sound);
-  Notices notices{asked, after, after, synced, journal.meta().last, true, vouches, third};
+  const bool attests = attests_ || (holds_pledge() && is_sound);
+  Notices notices{asked, after, after, synced, journal.meta().last, true, attests, third};
   std::set<RecordId> named;
   for (size_t sent = 1; notices.through < through;) {
     const std::optional<RecordId> known = journal.record_of(notices.through + 1);
@@ -169,7 +170,7 @@ void Partner::on(const Notices& notices) {
   // Later rows will never be confirmed in the name of an earlier run. See Connections::poll().
   if (!catch_up_through_) catch_up_through_ = notices.synced;
   if (!third_through_ && third_ != 0 && notices.third == third_) third_through_ = notices.synced;
-  if (!vouched_through_ && notices.vouches) vouched_through_ = notices.last;
+  if (!attested_through_ && notices.attests) attested_through_ = notices.last;
   Cursor& seen = stored().seen;
   if (seen.run != run || seen.row < notices.synced) {
     seen = {run, notices.synced};

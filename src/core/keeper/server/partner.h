@@ -45,14 +45,14 @@ class Partner {
   bool is_caught_up() const { return caught_up_; }
   // The partner has attested that it holds all that this server confirmed with the third, and this
   // run has copied that.
-  bool has_vouched() const { return examined_ && has_copied(vouched_through_); }
+  bool has_attested() const { return examined_ && has_copied(attested_through_); }
   // This server's records show every vote that the partner had given by then.
   Time known_at() const { return known_at_; }
   // The partner has met no run of this server on another machine, or since a reboot.
   bool knows_custody() const { return examined_ && known_custody_ == context_.config.custody; }
   void note_custody(uint64_t custody);
   // Attests for the partner's present run. See Trust.
-  void vouch() { vouches_ = true; }
+  void attest() { attests_ = true; }
 
   // This server's pledge to the partner.
   Pledge& pledge() { return link_.pledge; }
@@ -102,7 +102,7 @@ class Partner {
   std::optional<RowId> catch_up_through_;
   // How far the partner's journal must be copied to have, in turn, what it attested with, what it
   // had confirmed when it gave its pledge, and what it had confirmed when it heard of `third_`.
-  std::optional<RowId> vouched_through_;
+  std::optional<RowId> attested_through_;
   std::optional<RowId> pledged_through_;
   std::optional<RowId> third_through_;
   Run third_ = 0;
@@ -113,7 +113,7 @@ class Partner {
 
   // These describe this server's journal.
   bool examined_ = false;  // the partner has said how far it has ever seen this journal go
-  bool vouches_ = false;
+  bool attests_ = false;
   std::optional<Follow> unanswered_;  // held while nothing may be sent
   // Set while the partner is up to date, and is told of new rows unasked.
   std::optional<RowId> told_;

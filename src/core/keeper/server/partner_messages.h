@@ -49,13 +49,13 @@ struct Notices {
   RowId synced = 0;  // the journal's end on disk
   RowId last = 0;    // and in memory
   bool more_follow = false;
-  bool vouches = false;  // the rows up to `last` have all that the asker confirmed with the third
+  bool attests = false;  // the rows up to `last` have all that the asker confirmed with the third
   Run third = 0;         // see Follow
   std::vector<Notice> records;
 
   static void fields(auto& self, auto& codec) {
     codec(self.asked, self.after, self.through, self.synced, self.last, self.third);
-    codec.flags(self.more_follow, self.vouches);
+    codec.flags(self.more_follow, self.attests);
     list(codec, self.records, kMost);
   }
 };

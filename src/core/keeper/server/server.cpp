@@ -131,7 +131,7 @@ class Server::Parts {
     // What is said while the first batch is written is held back until then.
     if (condition() > Condition::kServing || !trust.may_answer()) return;
     if (auto heard = connections.on_datagram(from, source, *header, datagram)) {
-      if (heard->is_new) desk_.examine_receipt(heard->visitor);
+      if (heard->is_new) policy_.examine_receipt(heard->visitor);
       on_request(heard->visitor, heard->request);
     }
   }
@@ -277,9 +277,9 @@ class Server::Parts {
     }
     Record* record = record_of(visitor);
     if (const auto* read = std::get_if<Read>(&request.body)) {
-      return desk_.answer_read(visitor, record, request.serial, *read);
+      return policy_.answer_read(visitor, record, request.serial, *read);
     }
-    desk_.report(visitor, record, request.serial, answer);
+    policy_.report(visitor, record, request.serial, answer);
   }
 
   // An opening depends on no earlier item, so its certificate would also be accepted by three
@@ -385,8 +385,8 @@ class Server::Parts {
   }
 
   std::optional<Condition> refusal_;
-  Desk desk_{context, connections, quotas};
-  Elections elections_{context, connections, desk_, quotas, journal.meta().servers != 0};
+  AccessPolicy policy_{context, connections, quotas};
+  Elections elections_{context, connections, policy_, quotas, journal.meta().servers != 0};
   std::deque<Partner> partners_;
   std::bitset<kMaxServers> former_partners_;  // that still serve
   Time save_calendar_at_ = context.started + kSaveCalendarEvery;

@@ -72,19 +72,19 @@ void Trust::take_operators_word(Partner& partner) {
   journal.commit_meta().distrusted = false;
   partner.third().pledge().annul();
   grant();
-  partner.vouch();
+  partner.attest();
 }
 
-// The third has time to answer first, since a run that is vouched for may be bound by a pledge.
-void Trust::take_vouching(Partner& partner) {
-  if (context_.is_trusted || !partner.has_vouched() || !partner.third().is_silent()) return;
+// The third has time to answer first, since a run that is attested to may be bound by a pledge.
+void Trust::take_attestation(Partner& partner) {
+  if (context_.is_trusted || !partner.has_attested() || !partner.third().is_silent()) return;
   if (is_copy() && partner.posture().is_copy) return;
   partner.third().pledge().annul();
   if (partner.pledge().binds()) partner.pledge().give();
   grant();
 }
 
-// A run on another machine has met this partner, unless the third could vouch for it.
+// A run on another machine has met this partner, unless the third could attest to it.
 void Trust::resume_beside(const Partner& partner) {
   const Partner& third = partner.third();
   if (!context_.is_resuming || !partner.is_caught_up() || !partner.knows_custody() ||
@@ -105,7 +105,8 @@ void Trust::store_custody() {
   if (!stored_in_) stored_in_ = context_.journal.meta_batch();
 }
 
-// The pledges on this disk may have been withdrawn since, unless it holds its own voucher's.
+// The pledges on this disk may have been withdrawn since, unless it holds that of the partner which
+// attested to it.
 void Trust::grant() {
   context_.is_resuming = false;
   if (std::exchange(context_.is_trusted, true)) return;
@@ -156,7 +157,7 @@ void Trust::publish(Partner& partner) {
   const Posture& theirs = partner.posture();
   const bool needs_relay = partner.is_heard() && !theirs.serves && theirs.misses_third;
   third.ask_on_behalf_of(needs_relay ? partner.run() : 0);
-  if (needs_relay && third.has_answered_for_third() && !lacks_original()) partner.vouch();
+  if (needs_relay && third.has_answered_for_third() && !lacks_original()) partner.attest();
 
   const Meta& meta = context_.journal.meta();
   const bool counts = !third.pledge().binds();
@@ -176,7 +177,7 @@ void Trust::review(Alarm& alarm) {
   Journal& journal = context_.journal;
   for (Partner& partner : partners_) {
     take_operators_word(partner);
-    take_vouching(partner);
+    take_attestation(partner);
     resume_beside(partner);
     if (!partner.is_silent()) alarm.no_later_than(partner.silent_at());
   }

@@ -49,7 +49,7 @@ class Trust {
   bool is_whole() const;
   bool counts_with(const Partner& partner) const;
   void take_operators_word(Partner& partner);
-  void take_vouching(Partner& partner);
+  void take_attestation(Partner& partner);
   void resume_beside(const Partner& partner);
   void store_custody();
   void review_pledge(Partner& partner);

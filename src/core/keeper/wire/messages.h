@@ -240,7 +240,7 @@ struct Report {
 
   uint64_t serial = 0;  // 0 if it is unasked
   Runs runs;
-  Standing standing = Standing::kNoRecord;
+  AccessStatus status = AccessStatus::kNoRecord;
   Reign promised;
   Reign certified;
   Holder host;
@@ -271,15 +271,15 @@ struct Report {
   uint32_t held_ms = 0;  // while it waited for the disk
 
   static void fields(auto& self, auto& codec) {
-    codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
+    codec(self.serial, self.runs, self.status, self.promised, self.certified, self.host,
           self.host_silence, self.tip, self.end, self.full, self.is_behind, self.key, self.receipt,
           self.answer, self.uptime, self.chat_days, self.minutes_behind);
     codec.flags(self.may_take_back, self.is_dormant, self.is_closed, self.wants_recalls,
                 self.is_long_vacant);
-    codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
+    codec.require(self.status > AccessStatus::kUnknown && self.status <= AccessStatus::kAdmitted);
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder, self.withheld);
-    if (self.standing == Standing::kBanned) codec(self.kicker);
-    if (self.standing == Standing::kShutOut) codec(self.link_was_replaced);
+    if (self.status == AccessStatus::kBanned) codec(self.kicker);
+    if (self.status == AccessStatus::kShutOut) codec(self.link_was_replaced);
     codec.trailing_extensions(extension<80>(self.finalised), extension<90>(self.minutes_ahead),
                               extension<115>(self.held_ms));
   }

@@ -84,7 +84,7 @@ enum class Purpose : uint8_t {
 constexpr bool opens(Purpose purpose) { return purpose >= Purpose::kCreate; }
 
 // The access that a server gives a client, according to the access list at the end of its own log.
-enum class Standing : uint8_t {
+enum class AccessStatus : uint8_t {
   kUnknown,  // too few servers have answered
   kNoRecord,
   kShutOut,    // not listed, and the link is an old one
@@ -101,7 +101,7 @@ enum class Standing : uint8_t {
 // Why a server withholds its vote.
 enum class Refusal : uint8_t {
   kNone,
-  kNotAdmitted,  // see Standing
+  kNotAdmitted,  // see AccessStatus
   kHostObjects,
   kTermTaken,
   kTermTooHigh,

@@ -102,7 +102,7 @@ void CatchUp::begin_at_other_keeper() {
   keeper::Client& client = replica_.keeper.open();
   replica_.keeper.accept_any_keeper();
   has_met_other_keeper_ = true;
-  client.read_whole_log();  // a snapshot would hide who has vouched for that keeper
+  client.read_whole_log();  // a snapshot would hide who has approved that keeper
   client.read(read_after());
   read_ = {.progressed_at = replica_.now(), .may_skip = true, .is_at_other_keeper = true};
 }
@@ -125,7 +125,7 @@ bool CatchUp::poll(Time give_up_at, Alarm& alarm) {
               ((read_.is_at_other_keeper || hears_others) && has_just_begun))) {
     alarm.no_later_than(now + kOwnKeeperWithin / 4);
     return true;
-  } else if (!read_.is_at_other_keeper || !seeks_earlier_vouch()) {
+  } else if (!read_.is_at_other_keeper || !seeks_earlier_approval()) {
     return false;
   }
   alarm.no_later_than(now);
@@ -138,44 +138,46 @@ bool CatchUp::has_met_other_keeper() const {
 
 bool CatchUp::is_trusted() {
   return !read_.is_at_other_keeper ||
-         (vouched_keeper_ && vouched_keeper_ == replica_.keeper.open().view().keeper);
+         (approved_keeper_ && approved_keeper_ == replica_.keeper.open().view().keeper);
 }
 
 // A moderator's approval of a new keeper comes right after the reopener's log, which may be shorter
 // than this peer's. In that case the log is read from the start to find it, and then the first read
 // is repeated. Returns true if either read has begun.
-bool CatchUp::seeks_earlier_vouch() {
+bool CatchUp::seeks_earlier_approval() {
   keeper::Client& client = replica_.keeper.open();
-  if (is_vouched_for()) vouched_keeper_ = client.view().keeper;
-  if (read_.seeks_vouch ? !is_trusted()
-                        : is_trusted() || client.view().standing != keeper::Standing::kAdmitted)
+  if (is_keeper_approved()) approved_keeper_ = client.view().keeper;
+  if (read_.seeks_approval
+          ? !is_trusted()
+          : is_trusted() || client.view().status != keeper::AccessStatus::kAdmitted)
     return false;
   replica_.keeper.take_reading();
-  read_.seeks_vouch ? client.read(read_after()) : client.read_without_text(0);
-  read_ = {replica_.now(), true, true, !read_.seeks_vouch};
+  read_.seeks_approval ? client.read(read_after()) : client.read_without_text(0);
+  read_ = {replica_.now(), true, true, !read_.seeks_approval};
   return true;
 }
 
 // Whether a moderator whom this peer knows has reopened the call at the keeper that it has read.
-bool CatchUp::is_vouched_for() {
+bool CatchUp::is_keeper_approved() {
   const PeerConfig& config = replica_.context.config;
-  const Bytes vouched =
-      vouched_part(replica_.keeper.open().view().keeper.value_or(kAnyKeeper), config);
+  const Bytes approval =
+      keeper_approval_text(replica_.keeper.open().view().keeper.value_or(kAnyKeeper), config);
   const KeeperLink::Reading& reading = replica_.keeper.reading();
   const Ledger& known = replica_.whole_ledger();
   // This ledger is not trusted. It only supplies promotions, whose signatures are checked.
   Ledger later = reading.snapshot || reading.after == 0 ? replica_.ledger_of_reading() : known;
   Position position = reading.after;
-  bool is_vouched = false;
+  bool is_approved = false;
   for (const keeper::Entry& read : reading.entries) {
     const std::optional<Entry> entry = decode(read.body);
     if (++position == later.applied() + 1 && entry) later.apply(*entry);
-    if (!entry || entry->kind != EntryKind::kVouch) continue;
+    if (!entry || entry->kind != EntryKind::kKeeperApproval) continue;
     const MemberId signer = config.suite->member_id(entry->key);
-    is_vouched |= is_promoted(signer, promotions_of(signer, later, *config.suite), known, config) &&
-                  config.suite->verify(entry->key, vouched, entry->signature);
+    is_approved |=
+        is_promoted(signer, promotions_of(signer, later, *config.suite), known, config) &&
+        config.suite->verify(entry->key, approval, entry->signature);
   }
-  return is_vouched;
+  return is_approved;
 }
 
 // A member that has lost its folder is owed the events since its join, which a snapshot may hide.

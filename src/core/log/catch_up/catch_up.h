@@ -87,12 +87,12 @@ class CatchUp {
     Time progressed_at;
     bool may_skip = false;
     bool is_at_other_keeper = false;
-    bool seeks_vouch = false;
+    bool seeks_approval = false;
     size_t entries = 0;
   };
 
-  bool seeks_earlier_vouch();
-  bool is_vouched_for();
+  bool seeks_earlier_approval();
+  bool is_keeper_approved();
   bool skip_to(const std::optional<keeper::Snapshot>& given);
   bool replaces_only_leaves(Position from) const;
   bool take(const KeeperLink::Reading& reading);
@@ -102,7 +102,7 @@ class CatchUp {
   Read read_;
   Time next_read_ = kLongAgo;
   std::pair<HistoryId, keeper::LogEnd> examined_;
-  std::optional<PublicKey> vouched_keeper_;
+  std::optional<PublicKey> approved_keeper_;
   bool has_met_other_keeper_ = false;
   bool reads_whole_log_ = false;
   bool has_applied_lost_leaves_ = false;

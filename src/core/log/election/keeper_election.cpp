@@ -19,13 +19,13 @@ constexpr uint64_t kTermsSkipped = 1000;
 // and one that replaces another skips a million more than that did.
 constexpr uint64_t kIndexesSkippedPerTerm = 1000;
 
-bool is_at_door(keeper::Standing standing) {
-  return standing == keeper::Standing::kLockedOut || standing == keeper::Standing::kMustWait;
+bool is_at_door(keeper::AccessStatus status) {
+  return status == keeper::AccessStatus::kLockedOut || status == keeper::AccessStatus::kMustWait;
 }
 
-bool has_lost_call(keeper::Standing standing) {
-  using enum keeper::Standing;
-  return standing == kNoRecord || standing == kInDoubt || standing == kForgotten;
+bool has_lost_call(keeper::AccessStatus status) {
+  using enum keeper::AccessStatus;
+  return status == kNoRecord || status == kInDoubt || status == kForgotten;
 }
 
 // Whether the keeper's log is older than this peer's. It may then end in a branch that an earlier
@@ -58,8 +58,8 @@ KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
     members_.end_waiting_as_stranger();
   }
   if (const keeper::Client* client = replica_.keeper.client()) {
-    if (client->view().standing == keeper::Standing::kRemoved) return Verdict::kCallRemoved;
-    if (client->view().standing == keeper::Standing::kSuspended) return Verdict::kCallSuspended;
+    if (client->view().status == keeper::AccessStatus::kRemoved) return Verdict::kCallRemoved;
+    if (client->view().status == keeper::AccessStatus::kSuspended) return Verdict::kCallSuspended;
   }
   // The state is passed by value, since a step may replace it.
   Outcome outcome = std::visit([&](auto state) { return step(state, alarm); }, state_);
@@ -171,7 +171,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   const bool has_waited = replica_.now() - sought_since_ >= 2 * Turns::kLookAfter &&
                           (has_log || !replica_.transport.is_large_call());
   const bool is_locked_out = has_waited && (has_log || turns_.supporters() > 0);
-  if (has_waited && !is_locked_out && view.standing == keeper::Standing::kAdmitted)
+  if (has_waited && !is_locked_out && view.status == keeper::AccessStatus::kAdmitted)
     turns_.ask_for_support();
   if (has_waited && obstacle_ == Obstacle::kOtherKeeper && hears_only_others(view) &&
       replica_.now() >= catch_up_.next_read()) {
@@ -179,7 +179,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     alarm.no_later_than(replica_.now());
     return {};
   }
-  if (view.standing == keeper::Standing::kBanned) return Verdict::kKicked;
+  if (view.status == keeper::AccessStatus::kBanned) return Verdict::kKicked;
   // If this identity hosts alone on another device under another name, this run would be refused.
   // So it must not depose that host first.
   const Account* own = has_log && view.host.member == replica_.id()
@@ -193,24 +193,24 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     alarm.no_later_than(next_try_ = replica_.now() + kBetweenBallots);
     return {};
   }
-  if (view.standing == keeper::Standing::kAdmitted &&
+  if (view.status == keeper::AccessStatus::kAdmitted &&
       (has_log || !catch_up_.has_examined_keepers_log()) &&
       (view.host_silence >= Turns::kUnableFor || view.host.member == replica_.id() ||
        is_locked_out)) {
     if (!awaits_last_host(alarm)) stand(Purpose::kElect, kLongAgo);
     return {};
   }
-  if (view.standing == keeper::Standing::kNoRecord && !has_log) {
+  if (view.status == keeper::AccessStatus::kNoRecord && !has_log) {
     replica_.keeper.close();  // the call is yet to be created, or imported
     wait(Obstacle::kNone, kBetweenVainTries);
   } else {
-    const bool forgot = has_lost_call(view.standing);
-    const bool shut_out = view.standing == keeper::Standing::kShutOut;
+    const bool forgot = has_lost_call(view.status);
+    const bool shut_out = view.status == keeper::AccessStatus::kShutOut;
     client.stay_connected(true);
     look_again(client);
     const Duration waited = replica_.now() - replica_.started;
     wait(forgot                               ? Obstacle::kKeeperForgot
-         : is_at_door(view.standing)          ? Obstacle::kDoor
+         : is_at_door(view.status)            ? Obstacle::kDoor
          : shut_out                           ? Obstacle::kShutOut
          : has_log && hears_only_others(view) ? Obstacle::kOtherKeeper
                                               : Obstacle::kNone,
@@ -225,7 +225,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
 void KeeperElection::look_again(keeper::Client& client) {
   const Time now = replica_.now();
   const keeper::View& view = client.view();
-  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  const bool is_admitted = view.status == keeper::AccessStatus::kAdmitted;
   if (now < next_look_ || (is_admitted && now - looked_at_ < Turns::kUnableFor - view.host_silence))
     return;
   client.refresh();
@@ -244,7 +244,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   const LogStore& store = replica_.store;
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
-  const bool knows = view.standing >= keeper::Standing::kForgotten;
+  const bool knows = view.status >= keeper::AccessStatus::kForgotten;
   keeper::Reign reign{knows ? view.history : store.history(),
                       std::max(view.newest.term, store.term()) + 1};
   if (purpose == Purpose::kElect) reign.term = std::max(reign.term, turns_.first_free_term());
@@ -314,12 +314,12 @@ KeeperElection::Outcome KeeperElection::step(const Candidacy& candidacy, Alarm& 
 
 KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
   keeper::Client& client = replica_.keeper.open();
-  const keeper::Standing told = client.view().standing;
+  const keeper::AccessStatus told = client.view().status;
   const Refusal refusal = client.office() == Office::kRefused ? client.refusal() : Refusal::kNone;
   const bool guessed_wrong = refusal == Refusal::kTermTaken || refusal == Refusal::kTermTooHigh ||
                              refusal == Refusal::kOtherHistory;
   const int refusals = ++refusals_;
-  if (told == keeper::Standing::kBanned) return Verdict::kKicked;
+  if (told == keeper::AccessStatus::kBanned) return Verdict::kKicked;
   if (refusal == Refusal::kNeedsToken && creates()) return Verdict::kNeedsToken;
   if (refusal == Refusal::kTermTaken && candidacy.purpose == Purpose::kElect &&
       client.view().newest > client.view().certified) {
@@ -369,7 +369,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
     wait(Obstacle::kKeeperForgot, kBetweenVainTries);
   } else if (is_at_door(told)) {
     wait(Obstacle::kDoor, kBetweenVainTries);
-  } else if (told == keeper::Standing::kShutOut) {
+  } else if (told == keeper::AccessStatus::kShutOut) {
     wait(Obstacle::kShutOut, kBetweenVainTries);
   } else if (refusal >= Refusal::kServerFull) {
     wait(Obstacle::kFull, kBetweenVainTries);
@@ -529,7 +529,7 @@ Holdup KeeperElection::holdup() const {
   const keeper::Client* client = replica_.keeper.client();
   if (!client || !replica_.store.is_kept()) return {};
   keeper::View view = client->view();
-  if (!creates() && has_lost_call(view.standing)) return {Obstacle::kKeeperForgot};
+  if (!creates() && has_lost_call(view.status)) return {Obstacle::kKeeperForgot};
   view.other_keeper =
       catch_up_.has_met_other_keeper() && !creates();  // any keeper will do for a new call
   return {client->in_touch() ? Obstacle::kNone : why_unanswered(view)};

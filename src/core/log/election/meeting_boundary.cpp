@@ -29,9 +29,10 @@ void MeetingBoundary::review() {
   unanswered_since_ = client && !client->in_touch() ? std::min(unanswered_since_, now) : kNever;
 
   // The keeper tells nothing about hosts to a peer that it shuts out.
-  const keeper::Standing standing = client ? client->view().standing : keeper::Standing::kUnknown;
+  const keeper::AccessStatus status =
+      client ? client->view().status : keeper::AccessStatus::kUnknown;
   const bool has_answer =
-      standing == keeper::Standing::kNoRecord || standing >= keeper::Standing::kInDoubt;
+      status == keeper::AccessStatus::kNoRecord || status >= keeper::AccessStatus::kInDoubt;
   const bool hears_host = replica_.host.age() < kHostIsGoneAfter;
   if (hears_host || (has_answer && client->view().end != keepers_end_))
     has_answer_ = is_vacant_ = is_dormant_ = false;
@@ -41,7 +42,7 @@ void MeetingBoundary::review() {
   has_answer_ = true;
   is_vacant_ |= view.host_silence >= keeper::kMeetingEndsAfter;
   // A server that has lost a part of the log may also have lost its record of later hosts.
-  is_dormant_ = standing == keeper::Standing::kAdmitted && (is_dormant_ || view.is_dormant);
+  is_dormant_ = status == keeper::AccessStatus::kAdmitted && (is_dormant_ || view.is_dormant);
 }
 
 // A sleeping peer is not polled, and must not take its sleep for an outage that has gone on all
@@ -71,11 +72,11 @@ bool MeetingBoundary::have_all_left(const Ledger& ledger) const {
          });
 }
 
-Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
+Boundary MeetingBoundary::decide(bool backer_has_stayed) {
   review();
   const Ledger& ledger = replica_.whole_ledger();
   if (ledger.accounts().empty()) return Boundary::kNone;
-  const bool goes_on = is_vouched_for_by_backer || has_stayed(ledger);
+  const bool goes_on = backer_has_stayed || has_stayed(ledger);
   const keeper::Client* client = replica_.keeper.client();
   const bool had_only_services = ledger.keeps_orders_for_the_absent() && client &&
                                  client->view().is_long_vacant &&
@@ -91,7 +92,7 @@ Boundary MeetingBoundary::decide(bool is_vouched_for_by_backer) {
   if (is_vacant_ || voters_were_away || (client && client->vacancy() >= keeper::kMeetingEndsAfter))
     return Boundary::kMeeting;
   // Everyone on the roster may have left since, in entries that the keeper has lost.
-  const bool is_lost = client && client->view().standing == keeper::Standing::kForgotten;
+  const bool is_lost = client && client->view().status == keeper::AccessStatus::kForgotten;
   // Anyone who stayed may have ended the meeting during the restart, by an order that was never
   // stored.
   const bool was_alone = is_alone(ledger, replica_.id());

@@ -28,7 +28,7 @@ class MeetingBoundary {
   void on_woken();
 
   // May be called only once this peer has won, and has the complete log.
-  Boundary decide(bool is_vouched_for_by_backer);
+  Boundary decide(bool backer_has_stayed);
 
   // Members who are meeting out of the keeper's reach look to it like members who have gone. So a
   // peer that is about to end something first gives them time to reach the keeper. The next two

@@ -32,7 +32,7 @@ bool was_replaced_by_successor(const LogStore& store, Position shared, const kee
 bool MembersCouncil::has_news() const {
   const LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.client()->view();
-  return view.standing == keeper::Standing::kAdmitted &&
+  return view.status == keeper::AccessStatus::kAdmitted &&
          (store.imported() || start_of(view.history) > start_of(store.history()) ||
           LogEnd{view.end.term, view.end.position} > store.end());
 }
@@ -42,9 +42,9 @@ bool MembersCouncil::has_news() const {
 bool MembersCouncil::lets_folders_vote() const {
   const keeper::Client* client = replica_.keeper.client();
   if (!client) return false;
-  const keeper::Standing standing = client->view().standing;
-  if (replica_.store.imported()) return standing == keeper::Standing::kNoRecord;
-  if (standing == keeper::Standing::kUnknown)
+  const keeper::AccessStatus status = client->view().status;
+  if (replica_.store.imported()) return status == keeper::AccessStatus::kNoRecord;
+  if (status == keeper::AccessStatus::kUnknown)
     return replica_.now() - replica_.started >= kOwnKeeperWithin;
   return !has_news();
 }
@@ -82,11 +82,11 @@ MembersCouncil::Move MembersCouncil::look(bool may_stand, Alarm& alarm) {
   const bool is_fresh =
       client.in_touch() &&
       view.host_silence < std::min(now - look_at - 2 * kSlowestLook, kHostIsGoneAfter);
-  if (view.standing == keeper::Standing::kBanned && (view.is_closed || is_fresh) &&
+  if (view.status == keeper::AccessStatus::kBanned && (view.is_closed || is_fresh) &&
       now >= std::max(look_at, turns_.leader_named_at()) + Turns::kLookAfter)
     return Move::kStopAsKicked;
-  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
-  const bool is_new = view.standing == keeper::Standing::kNoRecord && replica_.store.imported();
+  const bool is_admitted = view.status == keeper::AccessStatus::kAdmitted;
+  const bool is_new = view.status == keeper::AccessStatus::kNoRecord && replica_.store.imported();
   if (is_admitted && wanted_term_ != 0 && may_stand) return Move::kAskForVote;
   if (has_news() && !catch_up_.has_examined_keepers_log()) {
     // If members name a host, they will bring the same entries as the keeper, unless the keeper's
@@ -108,9 +108,10 @@ bool MembersCouncil::would_lose_events() const {
   const LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.client()->view();
   // A keeper that has voted for a reopening reports kForgotten.
-  const auto least = store.imported() ? keeper::Standing::kForgotten : keeper::Standing::kAdmitted;
-  if (!replica_.store.seats_members() || replica_.attendance.has_joined() ||
-      view.standing < least || start_of(view.history) == start_of(store.history())) {
+  const auto least =
+      store.imported() ? keeper::AccessStatus::kForgotten : keeper::AccessStatus::kAdmitted;
+  if (!replica_.store.seats_members() || replica_.attendance.has_joined() || view.status < least ||
+      start_of(view.history) == start_of(store.history())) {
     return false;
   }
   const KeeperLink::Reading& reading = replica_.keeper.reading();
@@ -186,7 +187,7 @@ Holdup MembersCouncil::holdup() const {
   const keeper::Client* client = replica_.keeper.client();
   if (!client || replica_.leader.is_heard() || now - turns_.leader_named_at() < kIdlePatience)
     return {};
-  if (client->view().standing == keeper::Standing::kBanned) return {Obstacle::kBanned};
+  if (client->view().status == keeper::AccessStatus::kBanned) return {Obstacle::kBanned};
   const Ledger& ledger =
       replica_.store.seats_members() ? replica_.whole_ledger() : *keepers_ledger_;
   const Seating& seating = ledger.seating();
@@ -209,7 +210,7 @@ Holdup MembersCouncil::holdup() const {
   const keeper::View& view = client->view();
   if (has_quorum && needs_keeper && !client->in_touch()) return {why_unanswered(view)};
   if (has_quorum && needs_keeper && !seating.is_imported() &&
-      view.standing != keeper::Standing::kAdmitted)
+      view.status != keeper::AccessStatus::kAdmitted)
     return {Obstacle::kKeeperForgot};
   if (present.seated_majority() || resumes_alone(replica_) || (seating.is_ceded && has_quorum))
     return {};

@@ -17,7 +17,7 @@ bool KeeperElection::suspects(MemberId member) {
   catch_up();
   replica_.keeper.open().stay_connected(true);
   return holds_out() || catch_up_.has_met_other_keeper() ||
-         replica_.keeper.open().view().standing != keeper::Standing::kUnknown ||
+         replica_.keeper.open().view().status != keeper::AccessStatus::kUnknown ||
          replica_.now() < replica_.started + kOwnKeeperWithin;
 }
 
@@ -56,7 +56,7 @@ KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& 
   const bool is_kept = !replica_.store.seats_members();
   const bool is_of_use = catch_up_.is_trusted() && !(is_kept && catch_up_.drop_late_snapshot());
   if (is_of_use && is_kept && !boundary_.has_read_as_stranger() && catch_up_.may_skip() &&
-      view.standing == keeper::Standing::kAdmitted && !catch_up_.skip_what_the_keeper_lacks()) {
+      view.status == keeper::AccessStatus::kAdmitted && !catch_up_.skip_what_the_keeper_lacks()) {
     alarm.no_later_than(replica_.now() + kDiskTurn);
     return {};
   }
@@ -82,14 +82,14 @@ KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& 
 KeeperElection::Outcome KeeperElection::take_log() {
   const keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
-  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  const bool is_admitted = view.status == keeper::AccessStatus::kAdmitted;
   // A server that lags may hold entries that were never committed, so its log proves nothing.
   const KeeperLink::Reading& read = replica_.keeper.reading();
   const bool is_proof = is_admitted && view.kept >= replica_.settled() && !read.entries.empty() &&
                         read.entries.back().term == view.end.term;
   const bool reaches_this_log = !read.entries.empty() && read.last() >= replica_.settled();
   const bool fits = catch_up_.take_reading();
-  if (!(fits && reaches_this_log) && view.standing >= keeper::Standing::kForgotten &&
+  if (!(fits && reaches_this_log) && view.status >= keeper::AccessStatus::kForgotten &&
       !client.is_reading() && forks_.begins_to_seek_fork()) {
     catch_up_.read_again_after({});
     catch_up();

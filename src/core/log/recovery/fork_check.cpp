@@ -57,10 +57,10 @@ bool ForkCheck::is_run_by_the_kicked() const {
   for (const auto& [id, name] : catch_up_.other_branch().members) there.push_back(id);
   if (std::ranges::any_of(there, [&](MemberId one) { return moderates(one, ledger); }))
     return false;
-  const bool is_banned = view.standing == keeper::Standing::kBanned;
+  const bool is_banned = view.status == keeper::AccessStatus::kBanned;
   // If the keeper serves the call and refuses to let this moderator take it back, it has already
   // compared her receipt with the reopener and the bans, and its verdict stands.
-  const bool is_judged = (is_banned || view.standing == keeper::Standing::kAdmitted) &&
+  const bool is_judged = (is_banned || view.status == keeper::AccessStatus::kAdmitted) &&
                          !view.may_take_back && moderates(replica_.id(), ledger);
   const bool was_reopened = view.history > replica_.store.seating_at(replica_.settled()).history;
   if (is_banned)
@@ -88,7 +88,7 @@ bool ForkCheck::appeal(std::optional<Verdict> verdict) {
 
 std::optional<Verdict> ForkCheck::hear_appeal(bool holds_out, Alarm& alarm) {
   const keeper::Client& client = replica_.keeper.open();
-  if (!holds_out && client.view().standing != keeper::Standing::kBanned && needs_keeper()) {
+  if (!holds_out && client.view().status != keeper::AccessStatus::kBanned && needs_keeper()) {
     alarm.no_later_than(replica_.now() + kPatience);
     // Servers with a new key that no known moderator has approved may be where a kicked moderator
     // has reopened the call.

@@ -228,7 +228,7 @@ void Gathering::on_answer(const InAnswer& answer, bool of_use) {
   if (answer.last && answer.question == question_ && has_progressed_) due_ = now;
 }
 
-Position Gathering::attested() const {
+Position Gathering::corroborated() const {
   const MemberId holder = sources_.back().member;
   Position through = 0;
   const auto consult = [&](const StoredSnapshot& snapshot) {
@@ -248,7 +248,7 @@ Position Gathering::attested() const {
 
 void Gathering::finish_with(const Source& source) {
   if (source.is_doubted) {
-    const Position through = attested();
+    const Position through = corroborated();
     given_.entries.erase(given_.entries.upper_bound(through), given_.entries.end());
     given_.snapshots.erase(given_.snapshots.upper_bound(through), given_.snapshots.end());
   }

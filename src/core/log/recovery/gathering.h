@@ -53,7 +53,7 @@ class Gathering {
   std::optional<Fetch> question_for(Source& source, Position stored) const;
   bool is_asked(MemberId member) const;
   // How far the newest log's snapshots confirm the entries that a doubted source has given.
-  Position attested() const;
+  Position corroborated() const;
   void finish_with(const Source& source);
   void on_answer(const InAnswer& answer, bool of_use);
   // Returns false while it is waiting for the disk.

@@ -65,7 +65,7 @@ Reopening::Step Reopening::poll(Alarm& alarm) {
 
 bool Reopening::keeper_has_everything() const {
   const keeper::View& view = replica_.keeper.open().view();
-  return view.standing == keeper::Standing::kAdmitted && !replica_.store.seats_members() &&
+  return view.status == keeper::AccessStatus::kAdmitted && !replica_.store.seats_members() &&
          !takes_back_ &&
          std::pair(view.history, view.end.position) >=
              std::pair(replica_.store.seating().history, replica_.settled());
@@ -77,7 +77,7 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const Time ends = check.began + (hears_only_others(view) ? kOwnKeeperWithin : kReopenWithin);
-  if (view.standing == keeper::Standing::kUnknown || client.is_reading()) {
+  if (view.status == keeper::AccessStatus::kUnknown || client.is_reading()) {
     if (now < ends || (client.is_reading() && client.in_touch())) {
       alarm.no_later_than(now + kPatience);
       return Step::kWait;
@@ -86,7 +86,7 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
   }
   // The call may be going on at its own servers, which this peer has never asked.
   const bool is_unknown_here =
-      store.seating().keeper == kAnyKeeper && view.standing == keeper::Standing::kNoRecord;
+      store.seating().keeper == kAnyKeeper && view.status == keeper::AccessStatus::kNoRecord;
   if (replica_.context.config.guesses_servers && (hears_only_others(view) || is_unknown_here))
     return give_up("its link names other servers, where it may be going on");
   if (hears_only_others(view) && !std::exchange(is_at_other_keeper_, true)) {
@@ -100,7 +100,7 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
     return begin_from_keepers_log(check);
   }
   alarm.no_later_than(now);
-  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  const bool is_admitted = view.status == keeper::AccessStatus::kAdmitted;
   if (is_admitted && view.may_take_back && !check.has_read && store.is_kept()) {
     client.read(catch_up_.read_after());
     check = {now, true};
@@ -129,9 +129,9 @@ Reopening::Step Reopening::check_keeper(Check& check, Alarm& alarm) {
 // own branch aside.
 Reopening::Step Reopening::begin_from_keepers_log(Check& check) {
   keeper::Client& client = replica_.keeper.open();
-  if (client.view().standing == keeper::Standing::kAdmitted)
+  if (client.view().status == keeper::AccessStatus::kAdmitted)
     return give_up("the rendezvous has lost none of its events");
-  if (client.view().standing != keeper::Standing::kForgotten)
+  if (client.view().status != keeper::AccessStatus::kForgotten)
     return give_up("this state folder holds none of its events, and the rendezvous no backup");
   if (!check.has_read || catch_up_.drop_late_snapshot()) {
     catch_up_.prepare_client();
@@ -156,7 +156,7 @@ void Reopening::begin_gathering() {
   gathering_.emplace(replica_);
   replica_.keeper.take_reading();
   // A backup may have what lies between this log and another member's.
-  if (view.standing == keeper::Standing::kForgotten && store.is_kept() &&
+  if (view.status == keeper::AccessStatus::kForgotten && store.is_kept() &&
       view.history == store.seating().history && view.end.position > store.last())
     client.read(catch_up_.read_after());
 }

@@ -249,7 +249,7 @@ bool moderates(MemberId member, const Ledger& ledger) {
   return account && account->is_appointed();
 }
 
-Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config) {
+Bytes keeper_approval_text(const PublicKey& keeper, const PeerConfig& config) {
   return keeper::encode(std::string_view("lanternhall vouch"), config.beacon, keeper);
 }
 

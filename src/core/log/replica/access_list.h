@@ -49,7 +49,7 @@ bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
 
 // The bytes that a moderator signs to approve a keeper's key. Members who knew the call at another
 // keeper accept the new one because of that signature.
-Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config);
+Bytes keeper_approval_text(const PublicKey& keeper, const PeerConfig& config);
 
 // Adds the author's signature for the keeper, if the order makes a change that the keeper would not
 // accept from a host alone.

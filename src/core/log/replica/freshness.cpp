@@ -78,7 +78,7 @@ bool Freshness::has_slept() const { return replica_.host.current_at() < woke_at_
 
 bool Freshness::is_served_by_keeper() const {
   const keeper::Client* client = replica_.keeper.client();
-  return client && client->in_touch() && client->view().standing == keeper::Standing::kAdmitted;
+  return client && client->in_touch() && client->view().status == keeper::AccessStatus::kAdmitted;
 }
 
 bool Freshness::is_behind_keeper() const {
@@ -110,7 +110,7 @@ Time Freshness::door_known_at() const {
   const bool founds = replica_.context.config.creates_call && replica_.settled() == 0;
   if (founds || (store.last() > 0 && !store.is_kept())) return replica_.now();
   const keeper::Client* client = replica_.keeper.client();
-  const bool has_answer = client && client->view().standing != keeper::Standing::kUnknown;
+  const bool has_answer = client && client->view().status != keeper::AccessStatus::kUnknown;
   // With a host in the call, the rendezvous shows where the members are.
   const bool is_sure = has_answer && (!is_behind_keeper() || keeper_hears_host());
   return is_sure ? replica_.now() : replica_.host.current_at();

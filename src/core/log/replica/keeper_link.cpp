@@ -79,7 +79,8 @@ void KeeperLink::on_datagram(const Address& from, ByteView datagram) {
 void KeeperLink::poll(Alarm& alarm) {
   if (!client_) return;
   const PeerConfig& config = context_.config;
-  if (told_.secret != config.call_secret || client_->view().standing == keeper::Standing::kShutOut)
+  if (told_.secret != config.call_secret ||
+      client_->view().status == keeper::AccessStatus::kShutOut)
     client_->set_earlier_secrets(retired_secrets_());
   if (told_.secret != config.call_secret || told_.code != config.invite_code)
     client_->set_invite(told_.secret = config.call_secret, told_.code = config.invite_code);

@@ -18,12 +18,12 @@ keeper::RecordId record_of(const PeerConfig& config);
 keeper::RecordId salt_of(const PeerConfig& config);
 
 inline bool may_be_reopened(const keeper::View& view) {
-  return view.standing == keeper::Standing::kForgotten ||
-         view.standing == keeper::Standing::kNoRecord || view.may_take_back;
+  return view.status == keeper::AccessStatus::kForgotten ||
+         view.status == keeper::AccessStatus::kNoRecord || view.may_take_back;
 }
 
 inline bool hears_only_others(const keeper::View& view) {
-  return view.other_keeper && view.standing == keeper::Standing::kUnknown;
+  return view.other_keeper && view.status == keeper::AccessStatus::kUnknown;
 }
 
 // This peer's connection to the keeper. It exists only while the peer hosts, may have to, or reads

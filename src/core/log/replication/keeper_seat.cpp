@@ -70,7 +70,7 @@ KeeperSeat::Wish KeeperSeat::wish() const {
     if (office == Office::kUnseated) return Wish::kStepDown;
     return client_.is_outbid() ? Wish::kStandAgain : Wish::kNone;
   }
-  if (view.standing != keeper::Standing::kAdmitted) return Wish::kNone;
+  if (view.status != keeper::AccessStatus::kAdmitted) return Wish::kNone;
   if (start_of(view.history) > start_of(store.history())) return Wish::kStepDown;
   const bool has_no_vote =
       office == Office::kNone || office == Office::kRefused || office == Office::kUnseated;
@@ -111,15 +111,15 @@ void KeeperSeat::poll(Position sendable, Alarm& alarm) {
 void KeeperSeat::ask_for_vote(Alarm& alarm) {
   const LogStore& store = replica_.store;
   const keeper::View& view = client_.view();
-  if (view.standing == keeper::Standing::kUnknown || wish() != Wish::kNone) return;
+  if (view.status == keeper::AccessStatus::kUnknown || wish() != Wish::kNone) return;
   if (replica_.now() < next_try_) return alarm.no_later_than(next_try_);
-  opens_ = view.standing != keeper::Standing::kAdmitted;
+  opens_ = view.status != keeper::AccessStatus::kAdmitted;
   confirmed_by_.reset();
   alarm.no_later_than(next_try_ = replica_.now() + (opens_ ? kBetweenOpenings : kBetweenBallots));
   if (!opens_) return client_.stand({Purpose::kElect, {view.history, store.term()}, store.last()});
   const bool is_being_reopened = start_of(view.newest.history) > start_of(store.history());
   if (!may_be_reopened(view) || is_being_reopened) return client_.refresh();
-  const bool has_log = view.standing == keeper::Standing::kForgotten;
+  const bool has_log = view.status == keeper::AccessStatus::kForgotten;
   const keeper::Reign reign{std::max(store.history(), view.newest.history + (has_log ? 1 : 0)),
                             std::max(store.term(), view.newest.term + 1)};
   const bool is_new = store.seating().keeper == kAnyKeeper && !has_log;

@@ -61,7 +61,7 @@ enum class EntryKind : uint8_t {
   kUnban,
   kSetCouncil,
   kDeleteChat,
-  kVouch,  // a reopening moderator's signature on the keeper's key
+  kKeeperApproval,  // a reopening moderator's signature on the keeper's key
   // Requests of any member.
   kPost,
   kRecording,
@@ -287,7 +287,7 @@ struct Entry {
       if (names_rules) codec(self.rules);
       return;
     }
-    if (self.kind == EntryKind::kVouch) return codec(self.key, self.signature);
+    if (self.kind == EntryKind::kKeeperApproval) return codec(self.key, self.signature);
     if (self.kind == EntryKind::kInviteCode) return codec(self.secret);
     codec(self.author, self.number);
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);

@@ -78,12 +78,12 @@ bool Notices::accept(MemberId from, const Header& header) {
   *heard = {from, header, context_.now};
 
   Message message(Channel::kMedia);
-  Encoder{message}(MessageType::kNoticeReceipt, header);
+  Encoder{message}(MessageType::kNoticeAck, header);
   transport_.send(from, message);
   return true;
 }
 
-void Notices::on_receipt(MemberId from, Reader& body) {
+void Notices::on_ack(MemberId from, Reader& body) {
   const auto header = read_as<Header>(body);
   if (!body.ok()) return;
   deadline_ = kNever;

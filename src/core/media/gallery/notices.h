@@ -47,7 +47,7 @@ class Notices {
   // Acknowledges a notice that this peer has a use for. Returns false if it has already had a newer
   // one.
   bool accept(MemberId from, const Header& header);
-  void on_receipt(MemberId from, Reader& body);
+  void on_ack(MemberId from, Reader& body);
 
   void on_timer();
   Time deadline() const { return deadline_; }

@@ -474,8 +474,8 @@ bool HopSender::fits(const Job& job, const Writer& out) {
   }
   const Stream::Slot* slot = block->stream->find(block->base + job.part, Stage::kHeld);
   const size_t payload = block->echo || slot == nullptr ? 0 : slot->symbol.size;
-  const size_t pledge = is_pledged(*block->stream) ? kMostPledgeBytes : 0;
-  return out.size() + pledge + kMostEntryBytes + payload <= path_.message_bytes();
+  const size_t mute_ack = needs_mute_ack(*block->stream) ? kMostMuteAckBytes : 0;
+  return out.size() + mute_ack + kMostEntryBytes + payload <= path_.message_bytes();
 }
 
 void HopSender::note_carried(const Job& job) {
@@ -496,7 +496,7 @@ void HopSender::write_job(const Job& job, Writer& out) {
                         static_cast<uint8_t>(block.rows_sent++ % kParityRows)};
     append_parity(out, stream, parity, arrival);
   } else if (const std::optional<Packet> packet = stream.packet(block.base + job.part)) {
-    if (is_pledged(stream)) write_pledge(out, stream.pledge);
+    if (needs_mute_ack(stream)) write_mute_ack(out, stream.mute_ack);
     const size_t used = out.size() + kMostEntryBytes + packet->payload.size();
     const size_t room = path_.message_bytes() - std::min(path_.message_bytes(), used);
     write_packet(out, stream.name(), *packet,

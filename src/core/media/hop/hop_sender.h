@@ -20,7 +20,7 @@ class HopSender {
   const HopPath& path() const { return path_; }
   void expect(float loss, const Audience& audience) { path_.expect(context_.now, loss, audience); }
   // Call this for an upload, whose receiver decides what enters the tree.
-  void carry_pledges() { carries_pledges_ = true; }
+  void carry_mute_acks() { carries_mute_acks_ = true; }
   // The receiver saves data, so audio is resent when it is lost, and seldom before.
   void set_sparing(bool sparing) { sparing_ = sparing; }
   void forget_loss() { path_.forget_loss(); }
@@ -162,8 +162,8 @@ class HopSender {
   void repair(BlockId id, Scarcity scarcity);
   void restore_order();
   void settle_first(bool lost);
-  bool is_pledged(const Stream& stream) const {
-    return carries_pledges_ && stream.pledge.mutes_obeyed != 0;
+  bool needs_mute_ack(const Stream& stream) const {
+    return carries_mute_acks_ && stream.mute_ack.mutes_obeyed != 0;
   }
   bool fits(const Job& job, const Writer& out);
   void write_job(const Job& job, Writer& out);
@@ -174,7 +174,7 @@ class HopSender {
   Context& context_;
   MemberId to_;
   uint8_t session_;
-  bool carries_pledges_ = false;
+  bool carries_mute_acks_ = false;
   bool sparing_ = false;
   HopPath path_;
   Ring<Block> blocks_;

@@ -63,7 +63,7 @@ class Stream {
   Time last_frame_end() const { return last_frame_end_; }
 
   bool may_be_from_a_mute(Number number) const {
-    return pledge.mutes_obeyed < last_mute || number < pledge.first;
+    return mute_ack.mutes_obeyed < last_mute || number < mute_ack.first;
   }
 
   const Slot* find(Number number, Stage at_least) const {
@@ -92,7 +92,7 @@ class Stream {
   bool silenced = false;
   Succession succession = Succession::kUnknown;
   uint64_t last_mute = 0;         // the log position of this run's last mute
-  Pledge pledge;                  // the latest
+  MuteAck mute_ack;               // the latest
   Number withdrawn_end = 0;       // no newcomer is started on anything before it
   bool passed_up = false;         // this peer takes it to the root: its own, or a child's
   Time relayed_up_at = kLongAgo;  // when a member other than its speaker last uploaded it here

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kShortUnit = 4ms;
 constexpr Number kMaxNumber = Number{1} << 56;
-constexpr uint8_t kPledgeTag = 0x80;  // no name begins with it
+constexpr uint8_t kMuteAckTag = 0x80;  // no name begins with it
 // Audio has no track or lane, so those bits of its tag hold its time to the root.
 constexpr Duration kTimeToRootUnit = 100ms;
 constexpr uint8_t kTimeToRootBits = 0b11110;
@@ -111,10 +111,10 @@ void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
   out.blob(packet.payload);
 }
 
-void write_pledge(Writer& out, const Pledge& pledge) {
-  out.fixed(kPledgeTag);
-  out.varint(pledge.mutes_obeyed);
-  out.varint(pledge.first);
+void write_mute_ack(Writer& out, const MuteAck& mute_ack) {
+  out.fixed(kMuteAckTag);
+  out.varint(mute_ack.mutes_obeyed);
+  out.varint(mute_ack.first);
 }
 
 void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity,
@@ -133,9 +133,9 @@ void write_echo(Writer& out, const StreamName& stream, Number number, Duration t
 
 Entry read_entry(Reader& in, Time arrival) {
   Entry entry;
-  if (Reader(in).fixed<uint8_t>() == kPledgeTag) {
+  if (Reader(in).fixed<uint8_t>() == kMuteAckTag) {
     in.fixed<uint8_t>();
-    entry.pledge = {in.varint(), read_number(in)};
+    entry.mute_ack = {in.varint(), read_number(in)};
   }
   const auto tag = in.fixed<uint8_t>();
   const bool is_audio = static_cast<MediaKind>(tag & 1) == MediaKind::kAudio;

@@ -18,7 +18,7 @@ enum class MessageType : uint8_t {
   kKeyframeAsk,   // a stream, and the number from which a keyframe would do
   kUploadOnward,  // as kUpload, but to the sender's parent, which is to pass it on to the root
   kNotice,        // a lineup or a wish
-  kNoticeReceipt,
+  kNoticeAck,
   kUploadToShare,  // as kUpload, but its video is for the other root of a transfer too
 };
 
@@ -58,7 +58,7 @@ using EarlierPackets = ShortList<Packet, kMostEarlier>;
 // The most that an entry adds to a payload, and that each earlier packet does.
 inline constexpr size_t kMostEntryBytes = 28;
 inline constexpr size_t kMostEarlierBytes = 5;
-inline constexpr size_t kMostPledgeBytes = 12;
+inline constexpr size_t kMostMuteAckBytes = 12;
 
 struct Entry {
   EntryType type = EntryType::kPacket;
@@ -66,7 +66,7 @@ struct Entry {
   Packet packet;  // of an echo, only the number
   EarlierPackets earlier;
   Parity parity;
-  Pledge pledge;
+  MuteAck mute_ack;
   Duration time_to_root{};  // of audio
 };
 
@@ -75,7 +75,7 @@ struct Entry {
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
                   const EarlierPackets& earlier, Time arrival, Duration time_to_root = {});
 // It belongs to the packet that the caller writes next.
-void write_pledge(Writer& out, const Pledge& pledge);
+void write_mute_ack(Writer& out, const MuteAck& mute_ack);
 // The caller appends the symbol.
 void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time arrival);
 void write_echo(Writer& out, const StreamName& stream, Number number, Duration time_to_root = {});

@@ -152,7 +152,7 @@ struct Packet {
 // A speaker's statement that it has obeyed its mutes up to a position in the log, and that the
 // packets of a stream from `first` on were captured after those mutes. A speaker that has never
 // been muted sends none.
-struct Pledge {
+struct MuteAck {
   uint64_t mutes_obeyed = 0;
   Number first = 0;
 };

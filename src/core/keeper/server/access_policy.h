@@ -10,15 +10,15 @@ bool moderates(const Visitor& visitor, const Record* record);
 
 // Decides what access a visitor has to its record, and tells it what it may know. In all of these
 // functions, `record` is null if the server has none.
-class Desk {
+class AccessPolicy {
  public:
-  Desk(ServerContext& context, Connections& connections, const Quotas& quotas)
+  AccessPolicy(ServerContext& context, Connections& connections, const Quotas& quotas)
       : context_(context), connections_(connections), quotas_(quotas) {}
 
   // If a lone server is shown a receipt for more than its journal holds, it knows that it has lost
   // data.
   void examine_receipt(const Visitor& visitor);
-  Standing standing_of(Visitor& visitor, const Record* record) const;
+  AccessStatus status_of(Visitor& visitor, const Record* record) const;
   // The visitor is a moderator who knows that whoever reopened the record had been kicked.
   bool may_take_back(const Visitor& visitor, const Record& record) const;
 
@@ -28,7 +28,7 @@ class Desk {
  private:
   bool has_receipt_for_kick(const Visitor& visitor, const Record& record) const;
   bool has_true_passes(Visitor& visitor) const;
-  Standing standing_by_list(Visitor& visitor, const AccessList& access) const;
+  AccessStatus status_by_list(Visitor& visitor, const AccessList& access) const;
   Receipt receipt_for(const Visitor& visitor, const Record& record) const;
 
   ServerContext& context_;

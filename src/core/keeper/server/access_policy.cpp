@@ -1,4 +1,4 @@
-#include "core/keeper/server/desk.h"
+#include "core/keeper/server/access_policy.h"
 
 namespace lanternhall::keeper {
 
@@ -8,7 +8,7 @@ bool moderates(const Visitor& visitor, const Record* record) {
   return record && record->access().role_of(visitor.holder.member) == Role::kModerator;
 }
 
-void Desk::examine_receipt(const Visitor& visitor) {
+void AccessPolicy::examine_receipt(const Visitor& visitor) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   Journal& journal = context_.journal;
   if (!context_.is_lone() || !receipt || journal.covers({receipt->run, receipt->row})) return;
@@ -24,7 +24,7 @@ void Desk::examine_receipt(const Visitor& visitor) {
   ++context_.counters.times_forgotten;
 }
 
-bool Desk::may_take_back(const Visitor& visitor, const Record& record) const {
+bool AccessPolicy::may_take_back(const Visitor& visitor, const Record& record) const {
   if (has_receipt_for_kick(visitor, record)) return true;
   const Founding& founding = record.log().summary.founding;
   const AccessList& access = record.access();
@@ -39,7 +39,7 @@ bool Desk::may_take_back(const Visitor& visitor, const Record& record) const {
          visitor.title->seniority < founding.title->seniority;
 }
 
-bool Desk::has_receipt_for_kick(const Visitor& visitor, const Record& record) const {
+bool AccessPolicy::has_receipt_for_kick(const Visitor& visitor, const Record& record) const {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
   if (!receipt || !receipt->moderator) return false;
   const Founding& founding = record.log().summary.founding;
@@ -61,7 +61,7 @@ bool Desk::has_receipt_for_kick(const Visitor& visitor, const Record& record) co
          (receipt->tip > founding.proof || has_bypassed(founding.proof.value_or(Tip{})));
 }
 
-bool Desk::has_true_passes(Visitor& visitor) const {
+bool AccessPolicy::has_true_passes(Visitor& visitor) const {
   if (!visitor.has_true_passes) {
     const Credentials& shown = visitor.shown;
     const Bytes text = passed_part(shown.record, shown.identity);
@@ -73,40 +73,40 @@ bool Desk::has_true_passes(Visitor& visitor) const {
   return *visitor.has_true_passes;
 }
 
-Standing Desk::standing_by_list(Visitor& visitor, const AccessList& access) const {
+AccessStatus AccessPolicy::status_by_list(Visitor& visitor, const AccessList& access) const {
   const Credentials& shown = visitor.shown;
   const Role role = access.role_of(visitor.holder.member);
-  if (role == Role::kBanned) return Standing::kBanned;
-  if (!access.key_for(shown)) return Standing::kShutOut;
-  if (role != Role::kStranger) return Standing::kAdmitted;
+  if (role == Role::kBanned) return AccessStatus::kBanned;
+  if (!access.key_for(shown)) return AccessStatus::kShutOut;
+  if (role != Role::kStranger) return AccessStatus::kAdmitted;
   const auto code = shown.code ? std::optional(shown.code->key) : std::nullopt;
-  const Standing at_door = access.standing_at_door(shown.secret.key, code);
-  if (at_door == Standing::kShutOut || !has_true_passes(visitor)) return Standing::kShutOut;
+  const AccessStatus at_door = access.status_at_door(shown.secret.key, code);
+  if (at_door == AccessStatus::kShutOut || !has_true_passes(visitor)) return AccessStatus::kShutOut;
   // A former guest who has the present secret passes any door, as it does at a host.
-  return access.reads_after(visitor.holder.member) ? Standing::kAdmitted : at_door;
+  return access.reads_after(visitor.holder.member) ? AccessStatus::kAdmitted : at_door;
 }
 
-Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
-  if (record && record->is_removed()) return Standing::kRemoved;
-  if (record && record->is_suspended()) return Standing::kSuspended;
-  if (!record || !record->has_log()) return Standing::kNoRecord;
+AccessStatus AccessPolicy::status_of(Visitor& visitor, const Record* record) const {
+  if (record && record->is_removed()) return AccessStatus::kRemoved;
+  if (record && record->is_suspended()) return AccessStatus::kSuspended;
+  if (!record || !record->has_log()) return AccessStatus::kNoRecord;
   const bool forgot = record->log().summary.founding.era != context_.era();
-  const Standing listed = standing_by_list(visitor, record->access());
-  if (listed == Standing::kAdmitted) {
+  const AccessStatus listed = status_by_list(visitor, record->access());
+  if (listed == AccessStatus::kAdmitted) {
     // A vote to reopen has ended the old history, even if nothing came of it.
     const bool has_seat =
         !forgot && record->promises().promised.history == record->tip().reign.history;
-    return has_seat ? Standing::kAdmitted : Standing::kForgotten;
+    return has_seat ? AccessStatus::kAdmitted : AccessStatus::kForgotten;
   }
-  if (may_take_back(visitor, *record)) return Standing::kForgotten;
+  if (may_take_back(visitor, *record)) return AccessStatus::kForgotten;
   if (!forgot) return listed;
   const Credentials& shown = visitor.shown;
   const bool was_admitted_since =
       record->access().key_for(shown) && shown.receipt && shown.receipt->tip > record->tip();
-  return was_admitted_since ? Standing::kForgotten : Standing::kInDoubt;
+  return was_admitted_since ? AccessStatus::kForgotten : AccessStatus::kInDoubt;
 }
 
-Receipt Desk::receipt_for(const Visitor& visitor, const Record& record) const {
+Receipt AccessPolicy::receipt_for(const Visitor& visitor, const Record& record) const {
   const MemberId member = visitor.holder.member;
   const Promises::Host& host = record.promises().host;
   Receipt receipt{.run = context_.journal.run(),
@@ -120,19 +120,20 @@ Receipt Desk::receipt_for(const Visitor& visitor, const Record& record) const {
   return receipt;
 }
 
-void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Report::Answer answer) {
-  Report report{serial, context_.runs, standing_of(visitor, record)};
+void AccessPolicy::report(Visitor& visitor, const Record* record, uint64_t serial,
+                          Report::Answer answer) {
+  Report report{serial, context_.runs, status_of(visitor, record)};
   report.answer = answer;
   report.finalised = context_.commons->finalised;
   report.is_behind = context_.is_behind;
-  report.link_was_replaced = record && report.standing == Standing::kShutOut &&
+  report.link_was_replaced = record && report.status == AccessStatus::kShutOut &&
                              record->access().key_for(visitor.shown).has_value();
   report.uptime = context_.now - context_.started;
-  const bool admitted = report.standing >= Standing::kForgotten;
+  const bool admitted = report.status >= AccessStatus::kForgotten;
   const bool hosts = record && record->promises().host.holder == visitor.holder &&
                      record->promises().host.reign == record->certified();
   connections_.set_admitted(visitor, admitted || hosts);
-  if (record && (admitted || hosts || report.standing == Standing::kNoRecord)) {
+  if (record && (admitted || hosts || report.status == AccessStatus::kNoRecord)) {
     report.promised = record->promises().promised;
     report.certified = record->certified();
     if (record->promises().host.reign == report.certified) {
@@ -158,26 +159,27 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     ++context_.counters.denied;
   }
   // A banned visitor is told who banned it, since its log may show that person was kicked first.
-  if (record && report.standing == Standing::kBanned)
+  if (record && report.status == AccessStatus::kBanned)
     report.kicker = record->access().kicker_of(visitor.holder.member);
   // Voters may have lifted the ban since the last host, or in entries that a new one has yet to
   // send. So a host counts as heard only once an entry of its own term is here.
-  if (record && report.standing == Standing::kBanned) {
+  if (record && report.status == AccessStatus::kBanned) {
     const bool is_behind = record->log().node.end.term < record->certified().term;
     report.host_silence =
         is_behind ? kMeetingEndsAfter : std::min(record->host_silence(), kMeetingEndsAfter);
   }
-  if (record && (admitted || report.standing == Standing::kBanned))
+  if (record && (admitted || report.status == AccessStatus::kBanned))
     report.is_closed = record->access().additions.is_closed;
   if (record && admitted) report.key = record->access().key_for(visitor.shown);
-  if (record && report.standing == Standing::kAdmitted) {
+  if (record && report.status == AccessStatus::kAdmitted) {
     report.receipt = receipt_for(visitor, *record);
   }
   connections_.send_after(record ? record->batch() : 0, visitor.id, report);
 }
 
-void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, const Read& read) {
-  if (!record || standing_of(visitor, record) < Standing::kForgotten) {
+void AccessPolicy::answer_read(Visitor& visitor, const Record* record, uint64_t serial,
+                               const Read& read) {
+  if (!record || status_of(visitor, record) < AccessStatus::kForgotten) {
     return report(visitor, record, serial, ReadEnd{read.attempt, true});
   }
   const Chain chain = record->chain();

@@ -8,7 +8,7 @@ namespace {
 
 using ::testing::ElementsAre;
 
-class Vouching : public ThreeServers {
+class Attestation : public ThreeServers {
  protected:
   // The first two servers store a line that the third never hears of.
   void store_without_the_third() {
@@ -28,19 +28,19 @@ class Vouching : public ThreeServers {
   }
 };
 
-TEST_F(Vouching, IsNotForAServerThatWasAway) {
+TEST_F(Attestation, IsNotForAServerThatWasAway) {
   store_without_the_third();
   bed.run_for(5s);
   expect_the_old_disk_to_wait();
 }
 
-TEST_F(Vouching, IsNotForAServerThatWasAwayForLong) {
+TEST_F(Attestation, IsNotForAServerThatWasAwayForLong) {
   store_without_the_third();
   await_pledges();
   expect_the_old_disk_to_wait();
 }
 
-TEST_F(Vouching, AnOldDiskGainsNothingByCrashingAgain) {
+TEST_F(Attestation, AnOldDiskGainsNothingByCrashingAgain) {
   store_without_the_third();
   bed.server(0).stop();
   bed.restart(1, backup);
@@ -50,8 +50,8 @@ TEST_F(Vouching, AnOldDiskGainsNothingByCrashingAgain) {
   EXPECT_FALSE(comes_to_serve(1));
 }
 
-// That machine still vouches for the disk that was left in it.
-TEST_F(Vouching, AServerDoesNotResumeOnAMachineThatItHadLeft) {
+// That machine still attests to the disk that was left in it.
+TEST_F(Attestation, AServerDoesNotResumeOnAMachineThatItHadLeft) {
   const uint64_t first_machine = bed.server(1).config().custody;
   reboot(1);
   ASSERT_TRUE(comes_to_serve(1));
@@ -65,7 +65,7 @@ TEST_F(Vouching, AServerDoesNotResumeOnAMachineThatItHadLeft) {
   EXPECT_FALSE(comes_to_serve(1));
 }
 
-TEST_F(Vouching, APledgeOutlastsItsGiversCrash) {
+TEST_F(Attestation, APledgeOutlastsItsGiversCrash) {
   cut_off(2);
   await_pledges();
   bed.server(0).stop();
@@ -74,12 +74,12 @@ TEST_F(Vouching, APledgeOutlastsItsGiversCrash) {
   EXPECT_FALSE(ada.say("one"));
 }
 
-TEST_F(Vouching, IsNotForAServerThatMissedOnlyAMoment) {
+TEST_F(Attestation, IsNotForAServerThatMissedOnlyAMoment) {
   store_without_the_third();
   expect_the_old_disk_to_wait();
 }
 
-TEST_F(Vouching, IsNotForAServerThatOnceHeldAPledge) {
+TEST_F(Attestation, IsNotForAServerThatOnceHeldAPledge) {
   cut_off(0);
   await_pledges();
   bed.heal();
@@ -89,7 +89,7 @@ TEST_F(Vouching, IsNotForAServerThatOnceHeldAPledge) {
   expect_the_old_disk_to_wait();
 }
 
-TEST_F(Vouching, APledgeStandsUntilItsHolderIsBackOrReplaced) {
+TEST_F(Attestation, APledgeStandsUntilItsHolderIsBackOrReplaced) {
   cut_off(0);
   await_pledges();
   bed.server(2).stop();
@@ -100,7 +100,7 @@ TEST_F(Vouching, APledgeStandsUntilItsHolderIsBackOrReplaced) {
   EXPECT_TRUE(ada.say("two"));
 }
 
-TEST_F(Vouching, ComesAfterACrashBesideAServerThatHasBeenMissed) {
+TEST_F(Attestation, ComesAfterACrashBesideAServerThatHasBeenMissed) {
   bed.server(2).stop();
   bed.run_for(2500ms);
   for (const size_t server : {0, 1, 1, 0}) {
@@ -115,7 +115,7 @@ TEST_F(Vouching, ComesAfterACrashBesideAServerThatHasBeenMissed) {
   EXPECT_TRUE(ada.say("after both"));
 }
 
-TEST_F(Vouching, ComesAfterAPowerCutBesideAServerThatIsLongGone) {
+TEST_F(Attestation, ComesAfterAPowerCutBesideAServerThatIsLongGone) {
   bed.server(2).stop();
   await_pledges();
   for (const size_t server : {0, 1, 1, 0}) {
@@ -132,7 +132,7 @@ TEST_F(Vouching, ComesAfterAPowerCutBesideAServerThatIsLongGone) {
   EXPECT_TRUE(ada.say("after both"));
 }
 
-TEST_F(Vouching, ComesAfterAStopBesideAServerThatHasJustDied) {
+TEST_F(Attestation, ComesAfterAStopBesideAServerThatHasJustDied) {
   bed.server(2).stop();
   ASSERT_TRUE(ada.say("one"));
   stop_in_good_order(0);
@@ -142,7 +142,7 @@ TEST_F(Vouching, ComesAfterAStopBesideAServerThatHasJustDied) {
   EXPECT_LE(bed.now - began, 3500ms);
 }
 
-TEST_F(Vouching, LeavesNoPledgeBehindOnceAServerServesAgain) {
+TEST_F(Attestation, LeavesNoPledgeBehindOnceAServerServesAgain) {
   for (const size_t lost : {1, 2}) {
     stop_in_good_order(0);
     bed.run_for(5s);
@@ -155,7 +155,7 @@ TEST_F(Vouching, LeavesNoPledgeBehindOnceAServerServesAgain) {
   }
 }
 
-TEST_F(Vouching, TakesNoRestartedServerForASilentOne) {
+TEST_F(Attestation, TakesNoRestartedServerForASilentOne) {
   bed.run_for(1min);
   bed.restart(1);
   bed.restart(2);
@@ -164,7 +164,7 @@ TEST_F(Vouching, TakesNoRestartedServerForASilentOne) {
   EXPECT_TRUE(ada.say("one"));
 }
 
-TEST_F(Vouching, PassesOnWhatTheServerBeyondABadLinkHas) {
+TEST_F(Attestation, PassesOnWhatTheServerBeyondABadLinkHas) {
   store_without_the_third();
   bed.restart(1, backup);
   bed.heal();
@@ -176,7 +176,7 @@ TEST_F(Vouching, PassesOnWhatTheServerBeyondABadLinkHas) {
   EXPECT_THAT(inherited_without(0), ElementsAre("first", "on two disks"));
 }
 
-TEST_F(Vouching, PassesOnAVoteThatTheOldDiskHasLost) {
+TEST_F(Attestation, PassesOnAVoteThatTheOldDiskHasLost) {
   ada.is_up = false;
   Member& bo = bed.add(2);
   cut(bo, 2);
@@ -193,7 +193,7 @@ TEST_F(Vouching, PassesOnAVoteThatTheOldDiskHasLost) {
   EXPECT_EQ(cy.client.office(), Office::kRefused);
 }
 
-TEST_F(Vouching, TheOperatorsWordOutlastsARestart) {
+TEST_F(Attestation, TheOperatorsWordOutlastsARestart) {
   bed.server(1).stop();
   bed.server(2).stop();
   bed.server(0).config().restore = true;
@@ -214,7 +214,7 @@ TEST_F(Vouching, TheOperatorsWordOutlastsARestart) {
   EXPECT_FALSE(comes_to_serve(0) || bed.serves(2)) << "an old disk does not bring the word back";
 }
 
-TEST_F(Vouching, AReplacementThatOnceRanAloneCostsNoCallItsSeat) {
+TEST_F(Attestation, AReplacementThatOnceRanAloneCostsNoCallItsSeat) {
   ServerConfig& config = bed.server(0).config();
   const std::vector<Address> all = std::exchange(config.servers, {});
   bed.restart(0, kLongAgo);
@@ -229,7 +229,7 @@ TEST_F(Vouching, AReplacementThatOnceRanAloneCostsNoCallItsSeat) {
   EXPECT_TRUE(comes_to_serve(0));
 }
 
-TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
+TEST_F(Attestation, TwoThatReturnStopForOneThatWentOnAlone) {
   cut_off(0);
   ServerConfig& config = bed.server(0).config();
   const std::vector<Address> all = config.servers;
@@ -268,7 +268,7 @@ TEST_F(Vouching, TwoThatReturnStopForOneThatWentOnAlone) {
   EXPECT_TRUE(comes_to_serve(1) && comes_to_serve(2));
 }
 
-class Copies : public Vouching {
+class Copies : public Attestation {
  protected:
   void start_on_copy(size_t server, Time of) {
     bed.server(server).lose_power();
@@ -298,7 +298,7 @@ TEST_F(Copies, OneBesideEmptyDisksWaitsForTheOperator) {
   EXPECT_TRUE(comes_to_serve(0) && comes_to_serve(1) && comes_to_serve(2));
 }
 
-TEST_F(Copies, DoNotVouchForEachOther) {
+TEST_F(Copies, DoNotAttestToEachOther) {
   bed.server(2).stop();
   await_pledges();
   backup = bed.now;

@@ -16,8 +16,8 @@ struct DatagramTotals {
 };
 
 // A receiver's account of all that a contact has sent it. Counts are totals that wrap, so a lost
-// receipt costs only time.
-struct Receipt {
+// feedback report costs only time.
+struct Feedback {
   static constexpr size_t kBytesUnit = 64;
   static constexpr Duration kQueueUnit = 4ms;
   static constexpr uint8_t kUnknown = UINT8_MAX;
@@ -49,17 +49,18 @@ struct Receipt {
   }
 };
 
-// The end of every sealed datagram. The stamp's lowest bit says whether a receipt precedes it.
+// The end of every sealed datagram. The stamp's lowest bit says whether a feedback report precedes
+// it.
 struct Trailer {
   static constexpr size_t kLeastBytes = sizeof(Stamp);
-  static constexpr size_t kMostBytes = kLeastBytes + sizeof(Receipt);
+  static constexpr size_t kMostBytes = kLeastBytes + sizeof(Feedback);
 
-  std::optional<Receipt> receipt;
+  std::optional<Feedback> feedback;
   Stamp sent = 0;
 
   void write(Writer& out) const {
-    if (receipt) out.fixed(*receipt);
-    out.fixed(static_cast<Stamp>((sent & ~1U) | (receipt ? 1U : 0U)));
+    if (feedback) out.fixed(*feedback);
+    out.fixed(static_cast<Stamp>((sent & ~1U) | (feedback ? 1U : 0U)));
   }
 
   // Shortens `text` by the trailer. Nothing if it is too short to have one.
@@ -68,7 +69,7 @@ struct Trailer {
     Trailer trailer{.sent = Reader(text.last(kLeastBytes)).fixed<Stamp>()};
     const size_t size = (trailer.sent & 1U) != 0 ? kMostBytes : kLeastBytes;
     if (text.size() < size) return std::nullopt;
-    if (size == kMostBytes) trailer.receipt = Reader(text.last(size)).fixed<Receipt>();
+    if (size == kMostBytes) trailer.feedback = Reader(text.last(size)).fixed<Feedback>();
     text = text.first(text.size() - size);
     return trailer;
   }
