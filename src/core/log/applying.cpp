@@ -94,15 +94,13 @@ void ControlLog::apply_committed() {
   follow_snapshot();
   if (!stopped() && lacks_grant()) return;
   const Ledger& ledger = replica_.ledger();
-  // A newcomer waits for its own join, since only that shows which events belong to an earlier
-  // meeting.
+  // A newcomer waits for its own join, which shows which events belong to an earlier meeting.
   if (!caught_up_ && ledger.applied() < replica_.commit() && !leader() &&
       replica_.host.age() < kHostIsGoneAfter && !replica_.whole_ledger().account(replica_.id())) {
     return;
   }
-  // A committed event comes again at the same index even if this disk loses it, so a failing disk
-  // delays nothing. A working disk is waited for, so that this folder can later expose a voter that
-  // was restored from an old copy.
+  // A committed event comes again at its index even if this disk loses it, so a failing disk delays
+  // nothing. A working one is waited for, so that this folder can later expose a voter's old copy.
   const Position through = replica_.store.secure(replica_.applicable(), alarm_);
   if (ledger.applied() < through) reporter_.report_history();
   const Position hidden = ledger.applied() < through ? hidden_through() : 0;
