@@ -370,7 +370,11 @@ void Tree::keep_links() {
   const bool is_high = is_voter || place.is_hub(around_.self()) || place.parent == place.root ||
                        slots_.descendants() > kMostBelowAnUnlinkedRelay;
   for (const MemberId hub : {place.root, place.backup, place.next_in_turn, around_.call.host}) {
-    if (is_high || transport.must_link_to_hub(hub)) transport.need_direct(hub);
+    if (is_high) {
+      transport.need_direct(hub);
+    } else if (transport.must_link_to_hub(hub)) {
+      around_.media.link_to_hub(hub);
+    }
   }
   if (!is_voter) return;
   for (const MemberId voter : voters) transport.need_direct(voter);
