@@ -13,7 +13,7 @@ constexpr Duration kLongestBacklog = 200ms;
 constexpr double kUsableShare = 0.85;
 // A datagram that has arrived counts only once it is handled. If video filled the processor, a
 // burst of those would never drain, and audio would wait behind it.
-constexpr double kBusiestShare = 0.9;
+constexpr double kBusiestShare = 0.85;
 constexpr Duration kMemory = 1s;
 // Of video, with its share of the reports that come back.
 constexpr double kKbitInADatagram = 6;
