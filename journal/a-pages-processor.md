@@ -20,3 +20,5 @@ The waiting does nearly all the work, and costs no picture. Thinning was kept at
 ## A burst of keyframes never drained
 
 A page counts a datagram that arrives only when it handles it. So while nine cameras' keyframes waited, a phone that was the root saw no backlog, and went on sending video at the processor's full rate. In the story of a phone on fibre, audio then had a gap of 63 to 105 ms every 3 s. The modelled queue now drains at nine tenths of the capacity, and the longest gap there is 68 ms.
+
+That left too little. Over twelve seeds of the same story, the oldest audio was 46 to 125 ms old, and two seeds passed the story's limit of 120. The worst seed had 110 ms when the queue drained at 85%, 84 at 80%, and 95 when video waited behind 10 ms of work in place of 20. None of these cost a picture. The shorter wait made `real-calls` slightly worse on each of three seeds, so we chose 85%, which is also the share that pictures may use.

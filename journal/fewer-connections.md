@@ -121,3 +121,15 @@ the rate kept falling. At five frames a second the measured rate wavers, and so 
 The p99 of the video gap at a death in `bench/swarm/hall.toml` had gone from 549 to 1,147 ms. We traced one death. The floor passes from the dead host to a camera that nobody was watching, so its encoder starts while the tree is changing.
 A listener that misses the first keyframe asks again, and the encoder answered only every 500 ms. Every long gap ended at one of those answers, so the two figures are one wait and two. Those who waited twice were below a relay that had itself waited once.
 We did not find out why that relay's keyframe failed to reach them, nor which commit made it common.
+
+## The queue stays
+
+One call had suggested taking the newcomers' queue out again. We compared whole runs on the seeds 7101 to 7103, after mending [a fault in how pages pair up](bugs/two-pages-take-turns-at-waiting.md).
+
+| `orphaned`, by seed | `top-of-the-hour` | cold start |
+| --- | --- | --- |
+| With the queue | 16, 22, 241 | 72, 441, 192 |
+| Without it | 68, 293, 165 | 445, 454, 397 |
+| With the queue, and [turns to dial a hub](where-a-death-goes.md) | 12, 6, 84 | 56, 447, 152 |
+
+Without the queue, the cold start's slowest joins were 0.7 s quicker, but five of the six runs left more members without sound. One call of 300 decides each figure, and a small change anywhere sends that call another way, so a single call is no evidence here.

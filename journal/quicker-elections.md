@@ -58,7 +58,7 @@ In the slowest 2% of the programs' calls:
   of 200 ms, one of 375 would by calculation change the host about seven times as often.
 - With one server dead both others must answer, and one of them lost several datagrams in a row.
 
-If the backup is told to leave just as the root dies, events wait up to 1.9 s. No leaver wins an election there. The tree has no root for that long, and the first deputy's turn goes unused.
+If the backup was told to leave just as the root died, events waited up to 1.9 s, until the roll call learnt to pass over a leaving member. No leaver wins an election there. The tree has no root for that long, and the first deputy's turn goes unused.
 
 ## Two tests that passed by luck
 

@@ -90,4 +90,13 @@ The p99 of a transfer rose from under 320 ms to between 803 and 1,294. In 29 mob
 | Members who do not talk take turns to dial a hub, over 4 s | 105 / 520 | 0.982 | 0.605 |
 | Over 8 s | 114 / 623 | 0.981 | 0.596 |
 
-Our first guess, that the old root left its subtree too early, was wrong. Taking turns, for hubs that are phones, was then run on the three fresh seeds. The p99 of a transfer fell to between 256 and 279 ms, that of a fade to between 795 and 1,245, and nobody was orphaned. But the p99 of a host's death went from 369, 344 and 426 ms to 770, 324 and 713. That has not been traced, so the change is not in the product yet.
+Our first guess, that the old root left its subtree too early, was wrong. Taking turns, for hubs that are phones, was then run on the three fresh seeds. The p99 of a transfer fell to between 256 and 279 ms, that of a fade to between 795 and 1,245, and nobody was orphaned. But the p99 of a host's death went from 369, 344 and 426 ms to 770, 324 and 713. Two or three calls set such a figure, so we ran five more seeds, after mending [a fault in how pages pair up](bugs/two-pages-take-turns-at-waiting.md).
+
+| 200 calls on each of the seeds 50411 to 50415 | transfer, p99 | host's death, p99 | audio on time | `orphaned` |
+| --- | --- | --- | --- | --- |
+| Neither change | 819 to 1,024 | 373 to 516 | 0.9927 to 0.9937 | 2 |
+| Video waits behind 10 ms of a page's processor, not 20 (three seeds) | 860 to 1,360 | 389 to 557 | 0.9913 to 0.9930 | 4 |
+| That, and taking turns | 233 to 291 | 356 to 819 | 0.9937 to 0.9947 | 4 |
+| **Taking turns, and the processor's queue drains at 85%, not 90%** | 242 to 446 | 406 to 680 | 0.9945 to 0.9948 | 0 |
+
+We kept the last. The transfer's gain is far outside the spread between seeds. The p99 of a host's death has a median over the seeds of 434 ms with both changes and without them, but its worst seed is worse, and that is not traced. [The processor's share](a-pages-processor.md) was not run alone on these calls.
