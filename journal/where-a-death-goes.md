@@ -100,3 +100,30 @@ Our first guess, that the old root left its subtree too early, was wrong. Taking
 | **Taking turns, and the processor's queue drains at 85%, not 90%** | 242 to 446 | 406 to 680 | 0.9945 to 0.9948 | 0 |
 
 We kept the last. The transfer's gain is far outside the spread between seeds. The p99 of a host's death has a median over the seeds of 434 ms with both changes and without them, but its worst seed is worse, and that is not traced. [The processor's share](a-pages-processor.md) was not run alone on these calls.
+
+## The phases with the harsher simulator (3b0e3e84)
+
+These are the same 200 calls of seed 7301. The simulator now also charges for connections, so the floor of the first table is somewhat too low.
+
+| phase | listeners | half | 90% | 99% | all | floor, half / 99% |
+| --- | --- | --- | --- | --- | --- | --- |
+| There is a new root | 2,421 | 163 | 231 | 4,296 | 4,648 | |
+| First sound that was spoken after the death | 2,808 | 233 | 345 | 480 | 652 | |
+| First such picture | 2,808 | 430 | 649 | 1,592 | 2,648 | |
+| The new host is known | 2,808 | 528 | 1,270 | 1,351 | 1,469 | |
+| Events flow again | 2,808 | 532 | 1,274 | 1,357 | 1,476 | 299 / 575 |
+| **The longest gap in sound** | 2,808 | 128 | 230 | 348 | 487 | 123 / 241 |
+| **The longest gap in the talker's picture** | 2,808 | 350 | 591 | 1,844 | 2,586 | 199 / 426 |
+
+| what a listener waited for, % of its gap | the first 90% | the next 8% | the last 2% |
+| --- | --- | --- | --- |
+| Sound: the backup has not taken over | 32 | 41 | 64 |
+| Its claim is on the way | 6 | 27 | 12 |
+| The first packet is on the way down | 44 | 21 | 15 |
+| Picture: the root has none | 32 | 17 | 3 |
+| The root has it, and the listener gets none | 43 | 51 | 32 |
+| It comes too late | 3 | 18 | 58 |
+
+The usual gap in sound is now at its floor. The worst pictures are all in calls of phones on mobile networks, where the picture comes down the tree late.
+
+**Events got worse at the 90th percentile,** from 759 to 1,274 ms, although the election itself is quicker. For 387 of the listeners no new root was needed, where it had been 40. So the host that died was probably not the root in a seventh of the calls, and such a host is noticed later. Why more hosts now stay apart from the root has not been traced, and is the first thing to take next.
