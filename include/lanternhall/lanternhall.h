@@ -267,7 +267,7 @@ int lh_replay_screen(lh_call* call, const char* speaker);
 int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_count,
              uint32_t max_kbps);
 /* These two set the rest of WatchOptions. Each of the three keeps what the others have set. */
-int lh_set_data_mode(lh_call* call, lh_data_mode mode);
+int lh_set_data_mode(lh_call* call, int mode); /* one of lh_data_mode */
 int lh_set_tile_heights(lh_call* call, uint32_t stage_height, uint32_t tile_height);
 int lh_set_microphone(lh_call* call, int on);
 int lh_set_camera(lh_call* call, int on);

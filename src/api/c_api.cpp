@@ -398,7 +398,7 @@ int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_
   });
 }
 
-int lh_set_data_mode(lh_call* call, lh_data_mode mode) {
+int lh_set_data_mode(lh_call* call, int mode) {
   return change_watching(call, [&](lanternhall::WatchOptions& options) {
     options.data = static_cast<lanternhall::DataMode>(mode);
   });

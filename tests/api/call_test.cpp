@@ -533,7 +533,7 @@ TEST_F(Library, TheCInterfaceJoinsAndNamesEachFailure) {
   EXPECT_EQ(lh_watch(bo.get(), 4, pins.data(), pins.size(), 0), 0);
   EXPECT_EQ(lh_watch(bo.get(), 4, nullptr, 1, 0), -1);
   EXPECT_EQ(lh_set_data_mode(bo.get(), LH_DATA_SAVER), 0);
-  EXPECT_EQ(lh_set_data_mode(bo.get(), static_cast<lh_data_mode>(3)), -1);
+  EXPECT_EQ(lh_set_data_mode(bo.get(), LH_DATA_NO_MEDIA + 1), -1);
   EXPECT_THAT(lh_error(), HasSubstr("data mode"));
   EXPECT_EQ(lh_set_tile_heights(bo.get(), 360, 120), 0);
   EXPECT_EQ(lh_set_camera_layers(bo.get(), 4), -1);
